@@ -1,0 +1,42 @@
+package io.kinetra.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The behaviour and state of one activation of a name. An exception from any callback stops this
+ * activation with {@link StopReason#FAILED} and affects nothing else.
+ *
+ * @param <M> the message type
+ * @param <R> the type of replies and published updates
+ */
+public interface Actor<M, R> {
+  /** Runs once, after the registration is acknowledged and before the first message. */
+  default void onStart(ActorContext<M, R> context, StartReason reason) {}
+
+  /** Handles one message; {@code reply} may be completed now or from a later callback. */
+  void onMessage(ActorContext<M, R> context, M message, Reply<R> reply);
+
+  /** Runs when the node's lease has lapsed. Sends and effects are refused until the resume. */
+  default void onSuspend(ActorContext<M, R> context) {}
+
+  /** Runs after a suspension during which the name provably had no other owner. */
+  default void onResume(ActorContext<M, R> context) {}
+
+  /**
+   * Runs last. Sends and effects are accepted only if the activation was running.
+   *
+   * @param winner the name's owner if {@code reason} is {@code LOST} and an owner is registered
+   */
+  default void onStop(ActorContext<M, R> context, StopReason reason, @Nullable Owner winner) {}
+
+  /**
+   * Returns the state that moves to another node when this node drains, or null to stop with {@link
+   * StopReason#SHUTDOWN} instead. Timers and subscriptions do not move.
+   */
+  default byte @Nullable [] saveState() {
+    return null;
+  }
+
+  /** Receives the result of {@link #saveState} on the new host, before {@link #onStart}. */
+  default void restoreState(byte[] state) {}
+}

@@ -1,0 +1,25 @@
+package io.kinetra.api;
+
+import io.kinetra.core.codec.ActorKey;
+
+/**
+ * An immutable, thread-safe reference to a name, obtained from {@link ActorKind#getRef}.
+ *
+ * @param pinnedToken the fencing token of the only activation to reach, or 0 for the current owner
+ */
+public record ActorRef<M, R>(ActorKind<M, R> kind, ActorKey key, long pinnedToken) {
+  /** Returns the actor's name within its kind. */
+  public String getName() {
+    return key.getName();
+  }
+
+  /** Returns a reference whose messages are refused instead of reaching a successor. */
+  public ActorRef<M, R> pinTo(long fencingToken) {
+    return new ActorRef<>(kind, key, fencingToken);
+  }
+
+  @Override
+  public String toString() {
+    return kind.name() + "/" + getName();
+  }
+}

@@ -1,0 +1,62 @@
+package io.kinetra.api;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The operations available on the data loop. No callback runs inside the call that registered it.
+ * Callbacks registered through an {@link ActorContext} run only while that activation runs: they
+ * wait during a suspension and are discarded after a stop.
+ */
+public interface ActorSystem {
+  /** Returns the node's monotonic time, which is virtual in the simulator. */
+  long getNanoTime();
+
+  /** Returns a generator that is seeded in the simulator and reproduced by a replay. */
+  RandomGenerator getRandom();
+
+  /** Returns this node's address as {@code host:port}. */
+  String getNodeAddress();
+
+  /** Returns whether this node is a leased member that is not draining. */
+  boolean isReady();
+
+  /**
+   * Sends a one-way message, which is handled at most once and in order with the other messages from
+   * this node to the same activation.
+   *
+   * @return false if this node refused the message, which is then certainly not handled
+   */
+  <M> boolean tell(ActorRef<M, ?> target, M message);
+
+  /** Sends a request with the configured {@code actor.request_timeout}. */
+  <M, R> void ask(ActorRef<M, R> target, M message, Consumer<Outcome<R>> callback);
+
+  /** Sends a request; {@code callback} runs exactly once, at the latest after {@code timeout}. */
+  <M, R> void ask(ActorRef<M, R> target, M message, Duration timeout, Consumer<Outcome<R>> callback);
+
+  /**
+   * Registers the name and starts an actor. Of several concurrent calls exactly one succeeds; the
+   * others are refused with {@link Refusal#ALREADY_EXISTS}.
+   */
+  void create(ActorRef<?, ?> target, Placement placement, Consumer<Outcome<Owner>> callback);
+
+  /** Asks the name's host for its current owner. A lookup never starts an actor. */
+  void lookup(ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback);
+
+  /** Observes the current activation of {@code target} until it ends or the watch is cancelled. */
+  <R> Cancellable watch(ActorRef<?, R> target, Watcher<R> watcher);
+
+  /** Runs {@code task} once after {@code delayNanos}. */
+  Cancellable schedule(long delayNanos, Runnable task);
+
+  /**
+   * Runs {@code tick} every {@code periodNanos} without drift. Periods that pass during a
+   * suspension, pause or overload are reported to the next tick, never run in a burst.
+   */
+  Cancellable scheduleAtFixedRate(long periodNanos, Tick tick);
+
+  /** Runs the effect's handler off the data loop and passes its result to {@code callback}. */
+  <I, O> void runEffect(Effect<I, O> effect, I input, Consumer<Outcome<O>> callback);
+}

@@ -1,0 +1,15 @@
+package io.kinetra.api;
+
+import java.util.function.Consumer;
+
+/** Collects the parts of an {@link Application}. */
+public interface ApplicationBuilder {
+  /** Lets this node host actors of {@code kind}. Every node must add the same kinds. */
+  ApplicationBuilder addKind(ActorKind<?, ?> kind);
+
+  /** Sets the handler of {@code effect}, replacing any earlier one. */
+  <I, O> ApplicationBuilder addEffect(Effect<I, O> effect, EffectHandler<I, O> handler);
+
+  /** Runs {@code task} on the data loop when the node holds its first lease. */
+  ApplicationBuilder addStartTask(Consumer<ActorSystem> task);
+}

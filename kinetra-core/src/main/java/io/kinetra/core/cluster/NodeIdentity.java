@@ -1,0 +1,15 @@
+package io.kinetra.core.cluster;
+
+import java.util.List;
+
+/**
+ * What a process knows at its start.
+ *
+ * @param address this node's advertised address
+ * @param machineId a hash of the machine label
+ * @param seeds the addresses to ask for admission, which may include {@code address}
+ * @param isSeedListComplete whether {@code seeds} lists every address that may ever be a member
+ * @param randomSeed the source of all randomness in one process; different for each start
+ */
+public record NodeIdentity(
+    long address, int machineId, List<Long> seeds, boolean isSeedListComplete, long randomSeed) {}

@@ -1,0 +1,120 @@
+package io.kinetra.core.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A reusable cursor that reads what {@link WireWriter} wrote. Every read validates its bounds before
+ * it allocates, and throws {@link MalformedMessageException} on bad input.
+ */
+public final class WireReader {
+  private byte[] buffer = new byte[0];
+  private int position;
+  private int limit;
+
+  public WireReader wrap(byte[] source) {
+    return wrap(source, 0, source.length);
+  }
+
+  public WireReader wrap(byte[] source, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, source.length);
+    buffer = source;
+    position = offset;
+    limit = offset + length;
+    return this;
+  }
+
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  /** Returns the index in {@link #getBuffer} of the next byte. */
+  public int getPosition() {
+    return position;
+  }
+
+  public int getRemaining() {
+    return limit - position;
+  }
+
+  /** Advances by {@code count} bytes and returns the previous position. */
+  public int skip(int count) {
+    if (count < 0 || count > limit - position) {
+      throw new MalformedMessageException("count=" + count + " exceeds remaining=" + getRemaining());
+    }
+    int start = position;
+    position += count;
+    return start;
+  }
+
+  public int readUnsignedByte() {
+    return buffer[skip(1)] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    return readUnsignedByte() != 0;
+  }
+
+  /** Reads one byte as an index into {@code values}. */
+  public <T> T readChoice(List<T> values) {
+    int index = readUnsignedByte();
+    if (index >= values.size()) {
+      throw new MalformedMessageException("index=" + index + " must be < " + values.size());
+    }
+    return values.get(index);
+  }
+
+  public int readInt() {
+    return (int) WireWriter.INT.get(buffer, skip(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return (long) WireWriter.LONG.get(buffer, skip(Long.BYTES));
+  }
+
+  public double readDouble() {
+    return Double.longBitsToDouble(readLong());
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readUnsignedByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedMessageException("variable-length number exceeds 10 bytes");
+  }
+
+  /** Reads a variable-length number between 0 and {@code Integer.MAX_VALUE}. */
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedMessageException("value=" + value + " is not a non-negative int32");
+    }
+    return (int) value;
+  }
+
+  public long readSignedVarLong() {
+    long value = readVarLong();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  public byte[] readRawBytes(int count) {
+    int start = skip(count);
+    return Arrays.copyOfRange(buffer, start, start + count);
+  }
+
+  public byte[] readBytes() {
+    return readRawBytes(readVarInt());
+  }
+
+  public String readString() {
+    int count = readVarInt();
+    return new String(buffer, skip(count), count, StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,47 @@
+package io.kinetra.core.event;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives the events of one loop, on that loop's thread, as it acts. Times are on the node's
+ * monotonic clock. Traces, logs, metrics and recordings are all implementations.
+ */
+public interface EventSink {
+  /** Discards every event. */
+  EventSink NONE = new EventSink() {};
+
+  /**
+   * Reports one change in the membership table, the node's own entry included.
+   *
+   * @param reporter the address of the node whose evidence caused the change, or 0
+   */
+  default void onMember(long nowNanos, long member, int generation, int refutation,
+      MemberStatus status, MemberCause cause, long reporter) {}
+
+  /** Reports an installed view; {@code previous} is {@link View#EMPTY} for a process's first one. */
+  default void onView(long nowNanos, View previous, View view) {}
+
+  /** Reports each extension of the node's lease. */
+  default void onLease(long nowNanos, int viewNumber, long expiryNanos) {}
+
+  /**
+   * Reports a transition of the activation that this node's address and {@code fencingToken}
+   * identify. The token survives a reclaim under a new {@code generation}.
+   *
+   * @param stopReason present for {@code STOPPED} and {@code LOST}
+   */
+  default void onActor(long nowNanos, String kindName, ActorKey key, long fencingToken,
+      int generation, ActorEvent event, @Nullable StopReason stopReason) {}
+
+  /** Reports that this node now sends messages for {@code key} to {@code host}. */
+  default void onRoute(long nowNanos, ActorKey key, long host) {}
+
+  /** Reports an exception from application code; {@code subject} names the actor or callback. */
+  default void onApplicationFailure(long nowNanos, String subject, Throwable failure) {}
+
+  /** Reports, during its {@code handleDatagram} call, that a datagram is discarded. */
+  default void onDatagramRejected(long nowNanos, long source, RejectReason reason) {}
+}

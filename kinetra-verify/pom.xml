@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.kinetra</groupId>
+    <artifactId>kinetra-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kinetra-verify</artifactId>
+  <description>Scenarios, workloads, traces and invariant checkers for both transports.</description>
+
+  <dependencies>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-core</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
+    <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId></dependency>
+    <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
+    <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>
+  </dependencies>
+</project>
