@@ -1,0 +1,27 @@
+package io.kinetra.core.cluster;
+
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.view.Member;
+import java.util.List;
+
+/**
+ * An immutable report of the control loop, for operators and metrics.
+ *
+ * @param state the latest published snapshot
+ * @param members the members of the latest view in slot order, with this node's opinion of each
+ * @param proposer the address of the member that this node expects to propose the next view, or 0
+ * @param relays the addresses of the members that this node sends its lease votes to
+ * @param rejectedDatagramCount the number of control datagrams that were discarded
+ */
+public record ControlStatus(
+    NodePhase phase,
+    ClusterState state,
+    boolean isLeased,
+    List<MemberEntry> members,
+    long proposer,
+    List<Long> relays,
+    long rejectedDatagramCount) {
+
+  /** One member and its entry in this node's membership table. */
+  public record MemberEntry(Member member, int refutation, MemberStatus status) {}
+}
