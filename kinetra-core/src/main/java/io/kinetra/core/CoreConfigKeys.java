@@ -1,0 +1,18 @@
+package io.kinetra.core;
+
+import io.kinetra.core.config.ConfigKey;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lists the configuration keys of every core package. */
+public final class CoreConfigKeys {
+  /** Every key that the control loop or the data loop reads. */
+  public static final List<ConfigKey<?>> ALL = collectKeys();
+
+  private CoreConfigKeys() {}
+
+  private static List<ConfigKey<?>> collectKeys() {
+    List<ConfigKey<?>> keys = new ArrayList<>();
+    return List.copyOf(keys);
+  }
+}

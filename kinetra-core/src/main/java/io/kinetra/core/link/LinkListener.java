@@ -1,0 +1,18 @@
+package io.kinetra.core.link;
+
+import io.kinetra.core.codec.WireReader;
+
+/** Receives the output of a {@link LinkLayer}. */
+public interface LinkListener {
+  /**
+   * Handles one message, once and in its sender's order. It may call {@link LinkLayer#send} and
+   * must not throw.
+   *
+   * @param senderRefutation the highest refutation number seen on the link
+   * @param message the message's bytes, valid only during the call
+   */
+  void onMessage(int slot, int senderRefutation, WireReader message);
+
+  /** Reports that the link to {@code slot} has stalled, then at most once a second while it is. */
+  void onStalled(int slot);
+}
