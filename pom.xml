@@ -13,6 +13,7 @@
 
   <modules>
     <module>kinetra-core</module>
+    <module>kinetra-config</module>
     <module>kinetra-verify</module>
     <module>kinetra-sim</module>
     <module>kinetra-node</module>
@@ -27,6 +28,7 @@
   <dependencyManagement>
     <dependencies>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-core</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-config</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId><version>${project.version}</version></dependency>
@@ -35,7 +37,7 @@
       <dependency><groupId>org.jctools</groupId><artifactId>jctools-core</artifactId><version>4.0.7</version></dependency>
       <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
       <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><version>2.23.0</version></dependency>
-      <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId><version>2.23.0</version></dependency>
+      <dependency><groupId>org.yaml</groupId><artifactId>snakeyaml</artifactId><version>2.7</version></dependency>
       <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId><version>2.2.2</version></dependency>
       <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId><version>1.6.0-1</version></dependency>
       <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId><version>2.0.20</version></dependency>

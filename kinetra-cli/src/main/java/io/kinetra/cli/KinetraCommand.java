@@ -1,0 +1,82 @@
+package io.kinetra.cli;
+
+import io.kinetra.config.BadInputException;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * The entry point. A subcommand returns an {@link ExitStatus}, throws {@link BadInputException} on
+ * bad input, and prints through its {@code CommandLine}'s writers, so that tests can capture it.
+ */
+@Command(
+    name = "kinetra",
+    description = "An actor cluster for game backends with one owner per name.",
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class KinetraCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Show this help and exit.")
+  boolean isHelpRequested;
+
+  public static void main(String[] arguments) {
+    System.exit(execute(createWriter(System.out), createWriter(System.err), arguments));
+  }
+
+  /** Runs one command line and returns its exit status. */
+  public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
+    try {
+      return new CommandLine(new KinetraCommand())
+          .setOut(out)
+          .setErr(err)
+          .setCaseInsensitiveEnumValuesAllowed(true)
+          .setExpandAtFiles(false)
+          .setParameterExceptionHandler((failure, unused) -> reportUsageError(failure))
+          .setExecutionExceptionHandler((failure, command, unused) -> reportFailure(failure, err))
+          .execute(arguments);
+    } finally {
+      out.flush();
+      err.flush();
+    }
+  }
+
+  private static PrintWriter createWriter(PrintStream stream) {
+    return new PrintWriter(new OutputStreamWriter(stream, StandardCharsets.UTF_8), true);
+  }
+
+  private static int reportUsageError(CommandLine.ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    command
+        .getErr()
+        .println(
+            "kinetra: "
+                + failure.getMessage()
+                + " (see '"
+                + command.getCommandSpec().qualifiedName()
+                + " --help')");
+    return ExitStatus.BAD_INPUT;
+  }
+
+  private static int reportFailure(Exception failure, PrintWriter err) {
+    if (failure instanceof BadInputException) {
+      err.println("kinetra: " + failure.getMessage());
+      return ExitStatus.BAD_INPUT;
+    }
+    if (failure instanceof IOException || failure instanceof UncheckedIOException) {
+      err.println("kinetra: " + failure);
+    } else {
+      failure.printStackTrace(err);
+    }
+    return ExitStatus.FAILURE;
+  }
+}

@@ -1,0 +1,2 @@
+/** The {@code kinetra} command and its subcommands. */
+package io.kinetra.cli;

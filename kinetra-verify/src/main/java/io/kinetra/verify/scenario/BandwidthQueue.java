@@ -1,0 +1,27 @@
+package io.kinetra.verify.scenario;
+
+/** A first-in, first-out queue in front of a link of limited bandwidth, which drops at its tail. */
+public final class BandwidthQueue {
+  /** The result of {@link #enqueue} when the queue is full. */
+  public static final long DROPPED = Long.MIN_VALUE;
+
+  private static final double BIT_NANOS_PER_BYTE = 8e9;
+
+  private final long capacityBytes;
+  private long idleAtNanos = Long.MIN_VALUE;
+
+  public BandwidthQueue(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns the time at which the datagram has been transmitted, or {@link #DROPPED}. */
+  public long enqueue(long nowNanos, int sizeBytes, long bitsPerSecond) {
+    double nanosPerByte = BIT_NANOS_PER_BYTE / bitsPerSecond;
+    long startNanos = Math.max(nowNanos, idleAtNanos);
+    if (startNanos - nowNanos > Math.max(0, capacityBytes - sizeBytes) * nanosPerByte) {
+      return DROPPED;
+    }
+    idleAtNanos = startNanos + (long) (sizeBytes * nanosPerByte);
+    return idleAtNanos;
+  }
+}

@@ -1,0 +1,145 @@
+package io.kinetra.verify.scenario;
+
+import java.util.List;
+
+/** What a fault does: a condition holds for a period, and an action happens at an instant. */
+public sealed interface FaultEffect {
+  /** Returns the scenario's {@code type}. */
+  String getType();
+
+  /** Returns whether this is a condition. */
+  default boolean isCondition() {
+    return true;
+  }
+
+  /** A condition on the datagrams from one set of nodes to another. */
+  sealed interface Directed extends FaultEffect {
+    Selection from();
+
+    Selection to();
+  }
+
+  /** An effect on the selected nodes' processes. */
+  sealed interface OnNodes extends FaultEffect {
+    Selection nodes();
+  }
+
+  /**
+   * Drops datagrams of at least {@code minSizeBytes}.
+   *
+   * @param meanBurstLength the mean run of consecutive losses on a link; 1 means independent loss
+   */
+  record Loss(double rate, double meanBurstLength, int minSizeBytes, Selection from, Selection to)
+      implements Directed {
+    @Override
+    public String getType() {
+      return "loss";
+    }
+  }
+
+  /** Adds {@code latencyNanos} and a uniform delay below {@code jitterNanos}. */
+  record Delay(long latencyNanos, long jitterNanos, Selection from, Selection to)
+      implements Directed {
+    @Override
+    public String getType() {
+      return "delay";
+    }
+  }
+
+  record Duplicate(double rate, Selection from, Selection to) implements Directed {
+    @Override
+    public String getType() {
+      return "duplicate";
+    }
+  }
+
+  record Corrupt(double rate, Selection from, Selection to) implements Directed {
+    @Override
+    public String getType() {
+      return "corrupt";
+    }
+  }
+
+  /** Limits each machine. */
+  record Bandwidth(long bitsPerSecond) implements FaultEffect {
+    @Override
+    public String getType() {
+      return "bandwidth";
+    }
+  }
+
+  /** Separates the groups from each other; a node in no group reaches all. */
+  record Partition(List<Selection> groups) implements FaultEffect {
+    @Override
+    public String getType() {
+      return "partition";
+    }
+  }
+
+  record Pause(Selection nodes, long lengthNanos) implements OnNodes {
+    @Override
+    public String getType() {
+      return "pause";
+    }
+
+    @Override
+    public boolean isCondition() {
+      return false;
+    }
+  }
+
+  /** Multiplies CPU cost. */
+  record Slow(Selection nodes, double factor) implements OnNodes {
+    @Override
+    public String getType() {
+      return "slow";
+    }
+  }
+
+  /** Kills processes; {@code restartAfterNanos} may be {@link Fault#UNBOUNDED}. */
+  record Crash(Selection nodes, long restartAfterNanos, DiskState disk) implements OnNodes {
+    @Override
+    public String getType() {
+      return "crash";
+    }
+
+    @Override
+    public boolean isCondition() {
+      return false;
+    }
+  }
+
+  /** Stops processes gracefully; {@code restartAfterNanos} may be {@link Fault#UNBOUNDED}. */
+  record Leave(Selection nodes, long restartAfterNanos) implements OnNodes {
+    @Override
+    public String getType() {
+      return "leave";
+    }
+
+    @Override
+    public boolean isCondition() {
+      return false;
+    }
+  }
+
+  /** Steps the wall clock. */
+  record ClockStep(Selection nodes, long stepNanos) implements OnNodes {
+    @Override
+    public String getType() {
+      return "clock";
+    }
+
+    @Override
+    public boolean isCondition() {
+      return false;
+    }
+  }
+
+  /** Changes the rate of the monotonic and wall clocks. */
+  record ClockDrift(Selection nodes, int driftPpm) implements OnNodes {
+    @Override
+    public String getType() {
+      return "clock";
+    }
+  }
+}
