@@ -1,0 +1,27 @@
+package io.kinetra.verify.trace;
+
+/** The kinds of trace records. The ordinal is the stored type code, so new types go last. */
+public enum EventType {
+  PROCESS,
+  FAULT,
+  MEMBER,
+  VIEW,
+  LEASE,
+  ACTOR,
+  LOOKUP,
+  HANDLED,
+  REQUEST,
+  DATAGRAM,
+  /** A boundary of the measured interval. */
+  PHASE,
+  /** The start or end of a network or node impairment: the checkers' ground truth. */
+  CONDITION,
+  /** The round trip of an acknowledged probe. */
+  PROBE,
+  /** A change in a node's route cache. */
+  ROUTE,
+  /** An interval in which events of a node are missing. */
+  GAP,
+  /** A remark about a node, such as an application failure or a replay divergence. */
+  NOTE
+}

@@ -1,0 +1,221 @@
+package io.kinetra.verify.trace;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.core.view.View;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the events of one loop of one process to a stream. All times that it takes are on the
+ * node's clock. The workload reports requests here too, on the data loop's instance.
+ */
+public final class NodeTrace implements EventSink {
+  private static final int MAX_NOTE_LENGTH = 1_000;
+
+  private final TraceWriter writer;
+  private final int node;
+  private final Channel channel;
+  private final NodeAddresses addresses;
+  private final LongUnaryOperator toRunTime;
+
+  /**
+   * Creates the adapter.
+   *
+   * @param toRunTime converts a reading of this process's clock to run time
+   */
+  public NodeTrace(
+      TraceWriter writer, int node, Channel channel, NodeAddresses addresses,
+      LongUnaryOperator toRunTime) {
+    this.writer = writer;
+    this.node = node;
+    this.channel = channel;
+    this.addresses = addresses;
+    this.toRunTime = toRunTime;
+  }
+
+  public int getNode() {
+    return node;
+  }
+
+  /**
+   * Records a handler invocation.
+   *
+   * @param sequence the sender's number for the message; see {@link Sequences}
+   * @param counter the number of messages that the activation has handled, this one included
+   */
+  public void recordHandled(long nowNanos, int sender, long sequence, long fencingToken, long counter) {
+    WireWriter body = begin(EventType.HANDLED, nowNanos);
+    body.writeVarLong(sender).writeVarLong(sequence).writeLong(fencingToken).writeVarLong(counter);
+    writer.commit();
+  }
+
+  /**
+   * Records the end of a request.
+   *
+   * @param scheduledNanos when the open-loop schedule had it due
+   * @param startNanos when it was passed to {@code ask}
+   * @param counter the counter in the reply; ignored unless {@code outcome} is {@code Ok}
+   */
+  public void recordRequest(
+      long nowNanos, long sequence, long nameId, long scheduledNanos, long startNanos,
+      Outcome<?> outcome, long counter) {
+    WireWriter body = beginRequest(nowNanos, sequence, nameId, scheduledNanos, startNanos);
+    if (outcome instanceof Outcome.Ok<?> ok) {
+      body.writeByte(RequestResult.OK.ordinal()).writeVarLong(addresses.findIndex(ok.host()) + 1L);
+      body.writeLong(ok.fencingToken()).writeVarLong(counter);
+    } else {
+      writeFailure(body, outcome);
+    }
+    writer.commit();
+  }
+
+  /** Records a one-way message with the result of {@code tell}. It consumes a sequence too. */
+  public void recordTell(long nowNanos, long sequence, long nameId, boolean isAccepted) {
+    WireWriter body = beginRequest(nowNanos, sequence, nameId, nowNanos, nowNanos);
+    body.writeByte(RequestResult.SENT.ordinal()).writeBoolean(isAccepted);
+    writer.commit();
+  }
+
+  /** Records the end of a lookup, which consumes no sequence. */
+  public void recordLookup(long nowNanos, long nameId, long startNanos, Outcome<Owner> outcome) {
+    WireWriter body = begin(EventType.LOOKUP, nowNanos);
+    body.writeVarLong(nameId + 1);
+    body.writeSignedVarLong(writer.getLastNanos() - toRunTime.applyAsLong(startNanos));
+    if (outcome instanceof Outcome.Ok<Owner> ok) {
+      Owner owner = ok.value();
+      body.writeByte(RequestResult.OK.ordinal());
+      body.writeVarLong(addresses.findIndex(owner.host()) + 1L).writeLong(owner.fencingToken());
+      body.writeVarLong(owner.generation()).writeVarLong(owner.refutation());
+    } else {
+      writeFailure(body, outcome);
+    }
+    writer.commit();
+  }
+
+  @Override
+  public void onMember(
+      long nowNanos, long member, int generation, int refutation, MemberStatus status,
+      MemberCause cause, long reporter) {
+    WireWriter body = begin(EventType.MEMBER, nowNanos);
+    writeAddress(body, member).writeVarLong(generation).writeVarLong(refutation);
+    writeAddress(body.writeByte(status.ordinal()).writeByte(cause.ordinal()), reporter);
+    writer.commit();
+  }
+
+  @Override
+  public void onView(long nowNanos, View previous, View view) {
+    WireWriter body = begin(EventType.VIEW, nowNanos);
+    body.writeLong(view.getId()).writeVarLong(view.getNumber()).writeVarLong(view.getMemberCount());
+    body.writeBoolean(previous.getMemberCount() == 0).writeLong(previous.getId());
+    writeDifference(body, previous, view);
+    writeDifference(body, view, previous);
+    writer.commit();
+  }
+
+  @Override
+  public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
+    WireWriter body = begin(EventType.LEASE, nowNanos).writeVarLong(viewNumber);
+    body.writeSignedVarLong(toRunTime.applyAsLong(expiryNanos) - writer.getLastNanos());
+    writer.commit();
+  }
+
+  @Override
+  public void onActor(
+      long nowNanos, String kindName, ActorKey key, long fencingToken, int generation,
+      ActorEvent event, @Nullable StopReason stopReason) {
+    WireWriter body = begin(EventType.ACTOR, nowNanos);
+    writeName(body, key).writeLong(fencingToken).writeVarLong(generation);
+    body.writeByte(event.ordinal()).writeByte(stopReason == null ? 0 : stopReason.ordinal() + 1);
+    writer.commit();
+  }
+
+  @Override
+  public void onRoute(long nowNanos, ActorKey key, long host) {
+    writeAddress(writeName(begin(EventType.ROUTE, nowNanos), key), host);
+    writer.commit();
+  }
+
+  @Override
+  public void onProbe(long nowNanos, long member, long roundTripNanos) {
+    writeAddress(begin(EventType.PROBE, nowNanos), member).writeVarLong(roundTripNanos);
+    writer.commit();
+  }
+
+  @Override
+  public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
+    // An exception's message can differ between JDKs, so only its class enters the trace.
+    String text = subject + " threw " + failure.getClass().getName();
+    writer.recordNote(
+        toRunTime.applyAsLong(nowNanos), node,
+        text.substring(0, Math.min(text.length(), MAX_NOTE_LENGTH)));
+  }
+
+  @Override
+  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+    boolean hasReachedLoop =
+        reason != RejectReason.UNAUTHENTICATED && reason != RejectReason.REPLAYED;
+    if (!hasReachedLoop || !writer.tryRejectDelivery(node, reason)) {
+      int from = addresses.findIndex(source);
+      writer.recordRejected(
+          toRunTime.applyAsLong(nowNanos), reason, channel, from, node, new byte[0], 0, 0);
+    }
+  }
+
+  private WireWriter begin(EventType type, long nowNanos) {
+    return writer.begin(type, toRunTime.applyAsLong(nowNanos), node);
+  }
+
+  private WireWriter beginRequest(
+      long nowNanos, long sequence, long nameId, long scheduledNanos, long startNanos) {
+    WireWriter body = begin(EventType.REQUEST, nowNanos).writeVarLong(sequence);
+    body.writeVarLong(nameId + 1);
+    body.writeSignedVarLong(writer.getLastNanos() - toRunTime.applyAsLong(startNanos));
+    return body.writeSignedVarLong(startNanos - scheduledNanos);
+  }
+
+  private static void writeFailure(WireWriter body, Outcome<?> outcome) {
+    if (outcome instanceof Outcome.Refused<?> refused) {
+      body.writeByte(RequestResult.REFUSED.ordinal()).writeByte(refused.reason().ordinal());
+    } else {
+      body.writeByte(RequestResult.UNKNOWN.ordinal());
+    }
+  }
+
+  private WireWriter writeAddress(WireWriter body, long address) {
+    return body.writeVarLong(addresses.findIndex(address) + 1L);
+  }
+
+  /** Writes a workload name as its id plus 1, and any other as 0, the key's hash and the text. */
+  private static WireWriter writeName(WireWriter body, ActorKey key) {
+    String name = key.getName();
+    long nameId =
+        key.getKindId() == ActorKey.computeKindId(WorkloadNames.KIND_NAME)
+            ? WorkloadNames.parse(name)
+            : WorkloadNames.NO_ID;
+    body.writeVarLong(nameId + 1);
+    return nameId == WorkloadNames.NO_ID ? body.writeLong(key.getHash()).writeString(name) : body;
+  }
+
+  /** Writes the generation and node of each member that only {@code included} has, then 0. */
+  private void writeDifference(WireWriter body, View excluded, View included) {
+    for (int slot = 0; slot < included.getSlotCount(); slot++) {
+      int generation = included.getGeneration(slot);
+      if (generation != 0
+          && (generation != excluded.getGeneration(slot)
+              || included.getAddress(slot) != excluded.getAddress(slot))) {
+        writeAddress(body.writeVarLong(generation), included.getAddress(slot));
+      }
+    }
+    body.writeByte(0);
+  }
+}

@@ -1,0 +1,108 @@
+package io.kinetra.verify.trace;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.kinetra.core.view.View;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The layout of a run's output: {@code manifest.json}, and under {@code trace/} one {@code .ktr}
+ * file per stream, with a {@code .tail} file beside it if its writer did not close it.
+ */
+public record RunDirectory(Path path) {
+  private static final String STREAM_SUFFIX = ".ktr";
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .build();
+
+  /** Creates the directory with its manifest, and removes the trace of an earlier run from it. */
+  public static RunDirectory create(Path path, RunManifest manifest) throws IOException {
+    RunDirectory directory = new RunDirectory(path);
+    Files.createDirectories(directory.getTracePath());
+    if (Files.exists(directory.getManifestPath())) {
+      for (String streamName : directory.listStreamNames()) {
+        Files.delete(directory.getStreamPath(streamName));
+        Files.deleteIfExists(directory.getTailPath(streamName));
+      }
+    }
+    Files.deleteIfExists(directory.getHistoryPath());
+    directory.writeManifest(manifest);
+    return directory;
+  }
+
+  /** Replaces the manifest atomically. */
+  public void writeManifest(RunManifest manifest) throws IOException {
+    Path temporary = path.resolve("manifest.json.tmp");
+    MAPPER.writeValue(temporary.toFile(), manifest);
+    Files.move(temporary, getManifestPath(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Reads the manifest; throws {@link BadInputException} unless this is a run of a known format. */
+  public RunManifest readManifest() throws IOException {
+    if (!Files.isRegularFile(getManifestPath()) || !Files.isDirectory(getTracePath())) {
+      throw new BadInputException(
+          path + " is not the output directory of a run: manifest.json or trace/ is missing");
+    }
+    RunManifest manifest;
+    try {
+      manifest = MAPPER.readValue(getManifestPath().toFile(), RunManifest.class);
+    } catch (JsonProcessingException e) {
+      throw new BadInputException(getManifestPath() + " is malformed: " + e.getOriginalMessage());
+    }
+    int version = manifest == null ? 0 : manifest.formatVersion();
+    if (manifest == null || version != RunManifest.FORMAT_VERSION) {
+      throw new BadInputException(
+          getManifestPath() + ": format_version=" + version + " must be " + RunManifest.FORMAT_VERSION);
+    }
+    if (manifest.nodeCount() < 1 || manifest.nodeCount() > View.MAX_SLOT_COUNT) {
+      throw new BadInputException(
+          getManifestPath() + ": node_count=" + manifest.nodeCount() + " must be between 1 and " + View.MAX_SLOT_COUNT);
+    }
+    return manifest;
+  }
+
+  /** Returns the streams in the order in which they are hashed and their simultaneous events sort. */
+  public List<String> listStreamNames() throws IOException {
+    try (Stream<Path> files = Files.list(getTracePath())) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> name.endsWith(STREAM_SUFFIX))
+          .map(name -> name.substring(0, name.length() - STREAM_SUFFIX.length()))
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Returns the file of the derived index that the viewer and {@code trace explain} read. */
+  public Path getHistoryPath() {
+    return getTracePath().resolve("history.index");
+  }
+
+  Path getStreamPath(String streamName) {
+    return getTracePath().resolve(streamName + STREAM_SUFFIX);
+  }
+
+  Path getTailPath(String streamName) {
+    return getTracePath().resolve(streamName + ".tail");
+  }
+
+  private Path getTracePath() {
+    return path.resolve("trace");
+  }
+
+  private Path getManifestPath() {
+    return path.resolve("manifest.json");
+  }
+}
