@@ -21,6 +21,9 @@ public interface EventSink {
   default void onMember(long nowNanos, long member, int generation, int refutation,
       MemberStatus status, MemberCause cause, long reporter) {}
 
+  /** Reports that {@code peer} acknowledged a probe. */
+  default void onProbe(long nowNanos, long peer, long roundTripNanos) {}
+
   /** Reports an installed view; {@code previous} is {@link View#EMPTY} for a process's first one. */
   default void onView(long nowNanos, View previous, View view) {}
 
