@@ -8,7 +8,7 @@ public interface LinkListener {
    * Handles one message, once and in its sender's order. It may call {@link LinkLayer#send} and
    * must not throw.
    *
-   * @param senderRefutation the highest refutation number seen on the link
+   * @param senderRefutation the refutation number in the datagram that made the message deliverable
    * @param message the message's bytes, valid only during the call
    */
   void onMessage(int slot, int senderRefutation, WireReader message);

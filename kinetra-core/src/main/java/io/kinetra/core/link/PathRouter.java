@@ -1,0 +1,132 @@
+package io.kinetra.core.link;
+
+import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.transport.Transport;
+import io.kinetra.core.view.View;
+
+/**
+ * Writes envelopes and chooses between the direct path and a path through a third member.
+ *
+ * <p>A stalled link sends each probe both directly and through a random relay. Both ends adopt a
+ * relay that delivers, and each returns to the direct path when that carries a full-size datagram in
+ * both directions. Relays keep no state, and the ends apply every admission check to each other.
+ */
+final class PathRouter {
+  private static final long PATH_PROBE_INTERVAL_NANOS = 1_000_000_000L;
+  private static final int MAX_RELAY_CANDIDATE_COUNT = 32;
+
+  private final LinkTable table;
+  private final Transport transport;
+  private final SeededRandom random;
+  private final boolean isRelayEnabled;
+  private final WireWriter streamWriter = new WireWriter(Transport.MAX_DATAGRAM_LENGTH);
+  private final WireWriter routingWriter = new WireWriter(0);
+
+  PathRouter(LinkTable table, Transport transport, SeededRandom random, boolean isRelayEnabled) {
+    this.table = table;
+    this.transport = transport;
+    this.random = random;
+    this.isRelayEnabled = isRelayEnabled;
+  }
+
+  /** Returns the writer, after the envelope, whose content {@link #sendStream} sends. */
+  WireWriter beginStream(Link link) {
+    return writeEnvelope(streamWriter, link.slot, DatagramKind.STREAM);
+  }
+
+  void sendStream(long nowNanos, Link link, boolean isProbe) {
+    if (isProbe && link.isStalled) {
+      link.detour = null;
+      transmit(link.slot, streamWriter);
+      int relaySlot = chooseRelay(link);
+      if (relaySlot >= 0) {
+        sendStreamThrough(relaySlot, link);
+      }
+      return;
+    }
+    Link.Detour detour = link.detour;
+    if (detour == null || !table.getState().view().isOccupied(detour.relaySlot)) {
+      transmit(link.slot, streamWriter);
+      return;
+    }
+    sendStreamThrough(detour.relaySlot, link);
+    if (nowNanos >= detour.nextPathProbeNanos) {
+      detour.nextPathProbeNanos = nowNanos + PATH_PROBE_INTERVAL_NANOS;
+      sendPadded(link.slot, DatagramKind.PATH_PROBE);
+    }
+  }
+
+  /** Makes {@code link} send through the member in {@code relaySlot}. */
+  static void adoptRelay(Link link, int relaySlot) {
+    if (link.detour == null) {
+      link.detour = new Link.Detour();
+    }
+    link.detour.relaySlot = relaySlot;
+  }
+
+  /** Passes the rest of {@code reader} from the member at {@code origin} to {@code destinationSlot}. */
+  void forward(long origin, int destinationSlot, WireReader reader) {
+    writeEnvelope(routingWriter, destinationSlot, DatagramKind.FORWARDED).writeLong(origin);
+    routingWriter.writeRawBytes(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
+    table.counters.forwardedDatagramCount++;
+    transmit(destinationSlot, routingWriter);
+  }
+
+  /** Sends a datagram of the maximum length, since a path may lose only large ones. */
+  void sendPadded(int slot, DatagramKind kind) {
+    writeEnvelope(routingWriter, slot, kind);
+    while (routingWriter.getLength() < Transport.MAX_DATAGRAM_LENGTH) {
+      routingWriter.writeByte(0);
+    }
+    transmit(slot, routingWriter);
+  }
+
+  private void sendStreamThrough(int relaySlot, Link link) {
+    writeEnvelope(routingWriter, relaySlot, DatagramKind.FORWARD);
+    routingWriter.writeLong(table.getState().view().getAddress(link.slot));
+    routingWriter.writeRawBytes(streamWriter.getBuffer(), 0, streamWriter.getLength());
+    transmit(relaySlot, routingWriter);
+  }
+
+  /** Returns the slot of a random member that is directly reachable as far as known, or -1. */
+  private int chooseRelay(Link link) {
+    ClusterState state = table.getState();
+    // The failure detector has already tried indirect paths to a peer that it marks dead.
+    if (!isRelayEnabled || state.isDead(link.slot, link.peerRefutation)) {
+      return -1;
+    }
+    int slotCount = state.view().getSlotCount();
+    int firstSlot = random.nextInt(slotCount);
+    for (int i = 0; i < Math.min(slotCount, MAX_RELAY_CANDIDATE_COUNT); i++) {
+      int slot = (firstSlot + i) % slotCount;
+      if (slot != state.selfSlot() && state.view().isOccupied(slot) && isReachable(slot)) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
+  private boolean isReachable(int slot) {
+    Link link = table.findLink(slot);
+    if (link == null) {
+      return !table.getState().isDead(slot, 0);
+    }
+    return !link.isStalled && link.detour == null && !table.getState().isDead(slot, link.peerRefutation);
+  }
+
+  private WireWriter writeEnvelope(WireWriter writer, int slot, DatagramKind kind) {
+    ClusterState state = table.getState();
+    DatagramHeader.write(writer.clear(), state.clusterId(), state.generation(), state.refutation());
+    return writer.writeVarLong(state.view().getGeneration(slot)).writeByte(DatagramKind.ALL.indexOf(kind));
+  }
+
+  private void transmit(int slot, WireWriter writer) {
+    View view = table.getState().view();
+    table.counters.sentDatagramCount++;
+    transport.send(view.getAddress(slot), writer.getBuffer(), 0, writer.getLength());
+  }
+}
