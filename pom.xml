@@ -23,6 +23,10 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <checks.directory>${maven.multiModuleProjectDirectory}/config</checks.directory>
+    <!-- Enum ordinals are wire codes, records hold byte arrays without being compared, loops compare
+         objects by identity, bit fields are packed without parentheses, and a comment may consist of tags only. -->
+    <errorprone.disabled>-Xep:EnumOrdinal:OFF -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:MissingSummary:OFF -Xep:ImmutableEnumChecker:OFF -Xep:OperatorPrecedence:OFF -Xep:InvalidParam:OFF -Xep:AddressSelection:OFF -Xep:DoNotCallSuggester:OFF</errorprone.disabled>
   </properties>
 
   <dependencyManagement>
@@ -42,6 +46,7 @@
       <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId><version>1.6.0-1</version></dependency>
       <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId><version>2.0.20</version></dependency>
       <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><version>2.0.20</version></dependency>
+      <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
       <dependency><groupId>io.netty</groupId><artifactId>netty-bom</artifactId><version>4.2.21.Final</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>org.junit</groupId><artifactId>junit-bom</artifactId><version>5.13.4</version><type>pom</type><scope>import</scope></dependency>
     </dependencies>
@@ -61,7 +66,116 @@
         <plugin><artifactId>maven-resources-plugin</artifactId><version>3.5.0</version></plugin>
         <plugin><artifactId>maven-jar-plugin</artifactId><version>3.5.1</version></plugin>
         <plugin><artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version></plugin>
+        <plugin><artifactId>maven-dependency-plugin</artifactId><version>3.11.0</version></plugin>
+        <plugin>
+          <groupId>com.diffplug.spotless</groupId>
+          <artifactId>spotless-maven-plugin</artifactId>
+          <version>3.11.0</version>
+          <configuration>
+            <java><googleJavaFormat><version>1.28.0</version></googleJavaFormat></java>
+          </configuration>
+        </plugin>
       </plugins>
     </pluginManagement>
   </build>
+
+  <profiles>
+    <!-- The static checks, which `./kinetra test` and `./kinetra lint` turn on. -->
+    <profile>
+      <id>checks</id>
+      <build>
+        <!-- Classes that a plain build compiled must not count as already checked. -->
+        <directory>${project.basedir}/target/checks</directory>
+        <plugins>
+          <plugin>
+            <groupId>com.diffplug.spotless</groupId>
+            <artifactId>spotless-maven-plugin</artifactId>
+            <executions>
+              <execution><phase>process-test-classes</phase><goals><goal>check</goal></goals></execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-checkstyle-plugin</artifactId>
+            <version>3.6.0</version>
+            <dependencies>
+              <dependency><groupId>com.puppycrawl.tools</groupId><artifactId>checkstyle</artifactId><version>12.3.1</version></dependency>
+            </dependencies>
+            <configuration>
+              <configLocation>${checks.directory}/checkstyle.xml</configLocation>
+              <includeTestSourceDirectory>true</includeTestSourceDirectory>
+              <includeResources>false</includeResources>
+              <includeTestResources>false</includeTestResources>
+              <sourceDirectories><directory>${project.build.sourceDirectory}</directory></sourceDirectories>
+              <consoleOutput>true</consoleOutput>
+              <logViolationsToConsole>false</logViolationsToConsole>
+            </configuration>
+            <executions>
+              <execution><phase>process-test-classes</phase><goals><goal>check</goal></goals></execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-compile</id>
+                <configuration>
+                  <failOnWarning>true</failOnWarning>
+                  <compilerArgs>
+                    <arg>-Xlint:deprecation,fallthrough,rawtypes,unchecked</arg>
+                    <arg>-XDcompilePolicy=simple</arg>
+                    <arg>--should-stop=ifError=FLOW</arg>
+                    <arg>-Xplugin:ErrorProne -Xep:NullAway:WARN -XepOpt:NullAway:AnnotatedPackages=io.kinetra -XepExcludedPaths:.*/generated-sources/.* ${errorprone.disabled}</arg>
+                  </compilerArgs>
+                  <annotationProcessorPaths combine.children="append">
+                    <path><groupId>com.google.errorprone</groupId><artifactId>error_prone_core</artifactId><version>2.42.0</version></path>
+                    <path><groupId>com.uber.nullaway</groupId><artifactId>nullaway</artifactId><version>0.14.4</version></path>
+                  </annotationProcessorPaths>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>de.thetaphi</groupId>
+            <artifactId>forbiddenapis</artifactId>
+            <version>3.11</version>
+            <configuration>
+              <bundledSignatures><bundledSignature>jdk-unsafe</bundledSignature></bundledSignatures>
+              <failOnMissingClasses>false</failOnMissingClasses>
+            </configuration>
+            <executions>
+              <execution><id>default-locale-and-charset</id><goals><goal>check</goal></goals><phase>process-classes</phase></execution>
+              <execution>
+                <id>determinism</id>
+                <goals><goal>check</goal></goals>
+                <phase>process-classes</phase>
+                <configuration>
+                  <signaturesFiles><file>${checks.directory}/forbidden-apis/determinism.txt</file></signaturesFiles>
+                  <includes>
+                    <include>io/kinetra/api/**/*.class</include>
+                    <include>io/kinetra/core/**/*.class</include>
+                    <include>io/kinetra/verify/**/*.class</include>
+                    <include>io/kinetra/sim/**/*.class</include>
+                  </includes>
+                </configuration>
+              </execution>
+              <execution>
+                <id>sans-io</id>
+                <goals><goal>check</goal></goals>
+                <phase>process-classes</phase>
+                <configuration>
+                  <signaturesFiles><file>${checks.directory}/forbidden-apis/sans-io.txt</file></signaturesFiles>
+                  <includes>
+                    <include>io/kinetra/api/**/*.class</include>
+                    <include>io/kinetra/core/**/*.class</include>
+                    <include>io/kinetra/verify/scenario/**/*.class</include>
+                    <include>io/kinetra/verify/workload/**/*.class</include>
+                  </includes>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
