@@ -18,9 +18,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "kinetra",
     description = "An actor cluster for game backends with one owner per name.",
-    subcommands = {
-      CommandLine.HelpCommand.class,
-    })
+    subcommands = {})
 public final class KinetraCommand {
   @Option(
       names = {"-h", "--help"},

@@ -16,12 +16,20 @@ public final class BandwidthQueue {
 
   /** Returns the time at which the datagram has been transmitted, or {@link #DROPPED}. */
   public long enqueue(long nowNanos, int sizeBytes, long bitsPerSecond) {
+    long departureNanos =
+        computeDepartureNanos(nowNanos, idleAtNanos, sizeBytes, bitsPerSecond, capacityBytes);
+    idleAtNanos = Math.max(idleAtNanos, departureNanos);
+    return departureNanos;
+  }
+
+  /** Like {@link #enqueue}, for a queue whose last datagram departs at {@code idleAtNanos}. */
+  public static long computeDepartureNanos(
+      long nowNanos, long idleAtNanos, int sizeBytes, long bitsPerSecond, long capacityBytes) {
     double nanosPerByte = BIT_NANOS_PER_BYTE / bitsPerSecond;
     long startNanos = Math.max(nowNanos, idleAtNanos);
     if (startNanos - nowNanos > Math.max(0, capacityBytes - sizeBytes) * nanosPerByte) {
       return DROPPED;
     }
-    idleAtNanos = startNanos + (long) (sizeBytes * nanosPerByte);
-    return idleAtNanos;
+    return startNanos + (long) (sizeBytes * nanosPerByte);
   }
 }

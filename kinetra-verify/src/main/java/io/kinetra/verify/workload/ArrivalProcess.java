@@ -1,0 +1,87 @@
+package io.kinetra.verify.workload;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.core.random.SeededRandom;
+import java.util.function.LongConsumer;
+
+/**
+ * Runs an action at a fixed mean rate, whatever becomes of earlier ones. Each period has one
+ * arrival at a random offset, so the rate is exact and nodes do not send in step. A late arrival
+ * keeps its scheduled time, so that its latency includes the lateness.
+ */
+final class ArrivalProcess implements Runnable {
+  /** Older arrivals are skipped: a resumed process must not send a whole pause's load at once. */
+  static final long MAX_LATENESS_NANOS = 250_000_000;
+
+  /** Arrivals closer together than this share one timer. */
+  private static final long MIN_TIMER_INTERVAL_NANOS = 100_000;
+
+  /** A backlog is sent in parts, between which the loop reads its socket. */
+  private static final int MAX_BATCH_SIZE = 512;
+
+  private final ActorSystem system;
+  private final SeededRandom random;
+  private final double periodNanos;
+  private final long originNanos;
+  private final long endNanos;
+  private final LongConsumer action;
+  private long periodIndex;
+  private long dueNanos;
+
+  /** All times are on the node's clock; {@code action} receives each arrival's scheduled time. */
+  ArrivalProcess(
+      ActorSystem system,
+      SeededRandom random,
+      double ratePerSecond,
+      long originNanos,
+      long endNanos,
+      LongConsumer action) {
+    this.system = system;
+    this.random = random;
+    this.periodNanos = 1e9 / ratePerSecond;
+    this.originNanos = originNanos;
+    this.endNanos = endNanos;
+    this.action = action;
+  }
+
+  void start() {
+    long nowNanos = system.getNanoTime();
+    skipUntil(Math.max(nowNanos, originNanos));
+    scheduleTimer(nowNanos, 0);
+  }
+
+  @Override
+  public void run() {
+    long nowNanos = system.getNanoTime();
+    if (nowNanos - dueNanos > MAX_LATENESS_NANOS) {
+      skipUntil(nowNanos);
+    }
+    for (int count = 0; dueNanos <= nowNanos && dueNanos < endNanos; count++) {
+      if (count == MAX_BATCH_SIZE) {
+        system.schedule(1, this);
+        return;
+      }
+      action.accept(dueNanos);
+      advance();
+    }
+    scheduleTimer(nowNanos, MIN_TIMER_INTERVAL_NANOS);
+  }
+
+  private void skipUntil(long timeNanos) {
+    periodIndex = (long) ((timeNanos - originNanos) / periodNanos);
+    do {
+      advance();
+    } while (dueNanos < timeNanos && dueNanos < endNanos);
+  }
+
+  private void advance() {
+    double offsetNanos = (periodIndex++ + random.nextDouble()) * periodNanos;
+    dueNanos = offsetNanos < endNanos - originNanos ? originNanos + (long) offsetNanos : endNanos;
+  }
+
+  private void scheduleTimer(long nowNanos, long minDelayNanos) {
+    if (dueNanos < endNanos) {
+      system.schedule(Math.max(minDelayNanos, dueNanos - nowNanos), this);
+    }
+  }
+}

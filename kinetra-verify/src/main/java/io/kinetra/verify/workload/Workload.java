@@ -1,0 +1,102 @@
+package io.kinetra.verify.workload;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Application;
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.WorkloadSpec;
+import io.kinetra.verify.trace.NodeTrace;
+
+/**
+ * The load that one process generates, and the session actors that it hosts. Instances share no
+ * state. Apart from {@link #configure}, every method must be called on the data loop.
+ */
+public final class Workload implements Application {
+  private static final long STREAM_LABEL = 0x6C6F6164L;
+
+  private enum Stream {
+    REQUESTS,
+    LOOKUPS,
+    FAN_OUT
+  }
+
+  private final Scenario scenario;
+  private final long processSeed;
+  private final Sessions sessions;
+  private final NameRegistrar registrar;
+
+  /**
+   * Creates the workload of one process.
+   *
+   * @param processIndex the number of earlier processes of this node
+   * @param trace the trace of the process's data loop
+   */
+  public Workload(Scenario scenario, int node, int processIndex, NodeTrace trace) {
+    this.scenario = scenario;
+    this.processSeed =
+        SeededRandom.deriveSeed(
+            SeededRandom.deriveSeed(scenario.seed(), STREAM_LABEL),
+            (long) processIndex << 32 | node);
+    this.sessions = new Sessions(scenario, node, processIndex, trace, createRandom(Stream.FAN_OUT));
+    this.registrar =
+        new NameRegistrar(
+            sessions, node, scenario.cluster().nodeCount(), scenario.workload().localShare());
+  }
+
+  @Override
+  public void configure(ApplicationBuilder builder) {
+    builder.addKind(sessions.getKind());
+  }
+
+  /** Registers this node's share of the initial names, then runs {@code onDone}. */
+  public void registerNames(ActorSystem system, Runnable onDone) {
+    registrar.registerInitialNames(system, onDone);
+  }
+
+  /**
+   * Generates load from scenario time 0, or from now if that is later, until the duration ends.
+   *
+   * @param originNanos the reading of this node's clock at scenario time 0
+   */
+  public void start(ActorSystem system, long originNanos) {
+    WorkloadSpec spec = scenario.workload();
+    long endNanos = originNanos + scenario.durationNanos();
+    sessions.start(originNanos);
+    registrar.startChurn(system, originNanos, scenario.durationNanos());
+    SeededRandom requestRandom = createRandom(Stream.REQUESTS);
+    if (spec.requestRate() == WorkloadSpec.MAX_RATE) {
+      new SaturatingLoad(system, sessions, requestRandom, endNanos)
+          .start(originNanos, spec.payloadBytes());
+    } else if (spec.requestRate() > 0) {
+      new ArrivalProcess(
+              system,
+              requestRandom,
+              spec.requestRate(),
+              originNanos,
+              endNanos,
+              scheduledNanos -> sessions.sendRequest(system, requestRandom, scheduledNanos, null))
+          .start();
+    }
+    if (spec.lookupRate() > 0) {
+      SeededRandom lookupRandom = createRandom(Stream.LOOKUPS);
+      new ArrivalProcess(
+              system,
+              lookupRandom,
+              spec.lookupRate(),
+              originNanos,
+              endNanos,
+              scheduledNanos -> sessions.sendLookup(system, lookupRandom))
+          .start();
+    }
+  }
+
+  /** Returns the number of requests and lookups that have not ended. */
+  public int getPendingCount() {
+    return sessions.getPendingCount();
+  }
+
+  private SeededRandom createRandom(Stream stream) {
+    return new SeededRandom(SeededRandom.deriveSeed(processSeed, stream.ordinal()));
+  }
+}
