@@ -1,6 +1,7 @@
 package io.kinetra.core;
 
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.membership.MembershipConfig;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,6 +14,7 @@ public final class CoreConfigKeys {
 
   private static List<ConfigKey<?>> collectKeys() {
     List<ConfigKey<?>> keys = new ArrayList<>();
+    keys.addAll(MembershipConfig.KEYS);
     return List.copyOf(keys);
   }
 }

@@ -1,0 +1,53 @@
+package io.kinetra.core.membership;
+
+import io.kinetra.core.config.Config;
+
+/**
+ * A node's estimate of whether unanswered probes are its own fault (Lifeguard's local health).
+ *
+ * <p>Late timers and late acks raise a score, and prompt acks lower it. Each point delays sweeps
+ * and verdicts by one tick. A node that receives nothing at all is isolated, and accuses
+ * nobody to others.
+ */
+final class LocalHealth {
+  /** The limit on the score: 1.5 s with the default retry interval. */
+  static final int MAX_SCORE = 12;
+
+  private static final int PENALTY = 2;
+
+  private final boolean isEnabled;
+  private final long isolationTimeoutNanos;
+  private int score;
+  private long lastReceiveNanos;
+
+  LocalHealth(Config config) {
+    isEnabled = config.get(MembershipConfig.LOCAL_HEALTH);
+    // Below the probe timeout, so that isolation is known before the first suspicion that it causes.
+    isolationTimeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) * 3 / 4;
+  }
+
+  boolean isEnabled() {
+    return isEnabled;
+  }
+
+  int getScore() {
+    return score;
+  }
+
+  void recordReceive(long nowNanos) {
+    lastReceiveNanos = nowNanos;
+  }
+
+  void recordPromptAck() {
+    score = Math.max(0, score - 1);
+  }
+
+  /** Records a timer that fired late or an ack that arrived late. */
+  void recordLateness() {
+    score = isEnabled ? Math.min(MAX_SCORE, score + PENALTY) : 0;
+  }
+
+  boolean isIsolated(long nowNanos) {
+    return isEnabled && nowNanos - lastReceiveNanos > isolationTimeoutNanos;
+  }
+}

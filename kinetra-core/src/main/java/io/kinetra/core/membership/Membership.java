@@ -1,0 +1,218 @@
+package io.kinetra.core.membership;
+
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.membership.Probe.Trigger;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.Transport;
+import io.kinetra.core.view.View;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Map;
+
+/**
+ * The failure detector for the members of the current view, as a part of the control loop.
+ *
+ * <p>Views decide who is a member; this class decides which members are alive, suspect or dead. It
+ * marks a member dead only after it has itself pinged that member, directly and through others, for
+ * longer than the longest tolerated pause. Gossip therefore determines how soon a crash is known,
+ * never whether a verdict is right. A verdict is final for its incarnation, and a member that hears
+ * one continues under a higher refutation.
+ */
+public final class Membership {
+  private static final long RANDOM_STREAM_LABEL = 0x5357494D;
+
+  /** About this many of the nodes whose links to one peer stall go on to probe it. */
+  private static final int LINK_PROBER_COUNT = 32;
+
+  private final SeededRandom random;
+  private final MemberTable table;
+  private final MessageSender sender;
+  private final LocalHealth health;
+  private final GossipQueue gossipQueue;
+  private final Prober prober;
+  private final Gossiper gossiper;
+  private final RoundSchedule schedule;
+  private final PathMonitor pathMonitor;
+  private final MessageHandler handler;
+  private final long latenessThresholdNanos;
+  private long deadlineNanos = Long.MAX_VALUE;
+  private boolean isLinkProbeAllowed = true;
+
+  /** Creates a detector that stays inactive until a view contains this node. */
+  public Membership(NodeIdentity identity, Config config, Transport transport,
+      MembershipListener listener, EventSink events) {
+    random = new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
+    table = new MemberTable(listener, events);
+    sender = new MessageSender(table, transport);
+    health = new LocalHealth(config);
+    gossipQueue = new GossipQueue(config);
+    prober = new Prober(config, table, sender, gossipQueue, health, events, random);
+    EntryExporter exporter = new EntryExporter(table, prober, health);
+    gossiper = new Gossiper(config, table, sender, gossipQueue, exporter, random);
+    schedule = new RoundSchedule(config);
+    pathMonitor = new PathMonitor(config, table, sender, random);
+    handler = new MessageHandler(table, sender, prober,
+        new EntryMerger(table, prober, gossipQueue, pathMonitor), schedule,
+        new AntiEntropy(config, table, sender, exporter, random), pathMonitor, events);
+    latenessThresholdNanos = config.get(MembershipConfig.RETRY_INTERVAL);
+  }
+
+  /** Returns whether {@code type}, the first byte after the datagram header, is for this class. */
+  public static boolean isMembershipMessage(int type) {
+    return type >= 1 && type <= MessageType.MAX_CODE;
+  }
+
+  /** Decodes the rest of a datagram for a trace; throws {@code MalformedMessageException}. */
+  public static void describeMessage(int type, WireReader body, Map<String, Object> fields) {
+    MessageDescriber.describe(MessageType.fromCode(type), body, fields);
+  }
+
+  /**
+   * Installs {@code view}, which need not be the successor of the previous one.
+   *
+   * @param selfSlot this node's slot, or -1 if it is not a member, which stops all traffic
+   * @param leftAddresses the removed members that are marked left; the others are marked dead
+   */
+  public void applyView(long nowNanos, long clusterId, View view, int selfSlot, LongSet leftAddresses) {
+    int previousSelfSlot = table.getSelfSlot();
+    sender.setClusterId(clusterId);
+    IntList changedSlots = table.applyView(nowNanos, view, selfSlot, leftAddresses);
+    for (int slot : changedSlots) {
+      prober.cancelProbe(slot);
+      gossipQueue.remove(slot);
+      if (table.getStatus(slot) == MemberStatus.DEAD) {
+        prober.scheduleRecontact(slot);
+      }
+    }
+    if (selfSlot != previousSelfSlot || changedSlots.contains(selfSlot)) {
+      prober.restart();
+      gossipQueue.clear();
+      schedule.start(nowNanos, random);
+      pathMonitor.start(nowNanos);
+      health.recordReceive(nowNanos);
+      deadlineNanos = isMember() ? nowNanos : Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * Handles a message whose cluster id, source address and generation the caller has matched to
+   * {@code senderSlot}. Throws {@code MalformedMessageException} if {@code body} cannot be decoded.
+   */
+  public void handleMessage(
+      long nowNanos, int senderSlot, int senderRefutation, int type, WireReader body) {
+    MessageType messageType = MessageType.fromCode(type);
+    if (isMember() && table.isPeer(senderSlot)) {
+      health.recordReceive(nowNanos);
+      handler.handle(nowNanos, senderSlot, senderRefutation, messageType, body);
+    }
+  }
+
+  /**
+   * Records another control datagram from {@code slot}. It ends no probe, since a member that can
+   * send may still receive nothing.
+   *
+   * @return false if the incarnation is dead; the rejection is reported and the sender is told
+   */
+  public boolean noteContact(long nowNanos, int slot, int refutation) {
+    if (!isMember() || !table.isPeer(slot)) {
+      return true;
+    }
+    health.recordReceive(nowNanos);
+    return handler.admit(nowNanos, slot, refutation, false);
+  }
+
+  /**
+   * Probes {@code slot} because a link to it has stalled. A node accepts one such call per round, and
+   * in a large cluster only a sample of them, so that a paused peer is not flooded by all its callers.
+   */
+  public void probePeer(long nowNanos, int slot) {
+    if (isMember() && isLinkProbeAllowed && table.isPeer(slot) && table.isAlive(slot)
+        && random.nextInt(table.getMemberCount()) < LINK_PROBER_COUNT) {
+      isLinkProbeAllowed = false;
+      prober.startProbe(slot, Trigger.SCHEDULE);
+    }
+  }
+
+  /** Fires due timers. The caller first delivers the datagrams that wait in the socket. */
+  public void poll(long nowNanos) {
+    if (!isMember()) {
+      return;
+    }
+    if (nowNanos - deadlineNanos > latenessThresholdNanos) {
+      prober.recordLateTimer();
+    }
+    if (schedule.tryAdvance(nowNanos) && table.getMemberCount() > 1) {
+      runRound(nowNanos);
+    }
+    prober.poll(nowNanos);
+    gossiper.poll(nowNanos);
+    deadlineNanos = Math.min(
+        schedule.getDeadlineNanos(), Math.min(prober.getDeadlineNanos(), gossiper.getDeadlineNanos()));
+  }
+
+  /** Returns when {@link #poll} is next needed, or {@code Long.MAX_VALUE}; valid after a poll. */
+  public long getNextDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  /** Returns the status of {@code slot}, or LEFT if it is vacant. */
+  public MemberStatus getStatus(int slot) {
+    return table.getStatus(slot);
+  }
+
+  public int getRefutation(int slot) {
+    return table.getRefutation(slot);
+  }
+
+  public int getOwnRefutation() {
+    return table.getRefutation(table.getSelfSlot());
+  }
+
+  /**
+   * Returns the highest dead refutation of each slot that has one, also if the member is alive under
+   * a higher one. The map is immutable, and the same instance while nothing changes.
+   */
+  public Int2IntMap getDeadRefutations() {
+    return table.getDeadRefutations();
+  }
+
+  /** Returns whether this node has stopped answering because its full-size datagrams are dropped. */
+  public boolean isImpaired(long nowNanos) {
+    return pathMonitor.isImpaired(nowNanos);
+  }
+
+  public int getSuspectCount() {
+    return table.countMembers(MemberStatus.SUSPECT);
+  }
+
+  public int getDeadCount() {
+    return table.countMembers(MemberStatus.DEAD);
+  }
+
+  /** Returns the local health score: 0 if healthy, and up to 12 after late timers and late acks. */
+  public int getHealthScore() {
+    return health.getScore();
+  }
+
+  private boolean isMember() {
+    return table.getSelfSlot() >= 0;
+  }
+
+  private void runRound(long nowNanos) {
+    isLinkProbeAllowed = true;
+    pathMonitor.runRound(nowNanos);
+    int slot = table.getSlotAfterSelf(schedule.getDistance(table.getMemberCount()));
+    if (table.isDead(slot)) {
+      // This ping discovers a heal, however long the split lasts.
+      prober.sendSinglePing(nowNanos, slot);
+    }
+    for (int target : table.isAlive(slot) ? IntList.of(slot) : table.selectAlivePeers(random, 1)) {
+      prober.startProbe(target, Trigger.SCHEDULE).round = schedule.getRound();
+    }
+  }
+}

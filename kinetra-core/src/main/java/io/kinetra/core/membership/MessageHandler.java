@@ -1,0 +1,142 @@
+package io.kinetra.core.membership;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.RejectReason;
+
+/** Decodes and dispatches the messages of members of the view. */
+final class MessageHandler {
+  private final MemberTable table;
+  private final MessageSender sender;
+  private final Prober prober;
+  private final EntryMerger merger;
+  private final RoundSchedule schedule;
+  private final AntiEntropy antiEntropy;
+  private final PathMonitor pathMonitor;
+  private final EventSink events;
+
+  MessageHandler(MemberTable table, MessageSender sender, Prober prober, EntryMerger merger, RoundSchedule schedule, AntiEntropy antiEntropy, PathMonitor pathMonitor, EventSink events) {
+    this.table = table;
+    this.sender = sender;
+    this.prober = prober;
+    this.merger = merger;
+    this.schedule = schedule;
+    this.antiEntropy = antiEntropy;
+    this.pathMonitor = pathMonitor;
+    this.events = events;
+  }
+
+  void handle(long nowNanos, int slot, int refutation, MessageType type, WireReader reader) {
+    if (type == MessageType.NOTICE) {
+      handleNotice(nowNanos, slot, refutation, reader.readBoolean(), Entry.read(reader));
+      return;
+    }
+    if (!admit(nowNanos, slot, refutation, false)) {
+      return;
+    }
+    switch (type) {
+      case PING -> handlePing(nowNanos, slot, Ping.read(reader));
+      case ACK -> handleAck(nowNanos, slot, Envelope.read(reader));
+      case PROBE_REQUEST -> handleProbeRequest(slot, Envelope.read(reader), reader);
+      case INDIRECT_ACK -> handleIndirectAck(nowNanos, slot, Envelope.read(reader), Entry.read(reader));
+      case GOSSIP, SYNC_REPLY -> {
+        for (Entry entry : Entry.readAll(reader)) {
+          merger.merge(nowNanos, entry, slot, type == MessageType.GOSSIP);
+        }
+      }
+      case SYNC_REQUEST -> antiEntropy.handleRequest(nowNanos, slot, reader);
+      case NOTICE -> throw new IllegalStateException("type=NOTICE is handled before admission");
+    }
+  }
+
+  /** Returns whether a datagram of the given incarnation may be used, and learns its refutation. */
+  boolean admit(long nowNanos, int slot, int refutation, boolean isNotice) {
+    if (refutation > Entry.MAX_REFUTATION) {
+      reject(nowNanos, slot, RejectReason.MALFORMED);
+      return false;
+    }
+    if (refutation > table.getRefutation(slot)) {
+      merger.markAlive(nowNanos, slot, refutation, MemberCause.DIRECT_CONTACT, slot);
+    } else if (table.isDeadIncarnation(slot, refutation)) {
+      reject(nowNanos, slot, RejectReason.DEAD_INCARNATION);
+      if (table.isDead(slot) && !isNotice) {
+        sender.sendNotice(slot, false);
+      }
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * Two nodes that have marked each other dead reject each other's datagrams. So a notice can make
+   * its receiver refute even when it is rejected, and it changes nothing else.
+   */
+  private void handleNotice(long nowNanos, int slot, int refutation, boolean isReply, Entry entry) {
+    boolean isAdmitted = admit(nowNanos, slot, refutation, true);
+    if (!isAboutSelf(entry) || pathMonitor.isImpaired(nowNanos)) {
+      return;
+    }
+    merger.merge(nowNanos, entry, slot, true);
+    if (isAdmitted) {
+      sender.sendAck(slot, Envelope.UNSOLICITED);
+    } else if (table.isDead(slot) && !isReply) {
+      sender.sendNotice(slot, true);
+    }
+  }
+
+  private void handlePing(long nowNanos, int slot, Ping ping) {
+    if (!isAboutSelf(ping.target())) {
+      reject(nowNanos, slot, RejectReason.WRONG_GENERATION);
+      return;
+    }
+    if (pathMonitor.isImpaired(nowNanos)) {
+      return;
+    }
+    merger.merge(nowNanos, ping.target(), slot, true);
+    sender.sendAck(slot, ping.envelope());
+    if (ping.round() != 0) {
+      schedule.observePeerRound(ping.round());
+      antiEntropy.handleDigest(nowNanos, slot, ping.digest());
+    }
+  }
+
+  private void handleAck(long nowNanos, int slot, Envelope envelope) {
+    if (envelope.originSlot() >= 0) {
+      if (table.isPeer(envelope.originSlot())) {
+        sender.sendIndirectAck(envelope, table.getEntry(slot, false));
+      }
+    } else if (envelope.isFullSize()) {
+      pathMonitor.handleAck(envelope.nonce(), false);
+    } else {
+      prober.handleAck(nowNanos, slot, envelope.nonce(), -1);
+    }
+  }
+
+  /** A helper keeps no state: the origin's slot travels to the target and back. */
+  private void handleProbeRequest(int originSlot, Envelope envelope, WireReader reader) {
+    for (Entry target : Entry.readAll(reader)) {
+      // Pinging a member that is silent for this node too would multiply the traffic of a split.
+      if (table.contains(target) && table.isPeer(target.slot()) && !prober.isSilent(target.slot())) {
+        sender.sendPing(new Ping(envelope.withOrigin(originSlot), target));
+      }
+    }
+  }
+
+  private void handleIndirectAck(long nowNanos, int helperSlot, Envelope envelope, Entry target) {
+    if (envelope.isFullSize()) {
+      pathMonitor.handleAck(envelope.nonce(), true);
+    } else if (table.contains(target)) {
+      merger.merge(nowNanos, target, helperSlot, false);
+      prober.handleAck(nowNanos, target.slot(), envelope.nonce(), helperSlot);
+    }
+  }
+
+  private boolean isAboutSelf(Entry entry) {
+    return entry.slot() == table.getSelfSlot() && table.contains(entry);
+  }
+
+  private void reject(long nowNanos, int slot, RejectReason reason) {
+    events.onDatagramRejected(nowNanos, table.getView().getAddress(slot), reason);
+  }
+}
