@@ -1,0 +1,75 @@
+package io.kinetra.node;
+
+import io.kinetra.core.CoreConfigKeys;
+import io.kinetra.core.config.ConfigKey;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The tuning keys of a real node, which the simulator has no use for. */
+public final class NodeConfig {
+  public static final ConfigKey<Long> SOCKET_BUFFER_SIZE =
+      ConfigKey.ofSize(
+          "node.socket_buffer_size",
+          "4MiB",
+          "64KiB",
+          "1GiB",
+          "Kernel buffer of each UDP socket and direction; Linux caps it at net.core.rmem_max and wmem_max.");
+  public static final ConfigKey<Integer> TASK_QUEUE_CAPACITY =
+      ConfigKey.ofInt(
+          "node.task_queue_capacity",
+          65_536,
+          512,
+          1 << 24,
+          "Calls from other threads that may wait for the data loop, rounded up to a power of two.");
+  public static final ConfigKey<Integer> EFFECT_THREAD_COUNT =
+      ConfigKey.ofInt("node.effect_thread_count", 8, 1, 1_024, "Effect handlers that run at once.");
+  public static final ConfigKey<Integer> EFFECT_QUEUE_CAPACITY =
+      ConfigKey.ofInt(
+          "node.effect_queue_capacity",
+          65_536,
+          1,
+          1 << 19,
+          "Effects that may wait for a thread; further ones fail.");
+  public static final ConfigKey<Long> DRAIN_TIMEOUT =
+      ConfigKey.ofDuration(
+          "node.drain_timeout",
+          "30s",
+          "100ms",
+          "10m",
+          "Time after which a draining node stops although it has not left the cluster.");
+  public static final ConfigKey<Long> BLOCKED_LOOP_THRESHOLD =
+      ConfigKey.ofDuration(
+          "node.blocked_loop_threshold",
+          "250ms",
+          "10ms",
+          "1m",
+          "Length of one data loop iteration that logs a warning with the running actor's name.");
+  public static final ConfigKey<Long> SEED_REFRESH_INTERVAL =
+      ConfigKey.ofDuration(
+          "node.seed_refresh_interval",
+          "5s",
+          "100ms",
+          "1h",
+          "Time between DNS lookups of the seeds that are names.");
+  public static final ConfigKey<Long> KEY_RELOAD_INTERVAL =
+      ConfigKey.ofDuration(
+          "node.key_reload_interval", "2s", "10ms", "1h", "Time between reads of the key file.");
+
+  /** The keys of this class. */
+  public static final List<ConfigKey<?>> KEYS =
+      List.of(
+          SOCKET_BUFFER_SIZE,
+          TASK_QUEUE_CAPACITY,
+          EFFECT_THREAD_COUNT,
+          EFFECT_QUEUE_CAPACITY,
+          DRAIN_TIMEOUT,
+          BLOCKED_LOOP_THRESHOLD,
+          SEED_REFRESH_INTERVAL,
+          KEY_RELOAD_INTERVAL);
+
+  /** Every key that a real node reads. */
+  public static final List<ConfigKey<?>> ALL_KEYS =
+      Stream.of(CoreConfigKeys.ALL, KEYS).flatMap(List::stream).toList();
+
+  private NodeConfig() {}
+}

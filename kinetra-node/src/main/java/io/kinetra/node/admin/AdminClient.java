@@ -1,0 +1,66 @@
+package io.kinetra.node.admin;
+
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.node.security.KeyRing;
+import io.kinetra.node.socket.HostPort;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+
+/** Runs administrative commands on any node that shares a key. It is thread-safe. */
+public final class AdminClient {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+  /** Exceeds the longest {@code node.drain_timeout}, for which a drain stays silent. */
+  private static final int RESPONSE_TIMEOUT_MILLIS = 660_000;
+
+  private final KeyRing keyRing;
+
+  public AdminClient(KeyRing keyRing) {
+    this.keyRing = keyRing;
+  }
+
+  /** Runs {@code command} and returns its whole response as text. */
+  public String call(long address, String command, String argument) throws IOException {
+    ByteArrayOutputStream response = new ByteArrayOutputStream();
+    call(address, command, argument, response);
+    return response.toString(StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Runs {@code command} on the node at {@code address} and copies its response to {@code output}.
+   *
+   * @throws IOException naming the node, if it is unreachable, refuses, or ends the response early
+   */
+  public void call(long address, String command, String argument, OutputStream output)
+      throws IOException {
+    try (Socket socket = new Socket()) {
+      socket.connect(HostPort.toSocketAddress(address), CONNECT_TIMEOUT_MILLIS);
+      socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
+      SecureConnection connection = new SecureConnection(socket, keyRing, /* isClient= */ true);
+      byte[] request = (command + " " + argument).getBytes(StandardCharsets.UTF_8);
+      connection.writeFrame(SecureConnection.REQUEST, request, 0, request.length);
+      socket.setSoTimeout(RESPONSE_TIMEOUT_MILLIS);
+      copyResponse(connection, output);
+    } catch (EOFException e) {
+      throw new IOException(Addresses.format(address) + ": the node closed the connection", e);
+    } catch (IOException e) {
+      throw new IOException(Addresses.format(address) + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void copyResponse(SecureConnection connection, OutputStream output)
+      throws IOException {
+    SecureConnection.Frame frame = connection.readFrame();
+    while (frame.type() == SecureConnection.DATA) {
+      output.write(frame.payload().array());
+      frame = connection.readFrame();
+    }
+    if (frame.type() != SecureConnection.END) {
+      throw new IOException(StandardCharsets.UTF_8.decode(frame.payload()).toString());
+    }
+  }
+}

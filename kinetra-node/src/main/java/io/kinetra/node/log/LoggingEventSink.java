@@ -1,0 +1,200 @@
+package io.kinetra.node.log;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.view.View;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Logs the events of one loop: who suspected whom and why, views, failures and rejections. */
+public final class LoggingEventSink implements EventSink {
+  private static final Logger MEMBERSHIP = LoggerFactory.getLogger("io.kinetra.membership");
+  private static final Logger ACTORS = LoggerFactory.getLogger("io.kinetra.actors");
+  private static final Logger TRANSPORT = LoggerFactory.getLogger("io.kinetra.transport");
+  private static final int MAX_LISTED_MEMBER_COUNT = 32;
+
+  /** Admits a burst of lines per interval. */
+  private static final class Throttle {
+    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final int burstLength;
+    private long intervalEndNanos;
+    private long lineCount;
+
+    Throttle(int burstLength) {
+      this.burstLength = burstLength;
+    }
+
+    boolean tryAdmit(long nowNanos) {
+      if (nowNanos >= intervalEndNanos) {
+        intervalEndNanos = nowNanos + INTERVAL_NANOS;
+        lineCount = 0;
+      }
+      return ++lineCount <= burstLength;
+    }
+  }
+
+  private final long address;
+  private final LogQueue queue;
+  private final Throttle failureThrottle = new Throttle(10);
+  private final Throttle lossThrottle = new Throttle(20);
+  private final Throttle rejectionThrottle = new Throttle(1);
+
+  /** Creates the sink of one loop of the node at {@code address}. */
+  public LoggingEventSink(long address, LogQueue queue) {
+    this.address = address;
+    this.queue = queue;
+  }
+
+  @Override
+  public void onMember(
+      long nowNanos,
+      long member,
+      int generation,
+      int refutation,
+      MemberStatus status,
+      MemberCause cause,
+      long reporter) {
+    Level level = selectLevel(member, status, cause);
+    if (MEMBERSHIP.isEnabledForLevel(level)) {
+      queue.submit(
+          () ->
+              MEMBERSHIP
+                  .atLevel(level)
+                  .log(
+                      "{} marks {} (incarnation {}.{}) {}: {}",
+                      Addresses.format(address),
+                      member == address ? "itself" : Addresses.format(member),
+                      generation,
+                      refutation,
+                      toLowerCase(status),
+                      describeCause(status, cause, reporter)));
+    }
+  }
+
+  /** In a large cluster only first-hand evidence and verdicts are worth a line on every node. */
+  private Level selectLevel(long member, MemberStatus status, MemberCause cause) {
+    return switch (cause) {
+      case PROBE_TIMEOUT, REFUTATION -> Level.INFO;
+      case SUSPICION_TIMEOUT -> Level.WARN;
+      case VIEW -> member == address ? Level.INFO : Level.DEBUG;
+      case GOSSIP, DIRECT_CONTACT -> status == MemberStatus.DEAD ? Level.INFO : Level.DEBUG;
+    };
+  }
+
+  private static String describeCause(MemberStatus status, MemberCause cause, long reporter) {
+    String source = reporter == Addresses.NONE ? "another node" : Addresses.format(reporter);
+    return switch (cause) {
+      case VIEW -> status == MemberStatus.ALIVE ? "a view admitted it" : "a view removed it";
+      case PROBE_TIMEOUT -> "its direct and indirect probes went unanswered";
+      case SUSPICION_TIMEOUT -> "the suspicion was not refuted and a last contact failed";
+      case GOSSIP -> "reported by " + source;
+      case DIRECT_CONTACT -> "it sent a datagram with this incarnation";
+      case REFUTATION -> "it refutes an accusation by " + source;
+    };
+  }
+
+  @Override
+  public void onView(long nowNanos, View previous, View view) {
+    queue.submit(
+        () ->
+            MEMBERSHIP.info(
+                "{} installs view {} with {} members; added {}, removed {}",
+                Addresses.format(address),
+                view.getNumber(),
+                view.getMemberCount(),
+                describeDifference(view, previous),
+                describeDifference(previous, view)));
+  }
+
+  /** Lists the members of {@code view} that {@code other} does not contain. */
+  private static String describeDifference(View view, View other) {
+    List<String> addresses =
+        IntStream.range(0, view.getSlotCount())
+            .filter(
+                slot ->
+                    view.isOccupied(slot) && view.getGeneration(slot) != other.getGeneration(slot))
+            .mapToObj(slot -> Addresses.format(view.getAddress(slot)))
+            .toList();
+    return addresses.size() <= MAX_LISTED_MEMBER_COUNT
+        ? addresses.toString()
+        : addresses.size() + " members";
+  }
+
+  @Override
+  public void onActor(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {
+    Level level =
+        event == ActorEvent.LOST && lossThrottle.tryAdmit(nowNanos) ? Level.WARN : Level.DEBUG;
+    if (ACTORS.isEnabledForLevel(level)) {
+      queue.submit(
+          () ->
+              ACTORS
+                  .atLevel(level)
+                  .log(
+                      "Actor {} with fencing token {} on {}: {}{}",
+                      LogText.quote(kindName + "/" + key.getName()),
+                      fencingToken,
+                      Addresses.format(address),
+                      toLowerCase(event),
+                      stopReason == null ? "" : " (" + toLowerCase(stopReason) + ")"));
+    }
+  }
+
+  @Override
+  public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
+    if (failureThrottle.tryAdmit(nowNanos)) {
+      queue.submit(
+          () ->
+              ACTORS.error(
+                  "{} threw an exception:{}",
+                  LogText.quote(subject),
+                  LogText.formatStackTrace(failure)));
+    }
+  }
+
+  @Override
+  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+    String advice =
+        switch (reason) {
+          case UNAUTHENTICATED ->
+              "the nodes share no key, or the sender used another address than"
+                  + " the one that this node advertises";
+          case INCOMPATIBLE_VERSION -> "the sender runs an incompatible version of Kinetra";
+          case FOREIGN_CLUSTER -> "the sender belongs to another cluster";
+          default -> null; // The other reasons are normal during faults and are only counted.
+        };
+    if (advice != null && rejectionThrottle.tryAdmit(nowNanos)) {
+      queue.submit(
+          () ->
+              TRANSPORT.warn(
+                  "{} rejects datagrams that name the source {} as {}: {}",
+                  Addresses.format(address),
+                  Addresses.format(source),
+                  toLowerCase(reason),
+                  advice));
+    }
+  }
+
+  private static String toLowerCase(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,2 @@
+/** The log lines of a node. */
+package io.kinetra.node.log;

@@ -1,0 +1,56 @@
+package io.kinetra.node.process;
+
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.node.socket.HostPort;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Finds loopback ports for nodes, below the range from which kernels assign ephemeral ports. */
+public final class FreePorts {
+  /** A node uses UDP ports p and p + 1, TCP port p, and TCP port p + 2 for its gateway. */
+  public static final int PORTS_PER_NODE = 3;
+
+  private static final int FIRST_PORT = 10_000;
+  private static final int BLOCK_COUNT = 3_333;
+  private static final int LOOPBACK_IPV4 = 0x7F00_0001;
+
+  private FreePorts() {}
+
+  /**
+   * Returns the control ports of {@code nodeCount} nodes. The search starts at a random port, so
+   * that concurrent callers rarely choose the same ones before binding them.
+   */
+  public static List<Integer> findNodePorts(int nodeCount) throws IOException {
+    int firstBlock = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+    List<Integer> ports = new ArrayList<>();
+    for (int i = 0; i < BLOCK_COUNT && ports.size() < nodeCount; i++) {
+      int port = FIRST_PORT + (firstBlock + i) % BLOCK_COUNT * PORTS_PER_NODE;
+      if (isNodePortFree(port)) {
+        ports.add(port);
+      }
+    }
+    if (ports.size() < nodeCount) {
+      throw new IOException("found ports for " + ports.size() + " of nodeCount=" + nodeCount);
+    }
+    return ports;
+  }
+
+  /** Returns whether all the ports of a node with {@code controlPort} can be bound on loopback. */
+  public static boolean isNodePortFree(int controlPort) {
+    try {
+      for (int port = controlPort; port < controlPort + PORTS_PER_NODE; port++) {
+        InetSocketAddress address = HostPort.toSocketAddress(Addresses.of(LOOPBACK_IPV4, port));
+        new DatagramSocket(address).close();
+        new ServerSocket(port, 1, address.getAddress()).close();
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.kinetra.node.process;
+
+import io.kinetra.node.DaemonThreads;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Starts child JVMs with this JVM's class path, and kills them when it is closed or this JVM ends.
+ * Where {@code setpriv} exists, the kernel also kills them when this JVM is killed, even if they
+ * are stopped; elsewhere a child calls {@link #exitWithParent}.
+ */
+public final class JvmLauncher implements AutoCloseable {
+  /** Keep 30 nodes on one machine small; journal/node-footprint.md has the measurements. */
+  private static final List<String> LEAN_OPTIONS =
+      List.of(
+          "-Xms64m",
+          "-Xmn40m",
+          "-XX:CICompilerCount=2",
+          "-XX:-UsePerfData",
+          "-XX:+ExitOnOutOfMemoryError",
+          "--enable-native-access=ALL-UNNAMED");
+
+  private final Set<Process> children = ConcurrentHashMap.newKeySet();
+  private final Thread shutdownHook = new Thread(this::killChildren, "kinetra-launcher-shutdown");
+
+  /**
+   * Linux sends the parent-death signal when the starting thread ends, so one thread starts all.
+   */
+  private final ExecutorService starter =
+      Executors.newSingleThreadExecutor(DaemonThreads.createFactory("launcher"));
+
+  private boolean isClosed;
+
+  /** Registers the shutdown hook that {@link #close} removes. */
+  public JvmLauncher() {
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /**
+   * Returns the command that runs {@code mainClass}. {@code JAVA_OPTS} overrides the lean defaults,
+   * and {@code jvmOptions} overrides both.
+   */
+  public static List<String> buildJavaCommand(Class<?> mainClass, List<String> jvmOptions) {
+    List<String> options = new ArrayList<>(LEAN_OPTIONS);
+    Stream.of(System.getenv().getOrDefault("JAVA_OPTS", "").split("\\s+"))
+        .filter(option -> !option.isEmpty())
+        .forEach(options::add);
+    options.addAll(jvmOptions);
+    if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add("-XX:+UseSerialGC");
+    }
+    String classPath =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(entry -> new File(entry).getAbsolutePath())
+            .collect(Collectors.joining(File.pathSeparator));
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(options);
+    command.addAll(List.of("-cp", classPath, mainClass.getName()));
+    return command;
+  }
+
+  /** Starts a child whose stderr is appended to {@code logFile}; stdin and stdout are pipes. */
+  public Process start(
+      Class<?> mainClass, List<String> jvmOptions, List<String> arguments, Path logFile)
+      throws IOException {
+    List<String> prefix = findUtility("setpriv", "--pdeathsig", "KILL");
+    return startProcess(createBuilder(prefix, mainClass, jvmOptions, arguments, logFile));
+  }
+
+  /**
+   * Starts a child in a session of its own, which outlives this JVM after {@link #releaseChildren}.
+   * All its output is appended to {@code logFile}.
+   */
+  public Process startDetached(Class<?> mainClass, List<String> arguments, Path logFile)
+      throws IOException {
+    ProcessBuilder builder =
+        createBuilder(findUtility("setsid"), mainClass, List.of(), arguments, logFile);
+    return startProcess(builder.redirectOutput(builder.redirectError()));
+  }
+
+  private static ProcessBuilder createBuilder(
+      List<String> prefix,
+      Class<?> mainClass,
+      List<String> jvmOptions,
+      List<String> arguments,
+      Path logFile) {
+    List<String> command = new ArrayList<>(prefix);
+    command.addAll(buildJavaCommand(mainClass, jvmOptions));
+    command.addAll(arguments);
+    ProcessBuilder builder = new ProcessBuilder(command);
+    // glibc otherwise keeps up to eight allocation arenas per core in every process.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    return builder.redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+  }
+
+  /** Returns the utility's path and {@code arguments}, or nothing if it is not installed. */
+  private static List<String> findUtility(String name, String... arguments) {
+    Path path = Path.of("/usr/bin", name);
+    return Files.isExecutable(path)
+        ? Stream.concat(Stream.of(path.toString()), Stream.of(arguments)).toList()
+        : List.of();
+  }
+
+  private Process startProcess(ProcessBuilder builder) throws IOException {
+    try {
+      return CompletableFuture.supplyAsync(() -> startAndRegister(builder), starter).join();
+    } catch (CompletionException e) {
+      throw new IOException("cannot start a child JVM: " + e.getMessage(), e);
+    }
+  }
+
+  private synchronized Process startAndRegister(ProcessBuilder builder) {
+    if (isClosed) {
+      throw new IllegalStateException("the launcher is closed");
+    }
+    try {
+      Process process = builder.start();
+      children.removeIf(child -> !child.isAlive());
+      children.add(process);
+      return process;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Lets the children of {@link #startDetached} keep running after this JVM ends. */
+  public void releaseChildren() {
+    children.clear();
+  }
+
+  /** Sends {@code signalName}, such as {@code STOP}; returns false if the process is gone. */
+  public static boolean sendSignal(long pid, String signalName)
+      throws IOException, InterruptedException {
+    // The shell's built-in kill needs no procps package.
+    return new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, Long.toString(pid))
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor()
+        == 0;
+  }
+
+  /** Halts the calling JVM soon after its parent process has ended. */
+  public static void exitWithParent() {
+    ProcessHandle.current()
+        .parent()
+        .ifPresent(parent -> parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
+  }
+
+  private synchronized void killChildren() {
+    isClosed = true;
+    children.forEach(Process::destroyForcibly);
+    try {
+      for (Process child : children) {
+        child.waitFor(5, TimeUnit.SECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() {
+    killChildren();
+    starter.shutdown();
+    DaemonThreads.removeShutdownHook(shutdownHook);
+  }
+}

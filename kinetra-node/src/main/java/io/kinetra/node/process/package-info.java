@@ -1,0 +1,2 @@
+/** Child JVMs and their ports. */
+package io.kinetra.node.process;

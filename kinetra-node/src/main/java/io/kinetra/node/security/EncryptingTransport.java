@@ -1,0 +1,65 @@
+package io.kinetra.node.security;
+
+import io.kinetra.core.transport.Channel;
+import io.kinetra.core.transport.Transport;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.security.SecureRandom;
+import java.util.function.Supplier;
+
+/**
+ * Wraps each datagram of one loop in an {@link Envelope}. A session has a random id and therefore
+ * its own key, so no nonce repeats across processes, restarts or channels, whatever the disk holds.
+ */
+public final class EncryptingTransport implements Transport {
+  /** Keeps the data under one key far below GCM's limit: about 3 hours at 100,000 datagrams/s. */
+  private static final long MAX_SESSION_DATAGRAM_COUNT = 1L << 30;
+
+  /** Bounds the counter table of a process that outlives many peers' addresses. */
+  private static final int MAX_DESTINATION_COUNT = 1 << 15;
+
+  private final long address;
+  private final Channel channel;
+  private final Supplier<KeyRing> keyRing;
+  private final Transport downstream;
+  private final SecureRandom random = new SecureRandom();
+  private final byte[] envelope = new byte[Envelope.MAX_LENGTH];
+  private final Long2LongOpenHashMap countersByDestination = new Long2LongOpenHashMap();
+  private GcmCipher cipher;
+  private long datagramCount;
+
+  /** Creates the sender of the node at {@code address}; it follows the ring's current primary. */
+  public EncryptingTransport(
+      long address, Channel channel, Supplier<KeyRing> keyRing, Transport downstream) {
+    this.address = address;
+    this.channel = channel;
+    this.keyRing = keyRing;
+    this.downstream = downstream;
+    cipher = startSession(keyRing.get().getPrimary());
+  }
+
+  @Override
+  public void send(long destination, byte[] buffer, int offset, int length) {
+    ClusterKey primary = keyRing.get().getPrimary();
+    if (primary.getId() != Envelope.readKeyId(envelope, 0)
+        || datagramCount == MAX_SESSION_DATAGRAM_COUNT
+        || countersByDestination.size() == MAX_DESTINATION_COUNT) {
+      cipher = startSession(primary);
+    }
+    datagramCount++;
+    long counter = countersByDestination.addTo(destination, 1);
+    Envelope.writeCounter(envelope, counter);
+    int ciphertextLength =
+        cipher.encrypt(
+            destination, counter, buffer, offset, length, envelope, Envelope.HEADER_LENGTH);
+    downstream.send(destination, envelope, 0, Envelope.HEADER_LENGTH + ciphertextLength);
+  }
+
+  private GcmCipher startSession(ClusterKey key) {
+    byte[] sessionId = new byte[Envelope.SESSION_ID_LENGTH];
+    random.nextBytes(sessionId);
+    Envelope.writeSessionHeader(envelope, key, sessionId, address);
+    countersByDestination.clear();
+    datagramCount = 0;
+    return Envelope.createCipher(key, channel, envelope, 0);
+  }
+}

@@ -1,0 +1,2 @@
+/** Cluster keys, and the encryption of datagrams. */
+package io.kinetra.node.security;

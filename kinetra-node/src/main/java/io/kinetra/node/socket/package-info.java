@@ -1,0 +1,2 @@
+/** UDP sockets, addresses and seed names. */
+package io.kinetra.node.socket;

@@ -1,0 +1,56 @@
+package io.kinetra.node.storage;
+
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Reads and writes small files that only their owner may read. */
+public final class PrivateFiles {
+  private static final int MAX_TEXT_LENGTH = 1 << 20;
+
+  private PrivateFiles() {}
+
+  /** Creates {@code directory} and its missing parents with mode 0700. */
+  public static void createDirectories(Path directory) throws IOException {
+    if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    } else {
+      Files.createDirectories(directory);
+    }
+  }
+
+  /** Replaces {@code file} so that a crash leaves either its old content or {@code content}. */
+  public static void replace(Path file, byte[] content) throws IOException {
+    // The JDK creates a temporary file with mode 0600.
+    Path temporaryFile =
+        Files.createTempFile(file.toAbsolutePath().getParent(), "." + file.getFileName(), ".tmp");
+    try {
+      try (FileOutputStream output = new FileOutputStream(temporaryFile.toFile())) {
+        output.write(content);
+        output.getFD().sync();
+      }
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  /** Returns up to 1 MiB of UTF-8 text without its byte order mark. */
+  public static String readText(Path file) throws IOException {
+    try (InputStream input = new FileInputStream(file.toFile())) {
+      byte[] content = input.readNBytes(MAX_TEXT_LENGTH + 1);
+      if (content.length > MAX_TEXT_LENGTH) {
+        throw new IOException(file + " exceeds the limit of " + MAX_TEXT_LENGTH + " bytes");
+      }
+      return new String(content, StandardCharsets.UTF_8).replaceFirst("^\\uFEFF", "");
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The data directory and private files. */
+package io.kinetra.node.storage;
