@@ -2,6 +2,7 @@ package io.kinetra.core;
 
 import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.membership.MembershipConfig;
+import io.kinetra.core.link.LinkConfig;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +16,7 @@ public final class CoreConfigKeys {
   private static List<ConfigKey<?>> collectKeys() {
     List<ConfigKey<?>> keys = new ArrayList<>();
     keys.addAll(MembershipConfig.KEYS);
+    keys.addAll(LinkConfig.KEYS);
     return List.copyOf(keys);
   }
 }

@@ -22,6 +22,9 @@ public final class DatagramDescriber {
       if (!header.tryRead(reader)) {
         throw new MalformedMessageException("unknown wire version");
       }
+      if (channel == Channel.CONTROL) {
+        ControlMessageDescriber.describeMessages(reader, messages);
+      }
     } catch (MalformedMessageException e) {
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("type", "malformed");
