@@ -1,0 +1,19 @@
+package io.kinetra.core;
+
+import io.kinetra.core.link.LinkStatus;
+import io.kinetra.core.routing.RoutingStatus;
+
+/**
+ * The counters of a data loop.
+ *
+ * @param actorCount the names hosted here, including suspended and stopping actors
+ * @param handledCount the invocations of message handlers since the process started
+ * @param directoryEntryCount the names in the shards of which this node is the primary
+ */
+public record DataStatus(
+    int actorCount,
+    long handledCount,
+    int directoryEntryCount,
+    int pendingEffectCount,
+    RoutingStatus routing,
+    LinkStatus links) {}

@@ -1,0 +1,57 @@
+package io.kinetra.core.data;
+
+import io.kinetra.core.view.View;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * A consistent assignment of shards to slots that is exactly balanced for every slot count. Each
+ * added slot takes its share, one shard at a time, from the slot that has the most. The constant
+ * table lists, for each shard, the slots that take it in turn.
+ */
+final class BalancedSlots {
+  private static final int[][] TAKERS = computeTakers();
+
+  private BalancedSlots() {}
+
+  /** Returns the slot of {@code shard} among slots 0 to {@code slotCount} - 1. */
+  static int findSlot(int shard, int slotCount) {
+    int owner = 0;
+    for (int taker : TAKERS[shard]) {
+      if (taker >= slotCount) {
+        break;
+      }
+      owner = taker;
+    }
+    return owner;
+  }
+
+  private static int[][] computeTakers() {
+    IntArrayList[] takers = new IntArrayList[ShardTable.SHARD_COUNT];
+    IntArrayList[] shardsBySlot = new IntArrayList[View.MAX_SLOT_COUNT];
+    shardsBySlot[0] = new IntArrayList();
+    for (int shard = 0; shard < takers.length; shard++) {
+      takers[shard] = new IntArrayList();
+      shardsBySlot[0].add(shard);
+    }
+    // Sorted by descending shard count, which taking from the head and appending preserves.
+    IntArrayFIFOQueue donors = new IntArrayFIFOQueue();
+    donors.enqueue(0);
+    for (int slot = 1; slot < shardsBySlot.length; slot++) {
+      shardsBySlot[slot] = new IntArrayList();
+      for (int i = 0; i < takers.length / (slot + 1); i++) {
+        int donor = donors.dequeueInt();
+        int shard = shardsBySlot[donor].popInt();
+        donors.enqueue(donor);
+        shardsBySlot[slot].add(shard);
+        takers[shard].add(slot);
+      }
+      donors.enqueue(slot);
+    }
+    int[][] result = new int[takers.length][];
+    for (int shard = 0; shard < takers.length; shard++) {
+      result[shard] = takers[shard].toIntArray();
+    }
+    return result;
+  }
+}

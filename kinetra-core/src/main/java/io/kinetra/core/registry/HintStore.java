@@ -1,0 +1,60 @@
+package io.kinetra.core.registry;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+
+/**
+ * The backup's side of the registry: the hosts of names that are not on their primary. Hints keep
+ * those names reachable while the primary is unresponsive or being rebuilt. The host validates
+ * every delivery, so a stale hint costs a round trip and nothing else.
+ */
+final class HintStore {
+  private final DataPlane plane;
+  private final OwnedShards shards;
+  private final Object2ObjectOpenHashMap<ActorKey, Entry> hints = new Object2ObjectOpenHashMap<>();
+
+  HintStore(DataPlane plane, OwnedShards shards) {
+    this.plane = plane;
+    this.shards = shards;
+  }
+
+  /** Returns the slot of the member that probably hosts {@code key}, or -1. */
+  int findHost(ActorKey key) {
+    Entry hint = hints.get(key);
+    return hint == null ? -1 : hint.slot();
+  }
+
+  void handleHint(int slot, WireReader reader) {
+    ActorKey key = ActorKey.read(reader);
+    Entry hint = new Entry(slot, plane.getView().getGeneration(slot), reader.readVarLong());
+    if (isNeeded(key)) {
+      hints.merge(key, hint, (first, second) -> first.token() > second.token() ? first : second);
+    }
+  }
+
+  void handleUnhint(int slot, WireReader reader) {
+    hints.remove(
+        ActorKey.read(reader),
+        new Entry(slot, plane.getView().getGeneration(slot), reader.readVarLong()));
+  }
+
+  void removeObsolete() {
+    if (!hints.isEmpty()) {
+      hints
+          .object2ObjectEntrySet()
+          .removeIf(
+              hint -> !hint.getValue().hasHostIn(plane.getView()) || !isNeeded(hint.getKey()));
+    }
+  }
+
+  private boolean isNeeded(ActorKey key) {
+    int index = ShardTable.getShard(key);
+    OwnedShards.Shard shard = shards.find(index);
+    return shard == null
+        ? plane.getShards().findBackup(index) == plane.getSelfSlot()
+        : !shard.acquisition.isSettled();
+  }
+}

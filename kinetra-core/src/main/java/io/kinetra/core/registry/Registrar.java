@@ -1,0 +1,219 @@
+package io.kinetra.core.registry;
+
+import io.kinetra.api.Owner;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The host's side of the registry: it claims, publishes, reclaims and releases this node's names.
+ */
+public final class Registrar<T extends Registration> {
+  private final DataPlane plane;
+  private final TransferQueue transfers;
+  private final Object2ObjectOpenHashMap<ActorKey, T> registrations =
+      new Object2ObjectOpenHashMap<>();
+
+  /** False only if every record is registered with this node as its primary. */
+  private boolean hasRemoteState;
+
+  public Registrar(DataPlane plane, TransferQueue transfers) {
+    this.plane = plane;
+    this.transfers = transfers;
+  }
+
+  public @Nullable T find(ActorKey key) {
+    return registrations.get(key);
+  }
+
+  public int getCount() {
+    return registrations.size();
+  }
+
+  /** Returns a copy of all records, so that the caller may add and release while it iterates. */
+  public List<T> listAll() {
+    return new ArrayList<>(registrations.values());
+  }
+
+  /** Adds a record whose name this node's own directory has just granted. */
+  public void addGranted(T registration, long token) {
+    registration.token = token;
+    registration.isRegistered = true;
+    registrations.put(registration.key, registration);
+  }
+
+  /** Adds a record and asks the shard's primary for its name. */
+  public void claim(T registration) {
+    registrations.put(registration.key, registration);
+    hasRemoteState = true;
+    sendClaim(registration);
+  }
+
+  /** Removes a record and frees its name; a record that was already removed is ignored. */
+  public void release(T registration) {
+    if (registrations.remove(registration.key, registration) && registration.isRegistered) {
+      registration.isRegistered = false;
+      int shard = ShardTable.getShard(registration.key);
+      send(MessageType.RELEASE, registration, plane.getShards().getPrimary(shard));
+      if (registration.isRemote) {
+        send(MessageType.UNHINT, registration, plane.getShards().findBackup(shard));
+      }
+    }
+  }
+
+  /** Marks every record unregistered, to be reclaimed under the next generation. */
+  public void handleGenerationEnd() {
+    for (T registration : registrations.values()) {
+      if (registration.isRegistered) {
+        registration.evictionView = Registration.UNKNOWN_VIEW;
+      }
+      registration.isRegistered = false;
+      registration.isRemote = false;
+      registration.isPrimaryOutdated = false;
+      registration.isBackupOutdated = false;
+      registration.claimView = 0;
+      hasRemoteState = true;
+    }
+  }
+
+  /** Queues the records whose primary or backup differs from that in {@code previous}. */
+  public void handleView(ShardTable previous, boolean hasLostShards) {
+    if (!hasRemoteState && !hasLostShards) {
+      return;
+    }
+    hasRemoteState = false;
+    for (T registration : registrations.values()) {
+      boolean wasQueued = registration.isPrimaryOutdated || registration.isBackupOutdated;
+      markOutdated(registration, previous);
+      hasRemoteState |= registration.isRemote || !registration.isRegistered;
+      if (!wasQueued && (registration.isPrimaryOutdated || registration.isBackupOutdated)) {
+        transfers.add(() -> sendUpdates(registration));
+      }
+    }
+  }
+
+  /** Accepts a grant only for the outstanding claim, so never one from a former primary. */
+  public void handleGrant(int slot, WireReader reader) {
+    T registration = registrations.get(ActorKey.read(reader));
+    long token = reader.readVarLong();
+    if (registration == null || !isAnswerToClaim(registration, slot, reader.readVarInt())) {
+      return;
+    }
+    registration.token = token;
+    registration.isRegistered = true;
+    registration.claimView = 0;
+    registration.isRemote = slot != plane.getSelfSlot();
+    if (registration.isRemote) {
+      sendHint(registration);
+    }
+    registration.onGranted();
+  }
+
+  /** Handles the refusal of a claim, or the notice that a registered name has a newer owner. */
+  public void handleDeny(int slot, WireReader reader) {
+    T registration = registrations.get(ActorKey.read(reader));
+    long token = reader.readVarLong();
+    int claimView = reader.readVarInt();
+    int ownerSlot = reader.readVarInt() - 1;
+    long ownerToken = reader.readVarLong();
+    if (registration == null || registration.token != token) {
+      return;
+    }
+    if (claimView == 0
+        ? registration.isRegistered
+        : isAnswerToClaim(registration, slot, claimView)) {
+      release(registration);
+      Owner winner =
+          plane.getView().isOccupied(ownerSlot)
+              ? plane.createOwner(ownerSlot, 0, ownerToken)
+              : null;
+      registration.onDenied(winner);
+    }
+  }
+
+  private boolean isAnswerToClaim(Registration registration, int slot, int claimView) {
+    return claimView != 0
+        && registration.claimView == claimView
+        && slot == plane.getShards().getPrimary(ShardTable.getShard(registration.key));
+  }
+
+  private void markOutdated(Registration registration, ShardTable previous) {
+    ShardTable shards = plane.getShards();
+    int shard = ShardTable.getShard(registration.key);
+    if (!shards.hasSamePrimary(shard, previous)) {
+      registration.isPrimaryOutdated = true;
+      registration.claimView = 0;
+    }
+    if (!registration.isRegistered) {
+      if (registration.evictionView == Registration.UNKNOWN_VIEW) {
+        registration.evictionView = plane.getState().evictionViewNumber();
+      }
+      return;
+    }
+    boolean wasRemote = registration.isRemote;
+    registration.isRemote = shards.getPrimary(shard) != plane.getSelfSlot();
+    int previousBackup = wasRemote ? previous.findBackup(shard) : -1;
+    boolean isPreviousBackupPresent = shards.hasSameMember(previousBackup, previous);
+    if (registration.isRemote) {
+      registration.isBackupOutdated |=
+          !isPreviousBackupPresent || previousBackup != shards.findBackup(shard);
+    } else if (isPreviousBackupPresent) {
+      send(MessageType.UNHINT, registration, previousBackup);
+    }
+  }
+
+  /** Sends what the current primary and backup lack; returns the approximate number of bytes. */
+  private int sendUpdates(Registration registration) {
+    int messageCount = 0;
+    if (registration.equals(registrations.get(registration.key))) {
+      int primary = plane.getShards().getPrimary(ShardTable.getShard(registration.key));
+      if (registration.isPrimaryOutdated) {
+        if (registration.isRegistered) {
+          send(MessageType.PUBLISH, registration, primary);
+        } else {
+          sendClaim(registration);
+        }
+        messageCount += primary == plane.getSelfSlot() ? 0 : 1;
+      }
+      if (registration.isBackupOutdated && registration.isRemote) {
+        sendHint(registration);
+        messageCount++;
+      }
+    }
+    registration.isPrimaryOutdated = false;
+    registration.isBackupOutdated = false;
+    return messageCount * plane.getMessage().getLength();
+  }
+
+  private void sendClaim(Registration registration) {
+    registration.claimView = plane.getView().getNumber();
+    beginMessage(MessageType.CLAIM, registration)
+        .writeVarLong(Math.max(0, registration.evictionView));
+    plane.sendMessage(plane.getShards().getPrimary(ShardTable.getShard(registration.key)));
+  }
+
+  private void sendHint(Registration registration) {
+    int backup = plane.getShards().findBackup(ShardTable.getShard(registration.key));
+    send(MessageType.HINT, registration, backup);
+  }
+
+  private void send(MessageType type, Registration registration, int slot) {
+    if (slot >= 0) {
+      beginMessage(type, registration);
+      plane.sendMessage(slot);
+    }
+  }
+
+  private WireWriter beginMessage(MessageType type, Registration registration) {
+    WireWriter writer = plane.beginMessage(type);
+    registration.key.write(writer);
+    return writer.writeVarLong(registration.token);
+  }
+}

@@ -1,0 +1,86 @@
+package io.kinetra.core.registry;
+
+import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.cluster.DataOutput;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.link.AckFence;
+import java.util.ArrayDeque;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Paces the registry traffic that follows a view change, and reports the view complete once all of
+ * that traffic is acknowledged.
+ */
+public final class TransferQueue {
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+  private static final long MIN_BYTES_PER_SECOND = 64 * 1024;
+  private static final long BURST_NANOS = 10_000_000;
+  private static final int MAX_TRANSFERS_PER_POLL = 4_096;
+
+  private final DataPlane plane;
+  private final DataOutput output;
+  private final long clusterBytesPerSecond;
+  private final ArrayDeque<IntSupplier> queue = new ArrayDeque<>();
+
+  /** The time by which the bytes sent so far would have left at the paced rate. */
+  private long busyUntilNanos;
+
+  private int fencedView;
+  private @Nullable AckFence fence;
+
+  public TransferQueue(Config config, DataPlane plane, DataOutput output) {
+    this.plane = plane;
+    this.output = output;
+    clusterBytesPerSecond = config.get(DataConfig.TRANSFER_RATE);
+  }
+
+  /** Queues a transfer, which sends its messages and returns their size in bytes. */
+  void add(IntSupplier transfer) {
+    queue.add(transfer);
+  }
+
+  public void handleGenerationEnd() {
+    queue.clear();
+    fence = null;
+    fencedView = 0;
+  }
+
+  /** Sends what the rate allows. */
+  public void sendDue() {
+    if (queue.isEmpty() || !plane.isLeased()) {
+      return;
+    }
+    long nowNanos = plane.getNowNanos();
+    long bytesPerSecond =
+        Math.max(MIN_BYTES_PER_SECOND, clusterBytesPerSecond / plane.getView().getMemberCount());
+    busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
+    for (int i = 0;
+        i < MAX_TRANSFERS_PER_POLL && !queue.isEmpty() && busyUntilNanos < nowNanos + BURST_NANOS;
+        i++) {
+      busyUntilNanos += queue.remove().getAsInt() * NANOS_PER_SECOND / bytesPerSecond;
+    }
+  }
+
+  /** Reports each view whose transfers have all been acknowledged. */
+  public void reportCompletion() {
+    while (fence == null || fence.isComplete()) {
+      if (fence != null) {
+        fence = null;
+        output.sendCommand(
+            new ControlCommand.CompleteView(plane.getState().generation(), fencedView));
+      }
+      if (!queue.isEmpty() || fencedView == plane.getView().getNumber()) {
+        return;
+      }
+      fencedView = plane.getView().getNumber();
+      fence = plane.getLinks().createFence();
+    }
+  }
+
+  public long getNextDeadlineNanos() {
+    return queue.isEmpty() || !plane.isLeased() ? Long.MAX_VALUE : busyUntilNanos;
+  }
+}

@@ -1,0 +1,88 @@
+package io.kinetra.core.routing;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+
+/** The receiver's side of routing: it answers, refuses and bounces envelopes. */
+public final class Responder {
+  private final DataPlane plane;
+
+  /** For each caller, the names that bounce until it flushes, so that no message overtakes. */
+  private final Int2ObjectOpenHashMap<ObjectOpenHashSet<ActorKey>> blockedNames =
+      new Int2ObjectOpenHashMap<>();
+
+  public Responder(DataPlane plane) {
+    this.plane = plane;
+  }
+
+  public boolean isBlocked(int slot, ActorKey key) {
+    if (blockedNames.isEmpty()) {
+      return false;
+    }
+    ObjectOpenHashSet<ActorKey> names = blockedNames.get(slot);
+    return names != null && names.contains(key);
+  }
+
+  /** Starts a reply; the caller appends any payload and sends the message. */
+  public void beginReply(long id, long token) {
+    plane.beginMessage(MessageType.REPLY).writeVarLong(id).writeVarLong(token);
+  }
+
+  public void refuse(int slot, Envelope envelope, Refusal refusal) {
+    if (envelope.type() != MessageType.TELL) {
+      plane
+          .beginMessage(MessageType.REFUSED)
+          .writeVarLong(envelope.id())
+          .writeByte(PendingRequests.encodeRefusal(refusal));
+      plane.sendMessage(slot);
+    }
+  }
+
+  /** Tells the caller that request {@code id} was delivered and will get no reply. */
+  public void reportFailure(int slot, long id) {
+    plane.beginMessage(MessageType.FAILED).writeVarLong(id);
+    plane.sendMessage(slot);
+  }
+
+  /** Returns an unhandled message to its caller, naming {@code suggestedSlot} or -1. */
+  public void bounce(int slot, Envelope envelope, WireReader payload, int suggestedSlot) {
+    if (plane.getLinks().isBacklogged(slot)) {
+      refuse(slot, envelope, Refusal.OVERLOADED);
+      return;
+    }
+    blockedNames.computeIfAbsent(slot, unused -> new ObjectOpenHashSet<>(2)).add(envelope.key());
+    WireWriter writer =
+        plane
+            .beginMessage(MessageType.BOUNCE)
+            .writeVarLong(suggestedSlot + 1L)
+            .writeVarLong(plane.getView().getGeneration(suggestedSlot))
+            .writeByte(envelope.type().getCode());
+    envelope.write(writer);
+    writer.writeRawBytes(payload.getBuffer(), payload.getPosition(), payload.getRemaining());
+    plane.sendMessage(slot);
+  }
+
+  public void handleFlush(int slot, WireReader reader) {
+    long flushId = reader.readVarLong();
+    ActorKey key = ActorKey.read(reader);
+    ObjectOpenHashSet<ActorKey> names = blockedNames.get(slot);
+    if (names != null && names.remove(key) && names.isEmpty()) {
+      blockedNames.remove(slot);
+    }
+    if (flushId != 0) {
+      key.write(plane.beginMessage(MessageType.FLUSHED).writeVarLong(flushId));
+      plane.sendMessage(slot);
+    }
+  }
+
+  public void handleView(ShardTable previous) {
+    blockedNames.keySet().removeIf((int slot) -> !plane.getShards().hasSameMember(slot, previous));
+  }
+}

@@ -1,0 +1,145 @@
+package io.kinetra.core.routing;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
+
+/** Chooses the node for each message, and knows where earlier messages may still be in flight. */
+final class RouteTable {
+  private final DataPlane plane;
+  private final RouteCache cache;
+
+  /**
+   * For each shard: slot + 1 of the node that received its last uncached message, negated while
+   * that node is being flushed, or 0 if nothing is in flight.
+   */
+  private final short[] shardTargets = new short[ShardTable.SHARD_COUNT];
+
+  /** For each shard with a negative target, the id of the first flush. */
+  private final Int2LongOpenHashMap shardFlushIds = new Int2LongOpenHashMap();
+
+  /** For each slot, the id below which a bounce must not be sent again. */
+  private final Int2LongOpenHashMap abandonedBeforeIds = new Int2LongOpenHashMap();
+
+  private final IntOpenHashSet leavingSlots = new IntOpenHashSet();
+  private long[] lastSentIds = new long[0];
+  private long nextId = 1;
+
+  RouteTable(DataPlane plane, int cacheCapacity) {
+    this.plane = plane;
+    cache = new RouteCache(cacheCapacity);
+  }
+
+  /** Returns the id that the next envelope or flush will get. */
+  long peekId() {
+    return nextId;
+  }
+
+  long allocateId() {
+    return nextId++;
+  }
+
+  long getLastSentId(int slot) {
+    return lastSentIds[slot];
+  }
+
+  void noteSent(int slot, long id) {
+    lastSentIds[slot] = id;
+  }
+
+  /** Forgets the members that {@code previous} had and the current view lacks. */
+  void handleView(ShardTable previous) {
+    lastSentIds = Arrays.copyOf(lastSentIds, plane.getView().getSlotCount());
+    leavingSlots.removeIf((int slot) -> !plane.getShards().hasSameMember(slot, previous));
+  }
+
+  void markLeaving(int slot) {
+    leavingSlots.add(slot);
+  }
+
+  /**
+   * Returns the slot for the next message, or {@code ~slot} of a node that must be flushed first.
+   */
+  int selectSlot(ActorKey key, long id) {
+    int cached = cache.findSlot(key, plane.getView(), id);
+    if (cached >= 0) {
+      return isLeaving(cached) ? ~cached : cached;
+    }
+    int shard = ShardTable.getShard(key);
+    int target = getDefaultSlot(shard);
+    int previous = Math.abs(shardTargets[shard]) - 1;
+    if (previous != target && plane.getView().isOccupied(previous)) {
+      if (!plane.isUnresponsive(previous)) {
+        if (shardTargets[shard] > 0) {
+          shardTargets[shard] = (short) -shardTargets[shard];
+          shardFlushIds.put(shard, id);
+        }
+        return ~previous;
+      }
+      abandon(previous);
+    }
+    shardTargets[shard] = (short) (target + 1);
+    return target;
+  }
+
+  /** Notes that all that was sent to {@code slot} before {@code flushId} is handled or bounced. */
+  void handleFlushed(ActorKey key, int slot, long flushId) {
+    int shard = ShardTable.getShard(key);
+    if (shardTargets[shard] == -(slot + 1) && flushId >= shardFlushIds.get(shard)) {
+      shardTargets[shard] = 0;
+      shardFlushIds.remove(shard);
+    }
+  }
+
+  /**
+   * Sets the route of a name that has no message in flight, and returns its slot.
+   *
+   * @param suggestedSlot the slot that the last bounce named, or -1
+   * @param bouncerSlot the node that sent that bounce
+   */
+  int reroute(ActorKey key, int suggestedSlot, int bouncerSlot) {
+    int shard = ShardTable.getShard(key);
+    int defaultSlot = getDefaultSlot(shard);
+    int slot = suggestedSlot;
+    if (slot < 0 || isLeaving(slot)) {
+      // A backup without a hint implies that the primary hosts the name, if any node does.
+      slot = defaultSlot == bouncerSlot ? plane.getShards().getPrimary(shard) : defaultSlot;
+    }
+    if (slot == defaultSlot && (shardTargets[shard] == 0 || shardTargets[shard] == slot + 1)) {
+      shardTargets[shard] = (short) (slot + 1);
+      cache.remove(key);
+    } else {
+      cache.put(key, slot, plane.getView(), nextId);
+    }
+    if (slot != bouncerSlot) {
+      plane.getEvents().onRoute(plane.getNowNanos(), key, plane.getView().getAddress(slot));
+    }
+    return slot;
+  }
+
+  /** Stops waiting for {@code slot}: later messages may overtake those in flight to it. */
+  void abandon(int slot) {
+    abandonedBeforeIds.put(slot, nextId);
+  }
+
+  /** Returns whether a later message may have overtaken message {@code id} to {@code slot}. */
+  boolean mayBeOvertaken(int slot, long id) {
+    return id < abandonedBeforeIds.get(slot) || cache.mayHaveForgotten(id);
+  }
+
+  private boolean isLeaving(int slot) {
+    return !leavingSlots.isEmpty() && leavingSlots.contains(slot);
+  }
+
+  private int getDefaultSlot(int shard) {
+    int primary = plane.getShards().getPrimary(shard);
+    if (!plane.isUnresponsive(primary)) {
+      return primary;
+    }
+    int backup = plane.getShards().findBackup(shard);
+    return backup < 0 || plane.isUnresponsive(backup) ? primary : backup;
+  }
+}
