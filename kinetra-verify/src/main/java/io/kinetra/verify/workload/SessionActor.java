@@ -11,7 +11,7 @@ import io.kinetra.verify.trace.WorkloadNames;
 /** Counts its messages, and releases its name when the name's lifetime has ended. */
 final class SessionActor implements Actor<SessionMessage, SessionReply> {
   private final Sessions sessions;
-  private long nameId;
+  private long nameId = WorkloadNames.NO_ID;
   private long counter;
 
   /** The messages that earlier activations handled before they migrated. */
@@ -23,7 +23,12 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
 
   @Override
   public void onStart(ActorContext<SessionMessage, SessionReply> context, StartReason reason) {
+    long restoredNameId = nameId;
     nameId = WorkloadNames.parse(context.getSelf().getName());
+    if (reason == StartReason.MIGRATED && restoredNameId != nameId) {
+      throw new IllegalStateException(
+          "nameId=" + nameId + " migrated with the state of nameId=" + restoredNameId);
+    }
     sessions.scheduleRelease(context, nameId);
   }
 
@@ -53,11 +58,16 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
 
   @Override
   public byte[] saveState() {
-    return new WireWriter(Long.BYTES).writeLong(inheritedCount + counter).toByteArray();
+    return new WireWriter(2 * Long.BYTES)
+        .writeLong(nameId)
+        .writeLong(inheritedCount + counter)
+        .toByteArray();
   }
 
   @Override
   public void restoreState(byte[] state) {
-    inheritedCount = new WireReader().wrap(state).readLong();
+    WireReader reader = new WireReader().wrap(state);
+    nameId = reader.readLong();
+    inheritedCount = reader.readLong();
   }
 }

@@ -1,0 +1,76 @@
+package io.kinetra.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the boundaries between packages that the Maven modules do not already enforce. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(location -> !location.contains("/test-classes/"))
+          .importPackages("io.kinetra");
+
+  /** Each row is a package below {@code io.kinetra} and the packages that it must not use. */
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      core.codec,      core.transport core.membership core.view core.lease core.link core.registry core.actor
+      core.transport,  core.membership core.view core.lease core.link core.registry core.actor
+      core.membership, core.lease core.link core.registry core.routing core.actor
+      core.view,       core.registry core.routing core.actor
+      core.lease,      core.registry core.routing core.actor
+      core.link,       core.membership core.lease core.registry core.routing core.actor
+      core.registry,   core.membership core.lease
+      core.routing,    core.membership core.lease
+      core.actor,      core.membership core.lease
+      verify.scenario, verify.workload verify.trace verify.check verify.report
+      verify.workload, verify.check core.cluster core.view core.link core.registry core.routing core.actor
+      verify.trace,    verify.workload
+      sim,             node cli
+      node,            sim verify cli
+      """)
+  void keepsLayersApart(String layer, String forbiddenLayers) {
+    String[] forbiddenPackages =
+        Stream.of(forbiddenLayers.split(" "))
+            .map(name -> "io.kinetra." + name + "..")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage("io.kinetra." + layer + "..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(forbiddenPackages)
+        .check(CLASSES);
+  }
+
+  @Test
+  void keepsDeterministicCodeFreeOfMutableStatics() {
+    fields()
+        .that()
+        .areStatic()
+        .and()
+        .areDeclaredInClassesThat()
+        .resideInAnyPackage(
+            "io.kinetra.api..", "io.kinetra.core..", "io.kinetra.verify..", "io.kinetra.sim..")
+        .should()
+        .beFinal()
+        .check(CLASSES);
+  }
+
+  @Test
+  void avoidsJavaSerialization() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.io\\.Object(In|Out)putStream")
+        .check(CLASSES);
+  }
+}
