@@ -83,6 +83,7 @@
     <!-- The static checks, which `./kinetra test` and `./kinetra lint` turn on. -->
     <profile>
       <id>checks</id>
+      <properties><maven.compiler.failOnWarning>true</maven.compiler.failOnWarning></properties>
       <build>
         <!-- Classes that a plain build compiled must not count as already checked. -->
         <directory>${project.basedir}/target/checks</directory>
@@ -119,7 +120,6 @@
               <execution>
                 <id>default-compile</id>
                 <configuration>
-                  <failOnWarning>true</failOnWarning>
                   <compilerArgs>
                     <arg>-Xlint:deprecation,fallthrough,rawtypes,unchecked</arg>
                     <arg>-XDcompilePolicy=simple</arg>
