@@ -17,7 +17,10 @@ public record ActorKind<M, R>(
 
   /** Defines a kind whose actors start only through {@link ActorSystem#create}. */
   public static <M, R> ActorKind<M, R> of(
-      String name, Codec<M> messageCodec, Codec<R> replyCodec, Supplier<? extends Actor<M, R>> factory) {
+      String name,
+      Codec<M> messageCodec,
+      Codec<R> replyCodec,
+      Supplier<? extends Actor<M, R>> factory) {
     return new ActorKind<>(name, messageCodec, replyCodec, factory, false);
   }
 

@@ -23,8 +23,8 @@ public interface ActorSystem {
   boolean isReady();
 
   /**
-   * Sends a one-way message, which is handled at most once and in order with the other messages from
-   * this node to the same activation.
+   * Sends a one-way message, which is handled at most once and in order with the other messages
+   * from this node to the same activation.
    *
    * @return false if this node refused the message, which is then certainly not handled
    */
@@ -34,7 +34,8 @@ public interface ActorSystem {
   <M, R> void ask(ActorRef<M, R> target, M message, Consumer<Outcome<R>> callback);
 
   /** Sends a request; {@code callback} runs exactly once, at the latest after {@code timeout}. */
-  <M, R> void ask(ActorRef<M, R> target, M message, Duration timeout, Consumer<Outcome<R>> callback);
+  <M, R> void ask(
+      ActorRef<M, R> target, M message, Duration timeout, Consumer<Outcome<R>> callback);
 
   /**
    * Registers the name and starts an actor. Of several concurrent calls exactly one succeeds; the

@@ -9,8 +9,8 @@ public interface Watcher<R> {
   default void onUpdate(long fencingToken, long sequence, R update) {}
 
   /**
-   * Runs once, last: the activation stopped, its host or this node left the view, or the watch could
-   * not be attached.
+   * Runs once, last: the activation stopped, its host or this node left the view, or the watch
+   * could not be attached.
    */
   void onTerminated();
 }

@@ -19,8 +19,14 @@ public final class ControlLoop implements Loop {
    *
    * @param hint the last value passed to {@link ControlOutput#storeHint}, or an empty array
    */
-  public ControlLoop(NodeIdentity identity, Config config, byte[] hint, Transport transport,
-      ControlOutput output, EventSink events, long nowNanos) {}
+  public ControlLoop(
+      NodeIdentity identity,
+      Config config,
+      byte[] hint,
+      Transport transport,
+      ControlOutput output,
+      EventSink events,
+      long nowNanos) {}
 
   /** Handles one command; the driver polls afterwards. */
   public void handleCommand(long nowNanos, ControlCommand command) {}

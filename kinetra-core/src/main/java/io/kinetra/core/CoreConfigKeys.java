@@ -2,8 +2,8 @@ package io.kinetra.core;
 
 import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.membership.MembershipConfig;
 import io.kinetra.core.link.LinkConfig;
+import io.kinetra.core.membership.MembershipConfig;
 import java.util.ArrayList;
 import java.util.List;
 

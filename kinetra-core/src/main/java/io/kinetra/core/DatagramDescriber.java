@@ -14,7 +14,8 @@ public final class DatagramDescriber {
   private DatagramDescriber() {}
 
   /** Describes any bytes; an undecodable remainder becomes a message of type {@code malformed}. */
-  public static DatagramDescription describe(Channel channel, byte[] buffer, int offset, int length) {
+  public static DatagramDescription describe(
+      Channel channel, byte[] buffer, int offset, int length) {
     WireReader reader = new WireReader().wrap(buffer, offset, length);
     DatagramHeader header = new DatagramHeader();
     List<Map<String, Object>> messages = new ArrayList<>();

@@ -5,16 +5,16 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 
 /**
- * The immutable snapshot that the control loop publishes to the data loop on every change. Snapshots
- * are never dropped or reordered, and within one generation they contain every view in sequence,
- * beginning with the view that admitted the node. Consecutive snapshots share an unchanged {@code
- * view} or {@code deadRefutations} instance.
+ * The immutable snapshot that the control loop publishes to the data loop on every change.
+ * Snapshots are never dropped or reordered, and within one generation they contain every view in
+ * sequence, beginning with the view that admitted the node. Consecutive snapshots share an
+ * unchanged {@code view} or {@code deadRefutations} instance.
  *
  * @param selfSlot this node's slot in {@code view}, or -1 while it is not a member
  * @param generation this node's generation, or 0 while it is not a member
  * @param leaseExpiryNanos the local time until which this generation may run actors; 0 if none
- * @param settledViewNumber the highest number n for which every member of one view w, where n &le; w
- *     &le; {@code view}, reported in w a {@link ControlCommand.CompleteView} of at least n
+ * @param settledViewNumber the highest number n for which every member of one view w, where n &le;
+ *     w &le; {@code view}, reported in w a {@link ControlCommand.CompleteView} of at least n
  * @param fenceNanos the local time after which no lease remains of any generation that was evicted
  *     up to {@code view}, before this node's admission too; {@link #NO_FENCE} if none was evicted
  * @param evictionViewNumber the number of the view that evicted this process's previous generation,

@@ -14,7 +14,9 @@ public sealed interface ControlCommand {
   /** From the data loop: no actor runs here any more, so a view may remove it without a fence. */
   record Leave() implements ControlCommand {}
 
-  /** From the data loop: the registry entries of {@code viewNumber} have reached their primaries. */
+  /**
+   * From the data loop: the registry entries of {@code viewNumber} have reached their primaries.
+   */
   record CompleteView(int generation, int viewNumber) implements ControlCommand {}
 
   /** From the data loop: a link to {@code address} has stalled, so the peer should be probed. */

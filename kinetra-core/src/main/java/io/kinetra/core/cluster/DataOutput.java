@@ -6,8 +6,8 @@ public interface DataOutput {
   void sendCommand(ControlCommand command);
 
   /**
-   * Starts an effect off the loop. The driver runs {@code ApplicationCatalog.executeEffect} and passes
-   * the result to {@code DataLoop.handleEffectResult} with the same {@code effectId}.
+   * Starts an effect off the loop. The driver runs {@code ApplicationCatalog.executeEffect} and
+   * passes the result to {@code DataLoop.handleEffectResult} with the same {@code effectId}.
    */
   void startEffect(long effectId, String effectName, byte[] input);
 }

@@ -6,7 +6,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster-wide identity of a name. Wire layout: kind id (int32), length (uint8), UTF-8 bytes. */
+/**
+ * The cluster-wide identity of a name. Wire layout: kind id (int32), length (uint8), UTF-8 bytes.
+ */
 public final class ActorKey {
   public static final int MAX_NAME_LENGTH = 255;
   private static final Hasher64 HASHER = Hashing.komihash5_0();

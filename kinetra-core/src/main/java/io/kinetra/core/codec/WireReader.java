@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A reusable cursor that reads what {@link WireWriter} wrote. Every read validates its bounds before
- * it allocates, and throws {@link MalformedMessageException} on bad input.
+ * A reusable cursor that reads what {@link WireWriter} wrote. Every read validates its bounds
+ * before it allocates, and throws {@link MalformedMessageException} on bad input.
  */
 public final class WireReader {
   private byte[] buffer = new byte[0];
@@ -42,7 +42,8 @@ public final class WireReader {
   /** Advances by {@code count} bytes and returns the previous position. */
   public int skip(int count) {
     if (count < 0 || count > limit - position) {
-      throw new MalformedMessageException("count=" + count + " exceeds remaining=" + getRemaining());
+      throw new MalformedMessageException(
+          "count=" + count + " exceeds remaining=" + getRemaining());
     }
     int start = position;
     position += count;

@@ -32,8 +32,11 @@ public final class Config {
         return with(key, text);
       }
     }
-    throw new IllegalArgumentException("unknown configuration key '" + name + "'; accepted keys: "
-        + knownKeys.stream().map(ConfigKey::name).sorted().collect(Collectors.joining(", ")));
+    throw new IllegalArgumentException(
+        "unknown configuration key '"
+            + name
+            + "'; accepted keys: "
+            + knownKeys.stream().map(ConfigKey::name).sorted().collect(Collectors.joining(", ")));
   }
 
   public <T> T get(ConfigKey<T> key) {

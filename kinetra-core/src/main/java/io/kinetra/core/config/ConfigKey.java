@@ -9,7 +9,8 @@ import java.util.stream.Stream;
 /**
  * One configuration setting.
  *
- * @param parser converts text, or throws {@link IllegalArgumentException} naming the accepted values
+ * @param parser converts text, or throws {@link IllegalArgumentException} naming the accepted
+ *     values
  */
 public record ConfigKey<T>(
     String name, String defaultText, String description, Function<String, T> parser) {
@@ -29,11 +30,17 @@ public record ConfigKey<T>(
   /** Defines an integer between {@code min} and {@code max}. */
   public static ConfigKey<Integer> ofInt(
       String name, int defaultValue, int min, int max, String description) {
-    return ofRange(name, Integer.toString(defaultValue), Integer.toString(min),
-        Integer.toString(max), description, Units::parseInteger);
+    return ofRange(
+        name,
+        Integer.toString(defaultValue),
+        Integer.toString(min),
+        Integer.toString(max),
+        description,
+        Units::parseInteger);
   }
 
-  public static ConfigKey<Boolean> ofBoolean(String name, boolean defaultValue, String description) {
+  public static ConfigKey<Boolean> ofBoolean(
+      String name, boolean defaultValue, String description) {
     return ofChoice(name, defaultValue, List.of(true, false), description);
   }
 
@@ -47,25 +54,43 @@ public record ConfigKey<T>(
   private static <T> ConfigKey<T> ofChoice(
       String name, T defaultValue, List<T> choices, String description) {
     Function<T, String> format = choice -> String.valueOf(choice).toLowerCase(Locale.ROOT);
-    return new ConfigKey<>(name, format.apply(defaultValue), description, text ->
-        choices.stream()
-            .filter(choice -> format.apply(choice).equalsIgnoreCase(text.strip()))
-            .findFirst()
-            .orElseThrow(() -> new IllegalArgumentException("value '" + text + "' must be one of "
-                + choices.stream().map(format).collect(Collectors.joining(", ")))));
+    return new ConfigKey<>(
+        name,
+        format.apply(defaultValue),
+        description,
+        text ->
+            choices.stream()
+                .filter(choice -> format.apply(choice).equalsIgnoreCase(text.strip()))
+                .findFirst()
+                .orElseThrow(
+                    () ->
+                        new IllegalArgumentException(
+                            "value '"
+                                + text
+                                + "' must be one of "
+                                + choices.stream().map(format).collect(Collectors.joining(", ")))));
   }
 
-  private static <T extends Comparable<T>> ConfigKey<T> ofRange(String name, String defaultText,
-      String min, String max, String description, Function<String, T> parser) {
+  private static <T extends Comparable<T>> ConfigKey<T> ofRange(
+      String name,
+      String defaultText,
+      String min,
+      String max,
+      String description,
+      Function<String, T> parser) {
     T minValue = parser.apply(min);
     T maxValue = parser.apply(max);
-    return new ConfigKey<>(name, defaultText, description, text -> {
-      T value = parser.apply(text);
-      if (value.compareTo(minValue) < 0 || value.compareTo(maxValue) > 0) {
-        throw new IllegalArgumentException(
-            "value '" + text + "' must be between " + min + " and " + max);
-      }
-      return value;
-    });
+    return new ConfigKey<>(
+        name,
+        defaultText,
+        description,
+        text -> {
+          T value = parser.apply(text);
+          if (value.compareTo(minValue) < 0 || value.compareTo(maxValue) > 0) {
+            throw new IllegalArgumentException(
+                "value '" + text + "' must be between " + min + " and " + max);
+          }
+          return value;
+        });
   }
 }

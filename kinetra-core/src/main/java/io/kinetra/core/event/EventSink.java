@@ -18,13 +18,21 @@ public interface EventSink {
    *
    * @param reporter the address of the node whose evidence caused the change, or 0
    */
-  default void onMember(long nowNanos, long member, int generation, int refutation,
-      MemberStatus status, MemberCause cause, long reporter) {}
+  default void onMember(
+      long nowNanos,
+      long member,
+      int generation,
+      int refutation,
+      MemberStatus status,
+      MemberCause cause,
+      long reporter) {}
 
   /** Reports that {@code peer} acknowledged a probe. */
   default void onProbe(long nowNanos, long peer, long roundTripNanos) {}
 
-  /** Reports an installed view; {@code previous} is {@link View#EMPTY} for a process's first one. */
+  /**
+   * Reports an installed view; {@code previous} is {@link View#EMPTY} for a process's first one.
+   */
   default void onView(long nowNanos, View previous, View view) {}
 
   /** Reports each extension of the node's lease. */
@@ -36,8 +44,14 @@ public interface EventSink {
    *
    * @param stopReason present for {@code STOPPED} and {@code LOST}
    */
-  default void onActor(long nowNanos, String kindName, ActorKey key, long fencingToken,
-      int generation, ActorEvent event, @Nullable StopReason stopReason) {}
+  default void onActor(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {}
 
   /** Reports that this node now sends messages for {@code key} to {@code host}. */
   default void onRoute(long nowNanos, ActorKey key, long host) {}

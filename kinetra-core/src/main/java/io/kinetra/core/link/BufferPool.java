@@ -32,7 +32,8 @@ final class BufferPool {
 
   void release(byte[] buffer) {
     ObjectArrayList<byte[]> buffers = buffersByShift.get(getShift(buffer.length));
-    if (retainedBytes + buffer.length <= MAX_RETAINED_BYTES && buffers.size() < MAX_RETAINED_COUNT_PER_LENGTH) {
+    if (retainedBytes + buffer.length <= MAX_RETAINED_BYTES
+        && buffers.size() < MAX_RETAINED_COUNT_PER_LENGTH) {
       retainedBytes += buffer.length;
       buffers.push(buffer);
     }

@@ -3,7 +3,9 @@ package io.kinetra.core.link;
 import io.kinetra.core.codec.WireWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
-/** Packs the due ack, retransmissions and new segments of a link into as few datagrams as it can. */
+/**
+ * Packs the due ack, retransmissions and new segments of a link into as few datagrams as it can.
+ */
 final class DatagramAssembler {
   /** The datagrams that one link sends before the other links take their turns. */
   private static final int TURN_DATAGRAM_COUNT = 40;
@@ -14,7 +16,8 @@ final class DatagramAssembler {
   private final StreamHeader header = new StreamHeader();
 
   /** The indexes of the segments chosen for the current datagram. */
-  private final int[] segmentIndexes = new int[Records.MAX_BODY_LENGTH / Records.SEGMENT_HEADER_LENGTH];
+  private final int[] segmentIndexes =
+      new int[Records.MAX_BODY_LENGTH / Records.SEGMENT_HEADER_LENGTH];
 
   private int segmentCount;
   private int freeLength;
@@ -42,7 +45,8 @@ final class DatagramAssembler {
     }
     outgoing.updateWindowLimited(link);
     long ackDeadlineNanos = Math.min(link.ackDeadlineNanos, link.gapReportDeadlineNanos);
-    table.timers.setDeadline(link.slot, Math.min(ackDeadlineNanos, outgoing.getProbeDeadlineNanos(link)));
+    table.timers.setDeadline(
+        link.slot, Math.min(ackDeadlineNanos, outgoing.getProbeDeadlineNanos(link)));
   }
 
   private boolean hasSendableSegment(Link link) {
@@ -78,10 +82,12 @@ final class DatagramAssembler {
       OutgoingStreams.restartTimer(nowNanos, queue);
     }
     boolean isRetransmission = addLostSegments(queue);
-    if (outgoing.canSendNewSegment(link, queue) && queue.tryCutSegment(freeLength - Records.SEGMENT_HEADER_LENGTH)) {
+    if (outgoing.canSendNewSegment(link, queue)
+        && queue.tryCutSegment(freeLength - Records.SEGMENT_HEADER_LENGTH)) {
       tryAddSegment(queue, queue.getSegmentCount() - 1);
     }
-    AckMode ackMode = segmentCount == 0 ? AckMode.LAZY : chooseAckMode(link, queue, isRetransmission);
+    AckMode ackMode =
+        segmentCount == 0 ? AckMode.LAZY : chooseAckMode(link, queue, isRetransmission);
     if (ackMode != AckMode.LAZY) {
       OutgoingStreams.markUrgent(nowNanos, queue);
     }
@@ -121,7 +127,9 @@ final class DatagramAssembler {
     return true;
   }
 
-  /** Starts a datagram. A gap report may leave no room for a full segment, so a turn has only one. */
+  /**
+   * Starts a datagram. A gap report may leave no room for a full segment, so a turn has only one.
+   */
   private void beginDatagram(Link link, boolean canReportGap) {
     header.isGapReport = canReportGap && link.hasGap();
     header.bitmapLength = 0;

@@ -20,7 +20,8 @@ final class DatagramReceiver {
   private final DatagramHeader datagramHeader = new DatagramHeader();
   private final StreamHeader streamHeader = new StreamHeader();
 
-  DatagramReceiver(LinkTable table, IncomingStreams incoming, OutgoingStreams outgoing, PathRouter router) {
+  DatagramReceiver(
+      LinkTable table, IncomingStreams incoming, OutgoingStreams outgoing, PathRouter router) {
     this.table = table;
     this.incoming = incoming;
     this.outgoing = outgoing;
@@ -28,7 +29,8 @@ final class DatagramReceiver {
   }
 
   /** Returns why the datagram is rejected, or null if it was handled. */
-  @Nullable RejectReason receive(long nowNanos, long source, byte[] buffer, int offset, int length) {
+  @Nullable RejectReason receive(
+      long nowNanos, long source, byte[] buffer, int offset, int length) {
     if (length > Transport.MAX_DATAGRAM_LENGTH) {
       return RejectReason.MALFORMED;
     }
@@ -57,7 +59,9 @@ final class DatagramReceiver {
       handleStream(nowNanos, table.getOrCreateLink(slot), relaySlot);
       return null;
     }
-    return relaySlot == NO_RELAY ? handleRouting(nowNanos, sender, slot, kind) : RejectReason.MALFORMED;
+    return relaySlot == NO_RELAY
+        ? handleRouting(nowNanos, sender, slot, kind)
+        : RejectReason.MALFORMED;
   }
 
   private @Nullable RejectReason checkEnvelope(int slot) {
@@ -72,10 +76,14 @@ final class DatagramReceiver {
     if (!state.isMember() || receiverGeneration != state.generation()) {
       return RejectReason.WRONG_GENERATION;
     }
-    if (slot < 0 || slot == state.selfSlot() || state.view().getGeneration(slot) != datagramHeader.getGeneration()) {
+    if (slot < 0
+        || slot == state.selfSlot()
+        || state.view().getGeneration(slot) != datagramHeader.getGeneration()) {
       return RejectReason.NOT_A_MEMBER;
     }
-    return state.isDead(slot, datagramHeader.getRefutation()) ? RejectReason.DEAD_INCARNATION : null;
+    return state.isDead(slot, datagramHeader.getRefutation())
+        ? RejectReason.DEAD_INCARNATION
+        : null;
   }
 
   /** Ends the sender's backoff as soon as this node is leased again. */
@@ -97,7 +105,8 @@ final class DatagramReceiver {
     incoming.handleSegments(nowNanos, link, streamHeader, reader);
   }
 
-  private @Nullable RejectReason handleRouting(long nowNanos, long sender, int slot, DatagramKind kind) {
+  private @Nullable RejectReason handleRouting(
+      long nowNanos, long sender, int slot, DatagramKind kind) {
     switch (kind) {
       case FORWARDED -> {
         return receiveFrom(nowNanos, reader.readLong(), slot);

@@ -28,12 +28,18 @@ final class IncomingStreams {
     this.listener = listener;
   }
 
-  /** Throws unless {@code header} and the rest of {@code reader} are well formed for {@code link}. */
+  /**
+   * Throws unless {@code header} and the rest of {@code reader} are well formed for {@code link}.
+   */
   void validate(Link link, StreamHeader header, WireReader reader) {
     if (header.ackSequence - link.getEndSequence() > 0
         || header.endSequence - link.nextReceiveSequence > StreamHeader.MAX_WINDOW_SEGMENT_COUNT) {
       throw new MalformedMessageException(
-          "ackSequence=" + header.ackSequence + " or endSequence=" + header.endSequence + " is outside the window");
+          "ackSequence="
+              + header.ackSequence
+              + " or endSequence="
+              + header.endSequence
+              + " is outside the window");
     }
     segmentReader.wrap(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
     while (segmentReader.getRemaining() > 0) {
@@ -61,13 +67,16 @@ final class IncomingStreams {
       handleSegment(link, sequence, reader.getBuffer(), reader.skip(length), length);
     }
     if (hasSegments) {
-      link.ackDeadlineNanos = Math.min(link.ackDeadlineNanos, nowNanos + getAckDelayNanos(header.ackMode));
-      link.isUrgentAckPending |= header.ackMode != AckMode.LAZY && link.nextReceiveSequence != previousSequence;
+      link.ackDeadlineNanos =
+          Math.min(link.ackDeadlineNanos, nowNanos + getAckDelayNanos(header.ackMode));
+      link.isUrgentAckPending |=
+          header.ackMode != AckMode.LAZY && link.nextReceiveSequence != previousSequence;
     }
     if (!link.hasGap()) {
       link.gapReportDeadlineNanos = Link.NEVER;
     } else if (hasSegments || isEndAdvanced) {
-      link.gapReportDeadlineNanos = nowNanos + StreamHeader.toNanos(link.path.getReorderTicks() * 3 / 2);
+      link.gapReportDeadlineNanos =
+          nowNanos + StreamHeader.toNanos(link.path.getReorderTicks() * 3 / 2);
     }
   }
 
@@ -91,7 +100,8 @@ final class IncomingStreams {
 
   private void handleSegment(Link link, int sequence, byte[] buffer, int offset, int length) {
     int distance = sequence - link.nextReceiveSequence;
-    if (distance == 0 && (link.bufferedSegments == null || !link.bufferedSegments.containsKey(sequence))) {
+    if (distance == 0
+        && (link.bufferedSegments == null || !link.bufferedSegments.containsKey(sequence))) {
       tryDeliverSegment(link, buffer, offset, length);
     } else if (distance > 0 && distance < StreamHeader.MAX_WINDOW_SEGMENT_COUNT) {
       bufferSegment(link, sequence, buffer, offset, length);
@@ -109,7 +119,8 @@ final class IncomingStreams {
       link.bufferedSegments = new Int2ObjectOpenHashMap<>(2);
     }
     if (!link.bufferedSegments.containsKey(sequence)) {
-      link.bufferedSegments.put(sequence, segmentReader.wrap(buffer, offset, length).readRawBytes(length));
+      link.bufferedSegments.put(
+          sequence, segmentReader.wrap(buffer, offset, length).readRawBytes(length));
       bufferedBytes += length + SEGMENT_OVERHEAD_BYTES;
     }
   }
@@ -148,7 +159,8 @@ final class IncomingStreams {
 
   /** One message is always admitted, so that a limit below its length cannot block it for ever. */
   private boolean hasReassemblyCapacity(int messageLength) {
-    return partialMessageBytes == 0 || partialMessageBytes + messageLength <= config.receiveBufferBytes();
+    return partialMessageBytes == 0
+        || partialMessageBytes + messageLength <= config.receiveBufferBytes();
   }
 
   private void startMessage(Link link, byte[] buffer, int recordOffset) {
@@ -156,7 +168,8 @@ final class IncomingStreams {
     int length = Records.getAnnouncedLength(buffer, recordOffset);
     link.partialMessage = new Link.PartialMessage(table.pool.acquire(length), length);
     partialMessageBytes += length;
-    addFragment(link, buffer, recordOffset + Records.START_HEADER_LENGTH, Records.START_DATA_LENGTH);
+    addFragment(
+        link, buffer, recordOffset + Records.START_HEADER_LENGTH, Records.START_DATA_LENGTH);
   }
 
   private void addFragment(Link link, byte[] buffer, int offset, int length) {

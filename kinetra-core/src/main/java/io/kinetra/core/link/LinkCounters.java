@@ -15,8 +15,17 @@ final class LinkCounters {
   long rejectedDatagramCount;
 
   LinkStatus toStatus() {
-    return new LinkStatus(linkCount, stalledLinkCount, queuedBytes, sentMessageCount, receivedMessageCount,
-        sentDatagramCount, receivedDatagramCount, retransmittedDatagramCount, ackOnlyDatagramCount,
-        forwardedDatagramCount, rejectedDatagramCount);
+    return new LinkStatus(
+        linkCount,
+        stalledLinkCount,
+        queuedBytes,
+        sentMessageCount,
+        receivedMessageCount,
+        sentDatagramCount,
+        receivedDatagramCount,
+        retransmittedDatagramCount,
+        ackOnlyDatagramCount,
+        forwardedDatagramCount,
+        rejectedDatagramCount);
   }
 }

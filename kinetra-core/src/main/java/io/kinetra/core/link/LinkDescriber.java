@@ -16,12 +16,16 @@ public final class LinkDescriber {
   private final List<Map<String, Object>> messages;
 
   /** Creates a describer that appends to {@code messages}. */
-  public LinkDescriber(BiConsumer<WireReader, Map<String, Object>> messageDescriber, List<Map<String, Object>> messages) {
+  public LinkDescriber(
+      BiConsumer<WireReader, Map<String, Object>> messageDescriber,
+      List<Map<String, Object>> messages) {
     this.messageDescriber = messageDescriber;
     this.messages = messages;
   }
 
-  /** Describes what follows a {@link DatagramHeader}, or throws {@link MalformedMessageException}. */
+  /**
+   * Describes what follows a {@link DatagramHeader}, or throws {@link MalformedMessageException}.
+   */
   public void describeMessages(WireReader reader) {
     int receiverGeneration = reader.readVarInt();
     DatagramKind kind = reader.readChoice(DatagramKind.ALL);
@@ -31,7 +35,9 @@ public final class LinkDescriber {
     if (kind == DatagramKind.STREAM) {
       describeStream(reader, fields);
     } else if (kind == DatagramKind.FORWARD || kind == DatagramKind.FORWARDED) {
-      fields.put(kind == DatagramKind.FORWARD ? "destination" : "origin", Addresses.format(reader.readLong()));
+      fields.put(
+          kind == DatagramKind.FORWARD ? "destination" : "origin",
+          Addresses.format(reader.readLong()));
       DatagramHeader header = new DatagramHeader();
       if (header.tryRead(reader)) {
         fields.put("origin_generation", header.getGeneration());
@@ -62,7 +68,8 @@ public final class LinkDescriber {
       Map<String, Object> fields = addMessage();
       if (Records.getType(buffer, position) == Records.WHOLE) {
         fields.put("type", "unknown");
-        messageDescriber.accept(new WireReader().wrap(buffer, position + Records.HEADER_LENGTH, payloadLength), fields);
+        messageDescriber.accept(
+            new WireReader().wrap(buffer, position + Records.HEADER_LENGTH, payloadLength), fields);
       } else {
         fields.put("type", "link_fragment");
         fields.put("length", payloadLength);

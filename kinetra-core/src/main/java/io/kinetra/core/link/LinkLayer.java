@@ -37,10 +37,16 @@ public final class LinkLayer implements Loop {
   private final DatagramReceiver receiver;
   private long lastInputNanos;
 
-  public LinkLayer(NodeIdentity identity, Config config, Transport transport, LinkListener listener, EventSink events) {
+  public LinkLayer(
+      NodeIdentity identity,
+      Config config,
+      Transport transport,
+      LinkListener listener,
+      EventSink events) {
     this.config = LinkConfig.from(config);
     this.events = events;
-    SeededRandom random = new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
+    SeededRandom random =
+        new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
     PathRouter router = new PathRouter(table, transport, random, this.config.isRelayEnabled());
     loopback = new Loopback(listener);
     outgoing = new OutgoingStreams(table, this.config, listener);
@@ -54,11 +60,13 @@ public final class LinkLayer implements Loop {
     lastInputNanos = nowNanos;
     ClusterState previous = table.getState();
     table.setState(state);
-    boolean isNewGeneration = state.generation() != previous.generation() || state.clusterId() != previous.clusterId();
+    boolean isNewGeneration =
+        state.generation() != previous.generation() || state.clusterId() != previous.clusterId();
     if (isNewGeneration) {
       loopback.discardMessages();
     }
-    if (isNewGeneration || state.view().getId() != previous.view().getId()
+    if (isNewGeneration
+        || state.view().getId() != previous.view().getId()
         || state.view().getNumber() != previous.view().getNumber()) {
       dropLinks(previous.view(), isNewGeneration ? View.EMPTY : state.view());
     }
@@ -79,8 +87,8 @@ public final class LinkLayer implements Loop {
   }
 
   /**
-   * Copies a message into the queue for {@code slot}, whatever that holds. A message to the own slot
-   * is delivered during a poll. One to a vacant slot, or from a non-member, is discarded.
+   * Copies a message into the queue for {@code slot}, whatever that holds. A message to the own
+   * slot is delivered during a poll. One to a vacant slot, or from a non-member, is discarded.
    */
   public void send(int slot, byte[] buffer, int offset, int length) {
     if (length > MAX_MESSAGE_LENGTH) {
@@ -107,7 +115,8 @@ public final class LinkLayer implements Loop {
     if (queuedBytes <= EMPTY_QUEUE_BYTES) {
       return length <= EMPTY_QUEUE_BYTES || !isNodeBacklogged();
     }
-    return queuedBytes + length <= config.peerQueueBytes() && table.counters.queuedBytes + length <= config.totalQueueBytes();
+    return queuedBytes + length <= config.peerQueueBytes()
+        && table.counters.queuedBytes + length <= config.totalQueueBytes();
   }
 
   /** Returns whether the queue is so long that even replies and updates should be dropped. */

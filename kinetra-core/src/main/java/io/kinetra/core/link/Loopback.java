@@ -6,7 +6,9 @@ import io.kinetra.core.codec.WireWriter;
 
 /** The stream from a node to itself, delivered during a poll so that a send never reenters. */
 final class Loopback {
-  /** The batches per poll, bounded so that messages that cause messages cannot starve the socket. */
+  /**
+   * The batches per poll, bounded so that messages that cause messages cannot starve the socket.
+   */
   private static final int MAX_BATCH_COUNT = 4;
 
   private static final int MAX_RETAINED_LENGTH = 4 << 20;

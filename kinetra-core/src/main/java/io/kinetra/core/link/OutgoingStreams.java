@@ -2,7 +2,9 @@ package io.kinetra.core.link;
 
 import java.util.ArrayDeque;
 
-/** Queues the messages of all links, applies acks, detects losses and runs retransmission timers. */
+/**
+ * Queues the messages of all links, applies acks, detects losses and runs retransmission timers.
+ */
 final class OutgoingStreams {
   /** The number of unanswered probes after which a link sends nothing but probes. */
   private static final int SILENT_PROBE_COUNT = 3;
@@ -96,7 +98,9 @@ final class OutgoingStreams {
     long deadlineNanos = queue.timerStartNanos + getProbeIntervalNanos(link, queue);
     if (isSilent(queue) && !link.isStalled) {
       long earliestNanos = queue.timerStartNanos + getTimeoutNanos(link);
-      return Math.min(deadlineNanos, Math.max(earliestNanos, queue.waitStartNanos + config.stallTimeoutNanos()));
+      return Math.min(
+          deadlineNanos,
+          Math.max(earliestNanos, queue.waitStartNanos + config.stallTimeoutNanos()));
     }
     return deadlineNanos;
   }
@@ -104,7 +108,8 @@ final class OutgoingStreams {
   /** Records an expiry of the retransmission timer, and reports a stall to the listener. */
   void handleTimeout(long nowNanos, Link link, SendQueue queue) {
     markUrgent(nowNanos, queue);
-    boolean isStalled = isSilent(queue) && nowNanos - queue.waitStartNanos >= config.stallTimeoutNanos();
+    boolean isStalled =
+        isSilent(queue) && nowNanos - queue.waitStartNanos >= config.stallTimeoutNanos();
     queue.timerStartNanos = nowNanos;
     queue.isBackoffSuspended = false;
     queue.probeCount++;
@@ -160,7 +165,10 @@ final class OutgoingStreams {
       return 0;
     }
     // A probe's echo may be stale or unset, because its sender has received nothing recently.
-    int reportTicks = header.isGapReport ? header.echo : StreamHeader.toTicks(nowNanos) - link.path.getSmoothedRttTicks();
+    int reportTicks =
+        header.isGapReport
+            ? header.echo
+            : StreamHeader.toTicks(nowNanos) - link.path.getSmoothedRttTicks();
     int lostBeforeTicks = reportTicks - link.path.getReorderTicks();
     int lostCount = 0;
     for (int index = 0; index < queue.getSegmentCount(); index++) {

@@ -4,12 +4,14 @@ package io.kinetra.core.link;
  * The round-trip time and congestion window of one link.
  *
  * <p>Loss alone does not shrink the window, since a few percent of it may be random. A round of
- * segments counts as congested if its loss rate is high, or if any loss comes with a queueing delay.
+ * segments counts as congested if its loss rate is high, or if any loss comes with a queueing
+ * delay.
  */
 final class PathEstimator {
   static final int MIN_WINDOW_BYTES = 4 * Records.MAX_SEGMENT_LENGTH;
   private static final int INITIAL_WINDOW_BYTES = 16 * Records.MAX_SEGMENT_LENGTH;
-  private static final int MAX_WINDOW_BYTES = StreamHeader.MAX_WINDOW_SEGMENT_COUNT * Records.MAX_SEGMENT_LENGTH;
+  private static final int MAX_WINDOW_BYTES =
+      StreamHeader.MAX_WINDOW_SEGMENT_COUNT * Records.MAX_SEGMENT_LENGTH;
   private static final int MIN_ROUND_SEGMENT_COUNT = 16;
   private static final int MAX_RTT_TICKS = StreamHeader.toTicks(2_000_000_000L);
   private static final int MIN_REORDER_TICKS = StreamHeader.toTicks(400_000);
@@ -68,7 +70,8 @@ final class PathEstimator {
     roundAckedCount += (short) ackedCount;
     roundLostCount += (short) lostCount;
     int outcomeCount = roundAckedCount + roundLostCount;
-    if (outcomeCount < Math.max(MIN_ROUND_SEGMENT_COUNT, windowBytes / Records.MAX_SEGMENT_LENGTH)) {
+    if (outcomeCount
+        < Math.max(MIN_ROUND_SEGMENT_COUNT, windowBytes / Records.MAX_SEGMENT_LENGTH)) {
       return;
     }
     boolean isLossHigh = roundLostCount > 2 + outcomeCount / 8;
@@ -80,7 +83,10 @@ final class PathEstimator {
         minRttTicks = smoothedRttTicks; // This link does not cause the delay; the path has changed.
       }
     } else if (isWindowLimited) {
-      int growthBytes = windowBytes < slowStartLimitBytes ? windowBytes : windowBytes / 16 + Records.MAX_SEGMENT_LENGTH;
+      int growthBytes =
+          windowBytes < slowStartLimitBytes
+              ? windowBytes
+              : windowBytes / 16 + Records.MAX_SEGMENT_LENGTH;
       windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + growthBytes);
     }
     roundAckedCount = 0;

@@ -12,8 +12,8 @@ import io.kinetra.core.view.View;
  * Writes envelopes and chooses between the direct path and a path through a third member.
  *
  * <p>A stalled link sends each probe both directly and through a random relay. Both ends adopt a
- * relay that delivers, and each returns to the direct path when that carries a full-size datagram in
- * both directions. Relays keep no state, and the ends apply every admission check to each other.
+ * relay that delivers, and each returns to the direct path when that carries a full-size datagram
+ * in both directions. Relays keep no state, and the ends apply every admission check to each other.
  */
 final class PathRouter {
   private static final long PATH_PROBE_INTERVAL_NANOS = 1_000_000_000L;
@@ -68,7 +68,9 @@ final class PathRouter {
     link.detour.relaySlot = relaySlot;
   }
 
-  /** Passes the rest of {@code reader} from the member at {@code origin} to {@code destinationSlot}. */
+  /**
+   * Passes the rest of {@code reader} from the member at {@code origin} to {@code destinationSlot}.
+   */
   void forward(long origin, int destinationSlot, WireReader reader) {
     writeEnvelope(routingWriter, destinationSlot, DatagramKind.FORWARDED).writeLong(origin);
     routingWriter.writeRawBytes(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
@@ -115,13 +117,17 @@ final class PathRouter {
     if (link == null) {
       return !table.getState().isDead(slot, 0);
     }
-    return !link.isStalled && link.detour == null && !table.getState().isDead(slot, link.peerRefutation);
+    return !link.isStalled
+        && link.detour == null
+        && !table.getState().isDead(slot, link.peerRefutation);
   }
 
   private WireWriter writeEnvelope(WireWriter writer, int slot, DatagramKind kind) {
     ClusterState state = table.getState();
     DatagramHeader.write(writer.clear(), state.clusterId(), state.generation(), state.refutation());
-    return writer.writeVarLong(state.view().getGeneration(slot)).writeByte(DatagramKind.ALL.indexOf(kind));
+    return writer
+        .writeVarLong(state.view().getGeneration(slot))
+        .writeByte(DatagramKind.ALL.indexOf(kind));
   }
 
   private void transmit(int slot, WireWriter writer) {

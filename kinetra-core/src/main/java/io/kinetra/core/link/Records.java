@@ -26,9 +26,12 @@ final class Records {
 
   /** The room for a stream header and segments in a datagram that a relay can still wrap. */
   static final int MAX_BODY_LENGTH =
-      Transport.MAX_DATAGRAM_LENGTH - DatagramKind.MAX_RELAY_OVERHEAD - DatagramKind.MAX_ENVELOPE_LENGTH;
+      Transport.MAX_DATAGRAM_LENGTH
+          - DatagramKind.MAX_RELAY_OVERHEAD
+          - DatagramKind.MAX_ENVELOPE_LENGTH;
 
-  static final int MAX_SEGMENT_LENGTH = MAX_BODY_LENGTH - StreamHeader.FIXED_LENGTH - SEGMENT_HEADER_LENGTH;
+  static final int MAX_SEGMENT_LENGTH =
+      MAX_BODY_LENGTH - StreamHeader.FIXED_LENGTH - SEGMENT_HEADER_LENGTH;
   static final int MAX_PAYLOAD_LENGTH = MAX_SEGMENT_LENGTH - HEADER_LENGTH;
   static final int START_DATA_LENGTH = MAX_SEGMENT_LENGTH - START_HEADER_LENGTH;
 
@@ -63,7 +66,8 @@ final class Records {
   /** Encodes a message at {@code targetOffset}. */
   static void write(byte[] source, int offset, int length, byte[] target, int targetOffset) {
     if (length <= MAX_PAYLOAD_LENGTH) {
-      System.arraycopy(source, offset, target, writeHeader(WHOLE, length, target, targetOffset), length);
+      System.arraycopy(
+          source, offset, target, writeHeader(WHOLE, length, target, targetOffset), length);
       return;
     }
     int position = writeHeader(START, MAX_PAYLOAD_LENGTH, target, targetOffset);
@@ -72,7 +76,9 @@ final class Records {
     }
     System.arraycopy(source, offset, target, position, START_DATA_LENGTH);
     position += START_DATA_LENGTH;
-    for (int writtenLength = START_DATA_LENGTH; writtenLength < length; writtenLength += MAX_PAYLOAD_LENGTH) {
+    for (int writtenLength = START_DATA_LENGTH;
+        writtenLength < length;
+        writtenLength += MAX_PAYLOAD_LENGTH) {
       int fragmentLength = Math.min(MAX_PAYLOAD_LENGTH, length - writtenLength);
       position = writeHeader(FRAGMENT, fragmentLength, target, position);
       System.arraycopy(source, offset + writtenLength, target, position, fragmentLength);
@@ -97,7 +103,8 @@ final class Records {
     if (type != START) {
       return type <= FRAGMENT;
     }
-    if (end - offset != MAX_SEGMENT_LENGTH || getPayloadLength(buffer, offset) != MAX_PAYLOAD_LENGTH) {
+    if (end - offset != MAX_SEGMENT_LENGTH
+        || getPayloadLength(buffer, offset) != MAX_PAYLOAD_LENGTH) {
       return false;
     }
     int messageLength = getAnnouncedLength(buffer, offset);

@@ -4,7 +4,8 @@ import io.kinetra.core.codec.WireWriter;
 
 /**
  * The unacknowledged records of one link: first the segments in flight, then unsent records. A link
- * holds one only while it is not empty. Segments are addressed by their index among those in flight.
+ * holds one only while it is not empty. Segments are addressed by their index among those in
+ * flight.
  */
 final class SendQueue {
   private static final int SHRINKABLE_LENGTH = 1 << 20;
@@ -154,7 +155,9 @@ final class SendQueue {
   /** Schedules a retransmission if the segment is in flight since {@code ticks} or earlier. */
   boolean tryMarkLost(int index, int ticks) {
     int entryOffset = getEntryOffset(index);
-    boolean isLost = segments[entryOffset + STATE] == IN_FLIGHT && ticks - segments[entryOffset + SENT_TICKS] >= 0;
+    boolean isLost =
+        segments[entryOffset + STATE] == IN_FLIGHT
+            && ticks - segments[entryOffset + SENT_TICKS] >= 0;
     if (isLost) {
       setState(entryOffset, LOST);
     }
@@ -211,7 +214,9 @@ final class SendQueue {
   private void relocate(int extraLength) {
     int queuedBytes = getQueuedBytes();
     int requiredLength = Math.addExact(queuedBytes + queuedBytes / 2, extraLength);
-    boolean isSuitable = requiredLength <= buffer.length && buffer.length / 8 <= requiredLength + BufferPool.MIN_LENGTH;
+    boolean isSuitable =
+        requiredLength <= buffer.length
+            && buffer.length / 8 <= requiredLength + BufferPool.MIN_LENGTH;
     byte[] target = isSuitable ? buffer : pool.acquire(requiredLength);
     System.arraycopy(buffer, headOffset, target, 0, queuedBytes);
     if (!isSuitable) {

@@ -22,7 +22,8 @@ final class SnapshotFence implements AckFence {
 
   @Override
   public boolean isComplete() {
-    while (!links.isEmpty() && (links.top().isDropped || links.top().ackedBytes >= endPositions.topLong())) {
+    while (!links.isEmpty()
+        && (links.top().isDropped || links.top().ackedBytes >= endPositions.topLong())) {
       links.pop();
       endPositions.popLong();
     }

@@ -7,10 +7,10 @@ import io.kinetra.core.codec.WireWriter;
 /**
  * The reusable codec for the fields between the envelope and the segments of a stream datagram.
  *
- * <p>Layout: flags (uint8: the ack mode in bits 0 and 1, a gap report in bit 2), {@link #ackSequence},
- * {@link #endSequence}, {@link #timestamp} and {@link #echo} (int32 each), and in a gap report a
- * length-prefixed bitmap whose bit i says that segment {@code ackSequence + i} is buffered. Sequence
- * numbers and timestamps wrap around, so they are compared by subtraction.
+ * <p>Layout: flags (uint8: the ack mode in bits 0 and 1, a gap report in bit 2), {@link
+ * #ackSequence}, {@link #endSequence}, {@link #timestamp} and {@link #echo} (int32 each), and in a
+ * gap report a length-prefixed bitmap whose bit i says that segment {@code ackSequence + i} is
+ * buffered. Sequence numbers and timestamps wrap around, so they are compared by subtraction.
  */
 final class StreamHeader {
   static final int FIXED_LENGTH = 1 + 4 * Integer.BYTES;
@@ -85,7 +85,8 @@ final class StreamHeader {
     echo = reader.readInt();
     bitmapLength = isGapReport ? reader.readUnsignedByte() : 0;
     if (flags > (ACK_MODE_MASK | GAP_FLAG) || bitmapLength > bitmap.length) {
-      throw new MalformedMessageException("invalid flags=" + flags + " or bitmapLength=" + bitmapLength);
+      throw new MalformedMessageException(
+          "invalid flags=" + flags + " or bitmapLength=" + bitmapLength);
     }
     System.arraycopy(reader.getBuffer(), reader.skip(bitmapLength), bitmap, 0, bitmapLength);
   }

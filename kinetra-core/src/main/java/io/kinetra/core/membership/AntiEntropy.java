@@ -26,7 +26,11 @@ final class AntiEntropy {
   private long nextRequestNanos;
   private long nextReplyNanos;
 
-  AntiEntropy(Config config, MemberTable table, MessageSender sender, EntryExporter exporter,
+  AntiEntropy(
+      Config config,
+      MemberTable table,
+      MessageSender sender,
+      EntryExporter exporter,
       SeededRandom random) {
     this.table = table;
     this.sender = sender;

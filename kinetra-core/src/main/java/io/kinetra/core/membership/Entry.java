@@ -14,7 +14,12 @@ import java.util.List;
  * @param secondReporter another such slot, or -1
  */
 record Entry(
-    int slot, int generation, int refutation, boolean isAccused, int firstReporter, int secondReporter) {
+    int slot,
+    int generation,
+    int refutation,
+    boolean isAccused,
+    int firstReporter,
+    int secondReporter) {
   /** The limit on an encoded entry of a view's member. */
   static final int MAX_LENGTH = 2 + 4 + 5 + 1 + 2 + 2;
 
@@ -26,7 +31,11 @@ record Entry(
   }
 
   void write(WireWriter writer) {
-    writer.writeVarLong(slot).writeVarLong(generation).writeVarLong(refutation).writeBoolean(isAccused);
+    writer
+        .writeVarLong(slot)
+        .writeVarLong(generation)
+        .writeVarLong(refutation)
+        .writeBoolean(isAccused);
     if (isAccused) {
       writer.writeVarLong(firstReporter + 1L).writeVarLong(secondReporter + 1L);
     }
@@ -37,10 +46,12 @@ record Entry(
     int generation = reader.readVarInt();
     int refutation = reader.readVarInt();
     if (refutation > MAX_REFUTATION) {
-      throw new MalformedMessageException("refutation=" + refutation + " must be <= " + MAX_REFUTATION);
+      throw new MalformedMessageException(
+          "refutation=" + refutation + " must be <= " + MAX_REFUTATION);
     }
     return reader.readBoolean()
-        ? new Entry(slot, generation, refutation, true, reader.readVarInt() - 1, reader.readVarInt() - 1)
+        ? new Entry(
+            slot, generation, refutation, true, reader.readVarInt() - 1, reader.readVarInt() - 1)
         : new Entry(slot, generation, refutation, false);
   }
 

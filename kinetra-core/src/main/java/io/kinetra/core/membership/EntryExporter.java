@@ -39,7 +39,12 @@ final class EntryExporter {
   }
 
   private Entry createAccusation(int slot, int firstReporter, int secondReporter) {
-    return new Entry(slot, table.getView().getGeneration(slot), table.getRefutation(slot), true,
-        firstReporter, secondReporter);
+    return new Entry(
+        slot,
+        table.getView().getGeneration(slot),
+        table.getRefutation(slot),
+        true,
+        firstReporter,
+        secondReporter);
   }
 }

@@ -58,8 +58,13 @@ final class EntryMerger {
 
   private void refute(long nowNanos, Entry entry, int senderSlot) {
     if (entry.isAccused() && !pathMonitor.isImpaired(nowNanos)) {
-      table.update(nowNanos, entry.slot(), Math.min(Entry.MAX_REFUTATION, entry.refutation() + 1),
-          MemberStatus.ALIVE, MemberCause.REFUTATION, senderSlot);
+      table.update(
+          nowNanos,
+          entry.slot(),
+          Math.min(Entry.MAX_REFUTATION, entry.refutation() + 1),
+          MemberStatus.ALIVE,
+          MemberCause.REFUTATION,
+          senderSlot);
       gossipQueue.addRefutation(entry.slot());
     }
   }
@@ -77,7 +82,12 @@ final class EntryMerger {
     if (isNewIncarnation || table.isAlive(slot)) {
       int reporterSlot = entry.firstReporter() >= 0 ? entry.firstReporter() : senderSlot;
       table.update(
-          nowNanos, slot, entry.refutation(), MemberStatus.SUSPECT, MemberCause.GOSSIP, reporterSlot);
+          nowNanos,
+          slot,
+          entry.refutation(),
+          MemberStatus.SUSPECT,
+          MemberCause.GOSSIP,
+          reporterSlot);
       gossipQueue.remove(slot);
       probe.isGossipPending = true;
     }
@@ -86,6 +96,8 @@ final class EntryMerger {
   }
 
   private boolean confirm(Probe probe, int reporterSlot) {
-    return table.isPeer(reporterSlot) && reporterSlot != probe.slot && probe.addReporter(reporterSlot);
+    return table.isPeer(reporterSlot)
+        && reporterSlot != probe.slot
+        && probe.addReporter(reporterSlot);
   }
 }

@@ -13,7 +13,8 @@ import java.util.concurrent.TimeUnit;
  * accusations are guaranteed a quarter of each datagram.
  */
 final class Gossiper {
-  private static final int MIN_DATAGRAM_LENGTH = DatagramHeader.MAX_LENGTH + 1 + 2 * Entry.MAX_LENGTH;
+  private static final int MIN_DATAGRAM_LENGTH =
+      DatagramHeader.MAX_LENGTH + 1 + 2 * Entry.MAX_LENGTH;
   private static final int MIN_SEND_COUNT = 2;
 
   private final MemberTable table;
@@ -26,8 +27,13 @@ final class Gossiper {
   private final long intervalNanos;
   private long nextSendNanos;
 
-  Gossiper(Config config, MemberTable table, MessageSender sender, GossipQueue queue,
-      EntryExporter exporter, SeededRandom random) {
+  Gossiper(
+      Config config,
+      MemberTable table,
+      MessageSender sender,
+      GossipQueue queue,
+      EntryExporter exporter,
+      SeededRandom random) {
     this.table = table;
     this.sender = sender;
     this.queue = queue;

@@ -6,8 +6,8 @@ import io.kinetra.core.config.Config;
  * A node's estimate of whether unanswered probes are its own fault (Lifeguard's local health).
  *
  * <p>Late timers and late acks raise a score, and prompt acks lower it. Each point delays sweeps
- * and verdicts by one tick. A node that receives nothing at all is isolated, and accuses
- * nobody to others.
+ * and verdicts by one tick. A node that receives nothing at all is isolated, and accuses nobody to
+ * others.
  */
 final class LocalHealth {
   /** The limit on the score: 1.5 s with the default retry interval. */
@@ -22,7 +22,8 @@ final class LocalHealth {
 
   LocalHealth(Config config) {
     isEnabled = config.get(MembershipConfig.LOCAL_HEALTH);
-    // Below the probe timeout, so that isolation is known before the first suspicion that it causes.
+    // Below the probe timeout, so that isolation is known before the first suspicion that it
+    // causes.
     isolationTimeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) * 3 / 4;
   }
 

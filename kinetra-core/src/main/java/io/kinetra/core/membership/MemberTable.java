@@ -82,7 +82,12 @@ final class MemberTable {
   }
 
   /** Changes the entry of an occupied {@code slot}; {@code reporterSlot} is -1 if there is none. */
-  void update(long nowNanos, int slot, int refutation, MemberStatus status, MemberCause cause,
+  void update(
+      long nowNanos,
+      int slot,
+      int refutation,
+      MemberStatus status,
+      MemberCause cause,
       int reporterSlot) {
     if (statuses[slot] == DEAD) {
       verifiedSlots.remove(slot);
@@ -293,7 +298,13 @@ final class MemberTable {
   private void report(
       long nowNanos, int slot, MemberStatus status, MemberCause cause, int reporterSlot) {
     long reporter = view.isOccupied(reporterSlot) ? view.getAddress(reporterSlot) : 0;
-    events.onMember(nowNanos, view.getAddress(slot), view.getGeneration(slot), refutations[slot],
-        status, cause, reporter);
+    events.onMember(
+        nowNanos,
+        view.getAddress(slot),
+        view.getGeneration(slot),
+        refutations[slot],
+        status,
+        cause,
+        reporter);
   }
 }

@@ -44,8 +44,12 @@ public final class Membership {
   private boolean isLinkProbeAllowed = true;
 
   /** Creates a detector that stays inactive until a view contains this node. */
-  public Membership(NodeIdentity identity, Config config, Transport transport,
-      MembershipListener listener, EventSink events) {
+  public Membership(
+      NodeIdentity identity,
+      Config config,
+      Transport transport,
+      MembershipListener listener,
+      EventSink events) {
     random = new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
     table = new MemberTable(listener, events);
     sender = new MessageSender(table, transport);
@@ -56,9 +60,16 @@ public final class Membership {
     gossiper = new Gossiper(config, table, sender, gossipQueue, exporter, random);
     schedule = new RoundSchedule(config);
     pathMonitor = new PathMonitor(config, table, sender, random);
-    handler = new MessageHandler(table, sender, prober,
-        new EntryMerger(table, prober, gossipQueue, pathMonitor), schedule,
-        new AntiEntropy(config, table, sender, exporter, random), pathMonitor, events);
+    handler =
+        new MessageHandler(
+            table,
+            sender,
+            prober,
+            new EntryMerger(table, prober, gossipQueue, pathMonitor),
+            schedule,
+            new AntiEntropy(config, table, sender, exporter, random),
+            pathMonitor,
+            events);
     latenessThresholdNanos = config.get(MembershipConfig.RETRY_INTERVAL);
   }
 
@@ -78,7 +89,8 @@ public final class Membership {
    * @param selfSlot this node's slot, or -1 if it is not a member, which stops all traffic
    * @param leftAddresses the removed members that are marked left; the others are marked dead
    */
-  public void applyView(long nowNanos, long clusterId, View view, int selfSlot, LongSet leftAddresses) {
+  public void applyView(
+      long nowNanos, long clusterId, View view, int selfSlot, LongSet leftAddresses) {
     int previousSelfSlot = table.getSelfSlot();
     sender.setClusterId(clusterId);
     IntList changedSlots = table.applyView(nowNanos, view, selfSlot, leftAddresses);
@@ -127,11 +139,15 @@ public final class Membership {
   }
 
   /**
-   * Probes {@code slot} because a link to it has stalled. A node accepts one such call per round, and
-   * in a large cluster only a sample of them, so that a paused peer is not flooded by all its callers.
+   * Probes {@code slot} because a link to it has stalled. A node accepts one such call per round,
+   * and in a large cluster only a sample of them, so that a paused peer is not flooded by all its
+   * callers.
    */
   public void probePeer(long nowNanos, int slot) {
-    if (isMember() && isLinkProbeAllowed && table.isPeer(slot) && table.isAlive(slot)
+    if (isMember()
+        && isLinkProbeAllowed
+        && table.isPeer(slot)
+        && table.isAlive(slot)
         && random.nextInt(table.getMemberCount()) < LINK_PROBER_COUNT) {
       isLinkProbeAllowed = false;
       prober.startProbe(slot, Trigger.SCHEDULE);
@@ -151,8 +167,10 @@ public final class Membership {
     }
     prober.poll(nowNanos);
     gossiper.poll(nowNanos);
-    deadlineNanos = Math.min(
-        schedule.getDeadlineNanos(), Math.min(prober.getDeadlineNanos(), gossiper.getDeadlineNanos()));
+    deadlineNanos =
+        Math.min(
+            schedule.getDeadlineNanos(),
+            Math.min(prober.getDeadlineNanos(), gossiper.getDeadlineNanos()));
   }
 
   /** Returns when {@link #poll} is next needed, or {@code Long.MAX_VALUE}; valid after a poll. */
@@ -174,14 +192,16 @@ public final class Membership {
   }
 
   /**
-   * Returns the highest dead refutation of each slot that has one, also if the member is alive under
-   * a higher one. The map is immutable, and the same instance while nothing changes.
+   * Returns the highest dead refutation of each slot that has one, also if the member is alive
+   * under a higher one. The map is immutable, and the same instance while nothing changes.
    */
   public Int2IntMap getDeadRefutations() {
     return table.getDeadRefutations();
   }
 
-  /** Returns whether this node has stopped answering because its full-size datagrams are dropped. */
+  /**
+   * Returns whether this node has stopped answering because its full-size datagrams are dropped.
+   */
   public boolean isImpaired(long nowNanos) {
     return pathMonitor.isImpaired(nowNanos);
   }

@@ -16,7 +16,15 @@ final class MessageHandler {
   private final PathMonitor pathMonitor;
   private final EventSink events;
 
-  MessageHandler(MemberTable table, MessageSender sender, Prober prober, EntryMerger merger, RoundSchedule schedule, AntiEntropy antiEntropy, PathMonitor pathMonitor, EventSink events) {
+  MessageHandler(
+      MemberTable table,
+      MessageSender sender,
+      Prober prober,
+      EntryMerger merger,
+      RoundSchedule schedule,
+      AntiEntropy antiEntropy,
+      PathMonitor pathMonitor,
+      EventSink events) {
     this.table = table;
     this.sender = sender;
     this.prober = prober;
@@ -39,7 +47,8 @@ final class MessageHandler {
       case PING -> handlePing(nowNanos, slot, Ping.read(reader));
       case ACK -> handleAck(nowNanos, slot, Envelope.read(reader));
       case PROBE_REQUEST -> handleProbeRequest(slot, Envelope.read(reader), reader);
-      case INDIRECT_ACK -> handleIndirectAck(nowNanos, slot, Envelope.read(reader), Entry.read(reader));
+      case INDIRECT_ACK ->
+          handleIndirectAck(nowNanos, slot, Envelope.read(reader), Entry.read(reader));
       case GOSSIP, SYNC_REPLY -> {
         for (Entry entry : Entry.readAll(reader)) {
           merger.merge(nowNanos, entry, slot, type == MessageType.GOSSIP);
@@ -117,7 +126,9 @@ final class MessageHandler {
   private void handleProbeRequest(int originSlot, Envelope envelope, WireReader reader) {
     for (Entry target : Entry.readAll(reader)) {
       // Pinging a member that is silent for this node too would multiply the traffic of a split.
-      if (table.contains(target) && table.isPeer(target.slot()) && !prober.isSilent(target.slot())) {
+      if (table.contains(target)
+          && table.isPeer(target.slot())
+          && !prober.isSilent(target.slot())) {
         sender.sendPing(new Ping(envelope.withOrigin(originSlot), target));
       }
     }

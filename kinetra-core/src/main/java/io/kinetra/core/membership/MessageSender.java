@@ -25,7 +25,10 @@ final class MessageSender {
   /** Starts a datagram and returns the writer for its body. */
   WireWriter begin(MessageType type) {
     int selfSlot = table.getSelfSlot();
-    DatagramHeader.write(writer.clear(), clusterId, table.getView().getGeneration(selfSlot),
+    DatagramHeader.write(
+        writer.clear(),
+        clusterId,
+        table.getView().getGeneration(selfSlot),
         table.getRefutation(selfSlot));
     return writer.writeByte(type.getCode());
   }

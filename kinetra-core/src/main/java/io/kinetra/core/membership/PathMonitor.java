@@ -6,7 +6,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 
 /**
- * Detects that this node's path drops full-size datagrams while small ones pass, as with a wrong MTU.
+ * Detects that this node's path drops full-size datagrams while small ones pass, as with a wrong
+ * MTU.
  *
  * <p>A trial is one full-size round trip to a random peer. After a failure, each further trial also
  * asks that peer for a full-size round trip to a third member, as a control. Only a failed trial

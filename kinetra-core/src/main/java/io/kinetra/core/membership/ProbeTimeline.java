@@ -30,10 +30,14 @@ final class ProbeTimeline {
 
   ProbeTimeline(Config config) {
     timeoutAge = MembershipConfig.getTickCount(config, MembershipConfig.PROBE_TIMEOUT);
-    minVerdictAge = Math.max(timeoutAge + MIN_SUSPICION_TICKS,
-        MembershipConfig.getTickCount(config, MembershipConfig.MIN_VERDICT_TIMEOUT));
-    maxVerdictAge = Math.max(minVerdictAge,
-        MembershipConfig.getTickCount(config, MembershipConfig.MAX_VERDICT_TIMEOUT));
+    minVerdictAge =
+        Math.max(
+            timeoutAge + MIN_SUSPICION_TICKS,
+            MembershipConfig.getTickCount(config, MembershipConfig.MIN_VERDICT_TIMEOUT));
+    maxVerdictAge =
+        Math.max(
+            minVerdictAge,
+            MembershipConfig.getTickCount(config, MembershipConfig.MAX_VERDICT_TIMEOUT));
   }
 
   boolean isDirectAttemptDue(int age) {
@@ -59,7 +63,9 @@ final class ProbeTimeline {
     return timeoutAge;
   }
 
-  /** Returns the verdict age, which falls linearly as {@code requiredCount} confirmations arrive. */
+  /**
+   * Returns the verdict age, which falls linearly as {@code requiredCount} confirmations arrive.
+   */
   int getVerdictAge(int confirmationCount, int requiredCount, int healthScore) {
     int missingCount = Math.max(0, requiredCount - confirmationCount);
     return minVerdictAge

@@ -47,8 +47,14 @@ final class Prober {
   private int lastSuccessfulHelper = -1;
   private boolean wasLate;
 
-  Prober(Config config, MemberTable table, MessageSender sender, GossipQueue gossipQueue,
-      LocalHealth health, EventSink events, SeededRandom random) {
+  Prober(
+      Config config,
+      MemberTable table,
+      MessageSender sender,
+      GossipQueue gossipQueue,
+      LocalHealth health,
+      EventSink events,
+      SeededRandom random) {
     this.table = table;
     this.sender = sender;
     this.gossipQueue = gossipQueue;
@@ -63,7 +69,9 @@ final class Prober {
     isVerifying = config.get(MembershipConfig.VERIFY_SUSPICIONS);
   }
 
-  /** Returns the outstanding probe of {@code slot}; a new one sends its first ping on the next tick. */
+  /**
+   * Returns the outstanding probe of {@code slot}; a new one sends its first ping on the next tick.
+   */
   Probe startProbe(int slot, Trigger trigger) {
     Probe probe = probes.get(slot);
     if (probe == null) {
@@ -94,7 +102,9 @@ final class Prober {
     }
   }
 
-  /** Checks every verdict again, because a dead member's return suggests that a split has healed. */
+  /**
+   * Checks every verdict again, because a dead member's return suggests that a split has healed.
+   */
   void recheckVerdicts() {
     recontactSlots.addAll(table.clearVerifiedSlots());
   }
@@ -261,7 +271,8 @@ final class Prober {
       probe.startNanos = nowNanos;
     }
     Entry target = createTarget(nowNanos, probe.slot);
-    sender.sendPing(new Ping(new Envelope(tick, -1, false), target, probe.round, table.getDigest()));
+    sender.sendPing(
+        new Ping(new Envelope(tick, -1, false), target, probe.round, table.getDigest()));
     probe.round = 0;
     if (isIndirect) {
       indirectTargets.add(target);

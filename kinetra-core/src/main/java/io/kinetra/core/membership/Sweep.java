@@ -42,7 +42,9 @@ final class Sweep {
     credit = 0;
   }
 
-  /** Extends the sweep because {@code probe} is overdue. A finished pass does not restart itself. */
+  /**
+   * Extends the sweep because {@code probe} is overdue. A finished pass does not restart itself.
+   */
   void recordSilence(Probe probe, int memberCount) {
     if (probe.trigger == Probe.Trigger.SCHEDULE && remainingCount == 0) {
       startPass(memberCount);

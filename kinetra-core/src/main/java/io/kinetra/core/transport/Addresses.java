@@ -22,8 +22,15 @@ public final class Addresses {
   /** Returns the address as {@code a.b.c.d:port}. */
   public static String format(long address) {
     int ipv4 = getIpv4(address);
-    return (ipv4 >>> 24) + "." + (ipv4 >>> 16 & 0xFF) + "." + (ipv4 >>> 8 & 0xFF) + "."
-        + (ipv4 & 0xFF) + ":" + getPort(address);
+    return (ipv4 >>> 24)
+        + "."
+        + (ipv4 >>> 16 & 0xFF)
+        + "."
+        + (ipv4 >>> 8 & 0xFF)
+        + "."
+        + (ipv4 & 0xFF)
+        + ":"
+        + getPort(address);
   }
 
   /** Reverses {@link #format}; host names are not resolved. */

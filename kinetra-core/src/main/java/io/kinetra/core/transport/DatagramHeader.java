@@ -5,8 +5,8 @@ import io.kinetra.core.codec.WireWriter;
 
 /**
  * The first fields of every datagram on both channels, as a reusable decoder. Layout: wire version
- * (uint8), cluster id (int64), the sender's generation and refutation (varints). The cluster id is 0
- * until the sender knows a cluster, and the generation is 0 while it is not a member.
+ * (uint8), cluster id (int64), the sender's generation and refutation (varints). The cluster id is
+ * 0 until the sender knows a cluster, and the generation is 0 while it is not a member.
  */
 public final class DatagramHeader {
   public static final int WIRE_VERSION = 1;
@@ -17,7 +17,11 @@ public final class DatagramHeader {
   private int refutation;
 
   public static void write(WireWriter writer, long clusterId, int generation, int refutation) {
-    writer.writeByte(WIRE_VERSION).writeLong(clusterId).writeVarLong(generation).writeVarLong(refutation);
+    writer
+        .writeByte(WIRE_VERSION)
+        .writeLong(clusterId)
+        .writeVarLong(generation)
+        .writeVarLong(refutation);
   }
 
   /** Reads a header; returns false, with the fields unchanged, if the wire version differs. */

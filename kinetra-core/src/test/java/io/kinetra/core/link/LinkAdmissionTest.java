@@ -33,8 +33,12 @@ class LinkAdmissionTest {
     receiver.receive(5, datagram);
 
     assertThat(receiver.messages).isEmpty();
-    assertThat(receiver.rejections).containsExactly(RejectReason.INCOMPATIBLE_VERSION, RejectReason.FOREIGN_CLUSTER,
-        RejectReason.MALFORMED, RejectReason.NOT_A_MEMBER);
+    assertThat(receiver.rejections)
+        .containsExactly(
+            RejectReason.INCOMPATIBLE_VERSION,
+            RejectReason.FOREIGN_CLUSTER,
+            RejectReason.MALFORMED,
+            RejectReason.NOT_A_MEMBER);
   }
 
   @Test
@@ -47,7 +51,8 @@ class LinkAdmissionTest {
     receiver.receive(0, datagram);
 
     assertThat(receiver.messages).isEmpty();
-    assertThat(receiver.rejections).containsExactly(RejectReason.NOT_A_MEMBER, RejectReason.WRONG_GENERATION);
+    assertThat(receiver.rejections)
+        .containsExactly(RejectReason.NOT_A_MEMBER, RejectReason.WRONG_GENERATION);
   }
 
   @Test
@@ -113,14 +118,17 @@ class LinkAdmissionTest {
     for (int round = 0; round < 300; round++) {
       LinkNetwork fuzzed = new LinkNetwork(round, 3);
       fuzzed.lossRate = 0.2;
-      fuzzed.dropRule = (from, to, length) -> from + to == 1 && fuzzed.nowNanos > SECOND + 50 * MILLISECOND;
+      fuzzed.dropRule =
+          (from, to, length) -> from + to == 1 && fuzzed.nowNanos > SECOND + 50 * MILLISECOND;
       for (int step = 0; step < 100; step++) {
         Node source = fuzzed.getNode(random.nextInt(3));
-        source.sendMessage(random.nextInt(3), new byte[random.nextInt(random.nextInt(8) == 0 ? 4_000 : 20)]);
+        source.sendMessage(
+            random.nextInt(3), new byte[random.nextInt(random.nextInt(8) == 0 ? 4_000 : 20)]);
         fuzzed.runFor(5 * MILLISECOND);
         byte[] datagram = mutate(random, source.lastDatagram);
         fuzzed.getNode(random.nextInt(3)).receive(source.slot, datagram);
-        assertThat(DatagramDescriber.describe(Channel.DATA, datagram, 0, datagram.length)).isNotNull();
+        assertThat(DatagramDescriber.describe(Channel.DATA, datagram, 0, datagram.length))
+            .isNotNull();
       }
       rejectedCount += fuzzed.getNode(0).rejections.size();
       deliveredCount += fuzzed.getNode(0).messages.size();
@@ -130,7 +138,8 @@ class LinkAdmissionTest {
   }
 
   private static byte[] mutate(SeededRandom random, byte[] datagram) {
-    byte[] mutated = Arrays.copyOf(datagram, random.nextInt(5) == 0 ? random.nextInt(1_500) : datagram.length);
+    byte[] mutated =
+        Arrays.copyOf(datagram, random.nextInt(5) == 0 ? random.nextInt(1_500) : datagram.length);
     for (int i = random.nextInt(3); i >= 0 && mutated.length > 0; i--) {
       mutated[random.nextInt(Math.min(mutated.length, 64))] ^= (byte) (1 << random.nextInt(8));
     }

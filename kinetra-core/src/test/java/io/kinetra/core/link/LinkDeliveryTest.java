@@ -29,7 +29,8 @@ class LinkDeliveryTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void deliversInOrderUnderLossDuplicationReorderingPausesAndLeaseLapses(long seed) {
-    Config config = seed % 3 == 0 ? Config.DEFAULT.with(LinkConfig.RECEIVE_BUFFER, "16KiB") : Config.DEFAULT;
+    Config config =
+        seed % 3 == 0 ? Config.DEFAULT.with(LinkConfig.RECEIVE_BUFFER, "16KiB") : Config.DEFAULT;
     LinkNetwork network = new LinkNetwork(seed, NODE_COUNT, config);
     SeededRandom random = network.random;
     network.lossRate = random.nextInt(5) * 0.1;
@@ -74,18 +75,20 @@ class LinkDeliveryTest {
 
     assertThat(expectedByPair.get(1).size()).isZero();
     byte[] oversized = new byte[LinkLayer.MAX_MESSAGE_LENGTH + 1];
-    assertThatIllegalArgumentException().isThrownBy(() -> network.getNode(0).sendMessage(1, oversized));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> network.getNode(0).sendMessage(1, oversized));
   }
 
   @Test
   void completesAFenceOnlyAfterDeliveryAndWithoutTheLazyAckDelay() {
     LinkNetwork network = new LinkNetwork(1, 3);
     Node server = network.getNode(0);
-    server.handler = (sender, message) -> {
-      if (sender != 0) {
-        server.sendMessage(sender, message);
-      }
-    };
+    server.handler =
+        (sender, message) -> {
+          if (sender != 0) {
+            server.sendMessage(sender, message);
+          }
+        };
     network.getNode(1).sendMessage(0, new byte[1]);
     network.runFor(5 * MILLISECOND);
     network.dropRule = (from, to, length) -> to == 2;
@@ -104,7 +107,8 @@ class LinkDeliveryTest {
 
   @Test
   void boundsTheQueueOfASilentPeerAndKeepsOtherPeersOpen() {
-    LinkNetwork network = new LinkNetwork(1, 3, Config.DEFAULT.with(LinkConfig.PEER_QUEUE, "64KiB"));
+    LinkNetwork network =
+        new LinkNetwork(1, 3, Config.DEFAULT.with(LinkConfig.PEER_QUEUE, "64KiB"));
     network.dropRule = (from, to, length) -> to == 1;
     Node sender = network.getNode(0);
     assertThat(sender.links.hasCapacity(1, LinkLayer.MAX_MESSAGE_LENGTH)).isTrue();
@@ -129,12 +133,15 @@ class LinkDeliveryTest {
       expectedByPair.add(new ArrayDeque<>());
     }
     for (Node node : network.nodes) {
-      node.handler = (sender, message) -> {
-        assertThat(network.nowNanos).isLessThan(node.leaseExpiryNanos);
-        assertThat(Arrays.equals(message, expectedByPair.get(sender * NODE_COUNT + node.slot).poll()))
-            .as("message from slot=%d to slot=%d is the next one sent", sender, node.slot)
-            .isTrue();
-      };
+      node.handler =
+          (sender, message) -> {
+            assertThat(network.nowNanos).isLessThan(node.leaseExpiryNanos);
+            assertThat(
+                    Arrays.equals(
+                        message, expectedByPair.get(sender * NODE_COUNT + node.slot).poll()))
+                .as("message from slot=%d to slot=%d is the next one sent", sender, node.slot)
+                .isTrue();
+          };
     }
     return expectedByPair;
   }
@@ -146,10 +153,12 @@ class LinkDeliveryTest {
     } else if (choice == 1) {
       node.leaseExpiryNanos = network.nowNanos;
       node.publishState();
-      network.schedule(network.random.nextLong(SECOND), () -> {
-        node.leaseExpiryNanos = Long.MAX_VALUE;
-        node.publishState();
-      });
+      network.schedule(
+          network.random.nextLong(SECOND),
+          () -> {
+            node.leaseExpiryNanos = Long.MAX_VALUE;
+            node.publishState();
+          });
     } else if (choice == 2) {
       int unreachableSlot = network.random.nextInt(NODE_COUNT);
       network.dropRule = (from, to, length) -> from == node.slot && to == unreachableSlot;

@@ -48,7 +48,8 @@ final class LinkNetwork {
   DropRule dropRule = (from, to, length) -> false;
 
   private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::order));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::order));
   private long eventCount;
 
   LinkNetwork(long seed, int nodeCount) {
@@ -66,10 +67,11 @@ final class LinkNetwork {
 
   /** Returns a view with the given generation in each slot; 0 leaves the slot vacant. */
   static View createView(int number, int... generations) {
-    List<Member> members = IntStream.range(0, generations.length)
-        .filter(slot -> generations[slot] != 0)
-        .mapToObj(slot -> new Member(slot, slot + 1L, generations[slot], slot, false))
-        .toList();
+    List<Member> members =
+        IntStream.range(0, generations.length)
+            .filter(slot -> generations[slot] != 0)
+            .mapToObj(slot -> new Member(slot, slot + 1L, generations[slot], slot, false))
+            .toList();
     return new View(number, number, generations.length, members);
   }
 
@@ -117,13 +119,25 @@ final class LinkNetwork {
     Node(int slot, Config config, View view) {
       this.slot = slot;
       this.view = view;
-      NodeIdentity identity = new NodeIdentity(slot + 1L, slot, List.of(), false, random.nextLong());
+      NodeIdentity identity =
+          new NodeIdentity(slot + 1L, slot, List.of(), false, random.nextLong());
       links = new LinkLayer(identity, config, this, this, this);
     }
 
     void publishState() {
-      links.applyClusterState(nowNanos, new ClusterState(CLUSTER_ID, view, slot, view.getGeneration(slot), refutation,
-          leaseExpiryNanos, 0, ClusterState.NO_FENCE, 0, deadRefutations));
+      links.applyClusterState(
+          nowNanos,
+          new ClusterState(
+              CLUSTER_ID,
+              view,
+              slot,
+              view.getGeneration(slot),
+              refutation,
+              leaseExpiryNanos,
+              0,
+              ClusterState.NO_FENCE,
+              0,
+              deadRefutations));
       schedulePoll(nowNanos);
     }
 

@@ -45,14 +45,16 @@ class LinkRecoveryTest {
 
     assertThat(RequestWorkload.run(network, 20, 10 * SECOND).getUnansweredCount()).isZero();
     assertThat(node.stallTimes).isEmpty();
-    assertThat(node.links.getStatus().retransmittedDatagramCount() - retransmittedCount).isLessThan(10);
+    assertThat(node.links.getStatus().retransmittedDatagramCount() - retransmittedCount)
+        .isLessThan(10);
   }
 
   @ParameterizedTest(name = "isOneWay={0}, minLength={1}")
   @CsvSource({"false, 0", "true, 0", "false, 100", "true, 100"})
   void routesAroundABrokenPathAndReturnsToIt(boolean isOneWay, int minLength) {
     LinkNetwork network = new LinkNetwork(1, 4);
-    network.dropRule = (from, to, length) -> from + to == 1 && (to == 1 || !isOneWay) && length >= minLength;
+    network.dropRule =
+        (from, to, length) -> from + to == 1 && (to == 1 || !isOneWay) && length >= minLength;
 
     RequestWorkload broken = RequestWorkload.run(network, 50, 30 * SECOND);
     assertThat(broken.getUnansweredCount()).isZero();
@@ -70,7 +72,8 @@ class LinkRecoveryTest {
   void replacesAFailedRelay() {
     LinkNetwork network = new LinkNetwork(1, 4);
     for (int failedSlot : new int[] {2, 3}) {
-      network.dropRule = (from, to, length) -> from + to == 1 || from == failedSlot || to == failedSlot;
+      network.dropRule =
+          (from, to, length) -> from + to == 1 || from == failedSlot || to == failedSlot;
       network.getNode(0).sendMessage(1, new byte[] {(byte) failedSlot});
       network.runFor(10 * SECOND);
     }
@@ -94,6 +97,8 @@ class LinkRecoveryTest {
   }
 
   private static long countForwardedDatagrams(LinkNetwork network) {
-    return network.nodes.stream().mapToLong(node -> node.links.getStatus().forwardedDatagramCount()).sum();
+    return network.nodes.stream()
+        .mapToLong(node -> node.links.getStatus().forwardedDatagramCount())
+        .sum();
   }
 }

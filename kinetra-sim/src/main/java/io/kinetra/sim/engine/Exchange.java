@@ -4,7 +4,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** The only memory that workers share: each worker's clock and inbox, on cache lines of their own. */
+/**
+ * The only memory that workers share: each worker's clock and inbox, on cache lines of their own.
+ */
 final class Exchange {
   private static final int CLOCK_STRIDE = 16;
   private static final int INBOX_STRIDE = 32;

@@ -38,8 +38,12 @@ public final class Partition {
   public void send(int partitionIndex, Event event, long timeNanos) {
     if (timeNanos - nowNanos < lookaheadNanos) {
       throw new IllegalArgumentException(
-          "timeNanos=" + timeNanos + " must be at least lookaheadNanos=" + lookaheadNanos
-              + " after nowNanos=" + nowNanos);
+          "timeNanos="
+              + timeNanos
+              + " must be at least lookaheadNanos="
+              + lookaheadNanos
+              + " after nowNanos="
+              + nowNanos);
     }
     worker.send(partitionIndex, event, timeNanos);
   }

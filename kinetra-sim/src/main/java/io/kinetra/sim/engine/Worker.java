@@ -25,7 +25,11 @@ final class Worker {
   private final IntArrayList filledOutboxes = new IntArrayList();
 
   /** Creates the worker and stores the partitions that it owns in {@code partitions}. */
-  Worker(int index, Exchange exchange, Partition[] partitions, int[] workersByPartition,
+  Worker(
+      int index,
+      Exchange exchange,
+      Partition[] partitions,
+      int[] workersByPartition,
       long lookaheadNanos) {
     this.index = index;
     this.exchange = exchange;
@@ -92,7 +96,9 @@ final class Worker {
   void postEvents() {
     for (int i = 0; i < filledOutboxes.size(); i++) {
       int destination = filledOutboxes.getInt(i);
-      exchange.post(destination, Objects.requireNonNull(outboxHeads[destination]),
+      exchange.post(
+          destination,
+          Objects.requireNonNull(outboxHeads[destination]),
           Objects.requireNonNull(outboxTails[destination]));
       outboxHeads[destination] = null;
     }

@@ -70,8 +70,14 @@ public final class BlockFileWriter implements AutoCloseable {
       compressed = new byte[BLOCK_HEADER_LENGTH + bound + bound / 8];
     }
     int compressedLength =
-        compressor.compressByteArray(compressed, BLOCK_HEADER_LENGTH, bound, pending.getBuffer(), 0, length);
-    header.clear().writeInt(compressedLength).writeInt(length).writeLong(baseNanos).writeLong(lastNanos);
+        compressor.compressByteArray(
+            compressed, BLOCK_HEADER_LENGTH, bound, pending.getBuffer(), 0, length);
+    header
+        .clear()
+        .writeInt(compressedLength)
+        .writeInt(length)
+        .writeLong(baseNanos)
+        .writeLong(lastNanos);
     System.arraycopy(header.getBuffer(), 0, compressed, 0, BLOCK_HEADER_LENGTH);
     output.write(compressed, 0, BLOCK_HEADER_LENGTH + compressedLength);
     pending.clear();

@@ -1,20 +1,20 @@
 package io.kinetra.verify.trace;
 
-import java.lang.invoke.VarHandle;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
 import io.kinetra.core.codec.WireWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,10 @@ public final class DurableStream implements AutoCloseable {
     blocks = new BlockFileWriter(directory, streamName);
     try (FileChannel file =
         FileChannel.open(
-            tailPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            tailPath,
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE)) {
       tail = file.map(FileChannel.MapMode.READ_WRITE, 0, (long) SEGMENT_COUNT * SEGMENT_LENGTH);
     }
     tail.order(ByteOrder.LITTLE_ENDIAN);
@@ -94,7 +97,8 @@ public final class DurableStream implements AutoCloseable {
     segmentOffset = next.offset();
     tail.putInt(segmentOffset + LENGTH_OFFSET, 0);
     VarHandle.storeStoreFence();
-    tail.putLong(segmentOffset, ++blockCount).putLong(segmentOffset + BASE_TIME_OFFSET, chunk.lastNanos());
+    tail.putLong(segmentOffset, ++blockCount)
+        .putLong(segmentOffset + BASE_TIME_OFFSET, chunk.lastNanos());
   }
 
   private void compress(TraceWriter.Chunk chunk, Segment segment) {
@@ -119,7 +123,11 @@ public final class DurableStream implements AutoCloseable {
     @Override
     public void onCommit(WireWriter buffer, int offset) {
       int length = buffer.getLength();
-      tail.put(segmentOffset + SEGMENT_HEADER_LENGTH + offset, buffer.getBuffer(), offset, length - offset);
+      tail.put(
+          segmentOffset + SEGMENT_HEADER_LENGTH + offset,
+          buffer.getBuffer(),
+          offset,
+          length - offset);
       VarHandle.storeStoreFence();
       tail.putInt(segmentOffset + LENGTH_OFFSET, length);
     }

@@ -27,7 +27,8 @@ public final class FaultRecorder {
   private int nextIndex;
 
   /** Creates a recorder for a measured interval that begins at run time {@code startNanos}. */
-  public FaultRecorder(TraceWriter writer, Scenario scenario, FaultTimeline timeline, long startNanos) {
+  public FaultRecorder(
+      TraceWriter writer, Scenario scenario, FaultTimeline timeline, long startNanos) {
     this.writer = writer;
     this.startNanos = startNanos;
     nodeCount = scenario.cluster().nodeCount();
@@ -62,7 +63,11 @@ public final class FaultRecorder {
     if (effect instanceof FaultEffect.Loss loss) {
       return List.of(
           new Impairment(
-              Impairment.Kind.LOSS, sources, targets, loss.rate(), loss.meanBurstLength(),
+              Impairment.Kind.LOSS,
+              sources,
+              targets,
+              loss.rate(),
+              loss.meanBurstLength(),
               loss.minSizeBytes()));
     } else if (effect instanceof FaultEffect.Corrupt corrupt) {
       return List.of(Impairment.of(Impairment.Kind.LOSS, sources, targets, corrupt.rate()));
@@ -99,12 +104,18 @@ public final class FaultRecorder {
               () -> writer.recordFault(startNanos + timeNanos, index, marker.isStart(), type)));
     } else if (event instanceof TimelineEvent.SetCpuFactor slow) {
       addCondition(
-          timeNanos, firstNodeConditionId + slow.node(),
-          slow.factor() == 1 ? List.of() : describeNode(Impairment.Kind.SLOW, slow.node(), slow.factor()));
+          timeNanos,
+          firstNodeConditionId + slow.node(),
+          slow.factor() == 1
+              ? List.of()
+              : describeNode(Impairment.Kind.SLOW, slow.node(), slow.factor()));
     } else if (event instanceof TimelineEvent.SetClockDrift drift) {
       addCondition(
-          timeNanos, firstNodeConditionId + nodeCount + drift.node(),
-          drift.driftPpm() == 0 ? List.of() : describeNode(Impairment.Kind.DRIFT, drift.node(), drift.driftPpm()));
+          timeNanos,
+          firstNodeConditionId + nodeCount + drift.node(),
+          drift.driftPpm() == 0
+              ? List.of()
+              : describeNode(Impairment.Kind.DRIFT, drift.node(), drift.driftPpm()));
     }
   }
 
@@ -113,7 +124,8 @@ public final class FaultRecorder {
   }
 
   private void addCondition(long timeNanos, int id, List<Impairment> impairments) {
-    steps.add(new Step(timeNanos, () -> writer.recordCondition(startNanos + timeNanos, id, impairments)));
+    steps.add(
+        new Step(timeNanos, () -> writer.recordCondition(startNanos + timeNanos, id, impairments)));
   }
 
   private static List<Impairment> describeNode(Impairment.Kind kind, int node, double magnitude) {

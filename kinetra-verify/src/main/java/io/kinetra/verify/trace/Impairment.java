@@ -15,7 +15,12 @@ import java.util.List;
  * @param minSize the smallest affected datagram in bytes
  */
 public record Impairment(
-    Kind kind, BitSet sources, BitSet destinations, double magnitude, double burstLength, int minSize) {
+    Kind kind,
+    BitSet sources,
+    BitSet destinations,
+    double magnitude,
+    double burstLength,
+    int minSize) {
 
   /** The kinds of condition, each with the meaning of {@code magnitude}. */
   public enum Kind {

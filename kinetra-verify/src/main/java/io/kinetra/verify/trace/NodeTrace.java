@@ -34,7 +34,10 @@ public final class NodeTrace implements EventSink {
    * @param toRunTime converts a reading of this process's clock to run time
    */
   public NodeTrace(
-      TraceWriter writer, int node, Channel channel, NodeAddresses addresses,
+      TraceWriter writer,
+      int node,
+      Channel channel,
+      NodeAddresses addresses,
       LongUnaryOperator toRunTime) {
     this.writer = writer;
     this.node = node;
@@ -53,7 +56,8 @@ public final class NodeTrace implements EventSink {
    * @param sequence the sender's number for the message; see {@link Sequences}
    * @param counter the number of messages that the activation has handled, this one included
    */
-  public void recordHandled(long nowNanos, int sender, long sequence, long fencingToken, long counter) {
+  public void recordHandled(
+      long nowNanos, int sender, long sequence, long fencingToken, long counter) {
     WireWriter body = begin(EventType.HANDLED, nowNanos);
     body.writeVarLong(sender).writeVarLong(sequence).writeLong(fencingToken).writeVarLong(counter);
     writer.commit();
@@ -67,8 +71,13 @@ public final class NodeTrace implements EventSink {
    * @param counter the counter in the reply; ignored unless {@code outcome} is {@code Ok}
    */
   public void recordRequest(
-      long nowNanos, long sequence, long nameId, long scheduledNanos, long startNanos,
-      Outcome<?> outcome, long counter) {
+      long nowNanos,
+      long sequence,
+      long nameId,
+      long scheduledNanos,
+      long startNanos,
+      Outcome<?> outcome,
+      long counter) {
     WireWriter body = beginRequest(nowNanos, sequence, nameId, scheduledNanos, startNanos);
     if (outcome instanceof Outcome.Ok<?> ok) {
       body.writeByte(RequestResult.OK.ordinal()).writeVarLong(addresses.findIndex(ok.host()) + 1L);
@@ -104,8 +113,13 @@ public final class NodeTrace implements EventSink {
 
   @Override
   public void onMember(
-      long nowNanos, long member, int generation, int refutation, MemberStatus status,
-      MemberCause cause, long reporter) {
+      long nowNanos,
+      long member,
+      int generation,
+      int refutation,
+      MemberStatus status,
+      MemberCause cause,
+      long reporter) {
     WireWriter body = begin(EventType.MEMBER, nowNanos);
     writeAddress(body, member).writeVarLong(generation).writeVarLong(refutation);
     writeAddress(body.writeByte(status.ordinal()).writeByte(cause.ordinal()), reporter);
@@ -131,8 +145,13 @@ public final class NodeTrace implements EventSink {
 
   @Override
   public void onActor(
-      long nowNanos, String kindName, ActorKey key, long fencingToken, int generation,
-      ActorEvent event, @Nullable StopReason stopReason) {
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {
     WireWriter body = begin(EventType.ACTOR, nowNanos);
     writeName(body, key).writeLong(fencingToken).writeVarLong(generation);
     body.writeByte(event.ordinal()).writeByte(stopReason == null ? 0 : stopReason.ordinal() + 1);
@@ -156,7 +175,8 @@ public final class NodeTrace implements EventSink {
     // An exception's message can differ between JDKs, so only its class enters the trace.
     String text = subject + " threw " + failure.getClass().getName();
     writer.recordNote(
-        toRunTime.applyAsLong(nowNanos), node,
+        toRunTime.applyAsLong(nowNanos),
+        node,
         text.substring(0, Math.min(text.length(), MAX_NOTE_LENGTH)));
   }
 

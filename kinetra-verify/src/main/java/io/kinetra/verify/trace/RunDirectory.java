@@ -50,7 +50,9 @@ public record RunDirectory(Path path) {
     Files.move(temporary, getManifestPath(), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** Reads the manifest; throws {@link BadInputException} unless this is a run of a known format. */
+  /**
+   * Reads the manifest; throws {@link BadInputException} unless this is a run of a known format.
+   */
   public RunManifest readManifest() throws IOException {
     if (!Files.isRegularFile(getManifestPath()) || !Files.isDirectory(getTracePath())) {
       throw new BadInputException(
@@ -65,16 +67,26 @@ public record RunDirectory(Path path) {
     int version = manifest == null ? 0 : manifest.formatVersion();
     if (manifest == null || version != RunManifest.FORMAT_VERSION) {
       throw new BadInputException(
-          getManifestPath() + ": format_version=" + version + " must be " + RunManifest.FORMAT_VERSION);
+          getManifestPath()
+              + ": format_version="
+              + version
+              + " must be "
+              + RunManifest.FORMAT_VERSION);
     }
     if (manifest.nodeCount() < 1 || manifest.nodeCount() > View.MAX_SLOT_COUNT) {
       throw new BadInputException(
-          getManifestPath() + ": node_count=" + manifest.nodeCount() + " must be between 1 and " + View.MAX_SLOT_COUNT);
+          getManifestPath()
+              + ": node_count="
+              + manifest.nodeCount()
+              + " must be between 1 and "
+              + View.MAX_SLOT_COUNT);
     }
     return manifest;
   }
 
-  /** Returns the streams in the order in which they are hashed and their simultaneous events sort. */
+  /**
+   * Returns the streams in the order in which they are hashed and their simultaneous events sort.
+   */
   public List<String> listStreamNames() throws IOException {
     try (Stream<Path> files = Files.list(getTracePath())) {
       return files

@@ -15,9 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param usage present once the run has finished
  */
 public record RunManifest(
-    int formatVersion, String name, String transport, long seed, int nodeCount, int machineCount,
-    boolean isExclusive, double baseLossRate, long baseDelayNanos, int hostIndex,
-    long clockOffsetNanos, long clockErrorNanos, @Nullable Usage usage) {
+    int formatVersion,
+    String name,
+    String transport,
+    long seed,
+    int nodeCount,
+    int machineCount,
+    boolean isExclusive,
+    double baseLossRate,
+    long baseDelayNanos,
+    int hostIndex,
+    long clockOffsetNanos,
+    long clockErrorNanos,
+    @Nullable Usage usage) {
   public static final int FORMAT_VERSION = 1;
   public static final String SIMULATOR = "sim";
   public static final String SOCKETS = "sockets";
@@ -32,27 +42,76 @@ public record RunManifest(
 
   /** Describes a run on one machine with a network that has no loss or notable delay of its own. */
   public static RunManifest of(
-      String name, String transport, long seed, int nodeCount, int machineCount, boolean isExclusive) {
+      String name,
+      String transport,
+      long seed,
+      int nodeCount,
+      int machineCount,
+      boolean isExclusive) {
     return new RunManifest(
-        FORMAT_VERSION, name, transport, seed, nodeCount, machineCount, isExclusive, 0, 0, 0, 0, 0, null);
+        FORMAT_VERSION,
+        name,
+        transport,
+        seed,
+        nodeCount,
+        machineCount,
+        isExclusive,
+        0,
+        0,
+        0,
+        0,
+        0,
+        null);
   }
 
   public RunManifest withNetwork(double lossRate, long delayNanos) {
     return new RunManifest(
-        formatVersion, name, transport, seed, nodeCount, machineCount, isExclusive, lossRate,
-        delayNanos, hostIndex, clockOffsetNanos, clockErrorNanos, usage);
+        formatVersion,
+        name,
+        transport,
+        seed,
+        nodeCount,
+        machineCount,
+        isExclusive,
+        lossRate,
+        delayNanos,
+        hostIndex,
+        clockOffsetNanos,
+        clockErrorNanos,
+        usage);
   }
 
   public RunManifest withHost(int index, long offsetNanos, long errorNanos) {
     return new RunManifest(
-        formatVersion, name, transport, seed, nodeCount, machineCount, isExclusive, baseLossRate,
-        baseDelayNanos, index, offsetNanos, errorNanos, usage);
+        formatVersion,
+        name,
+        transport,
+        seed,
+        nodeCount,
+        machineCount,
+        isExclusive,
+        baseLossRate,
+        baseDelayNanos,
+        index,
+        offsetNanos,
+        errorNanos,
+        usage);
   }
 
   public RunManifest withUsage(double wallSeconds, double cpuSeconds) {
     return new RunManifest(
-        formatVersion, name, transport, seed, nodeCount, machineCount, isExclusive, baseLossRate,
-        baseDelayNanos, hostIndex, clockOffsetNanos, clockErrorNanos,
+        formatVersion,
+        name,
+        transport,
+        seed,
+        nodeCount,
+        machineCount,
+        isExclusive,
+        baseLossRate,
+        baseDelayNanos,
+        hostIndex,
+        clockOffsetNanos,
+        clockErrorNanos,
         new Usage(wallSeconds, cpuSeconds));
   }
 }

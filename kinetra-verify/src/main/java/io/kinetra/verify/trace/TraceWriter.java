@@ -136,8 +136,15 @@ public final class TraceWriter {
 
   /** Records a lost datagram at {@code node}, which is its sender or its destination. */
   public void recordDropped(
-      long timeNanos, int node, DropReason reason, Channel channel, int from, int to,
-      byte[] bytes, int offset, int length) {
+      long timeNanos,
+      int node,
+      DropReason reason,
+      Channel channel,
+      int from,
+      int to,
+      byte[] bytes,
+      int offset,
+      int length) {
     WireWriter body = begin(EventType.DATAGRAM, timeNanos, node);
     body.writeByte(DatagramEvent.DROPPED.ordinal()).writeByte(reason.ordinal());
     writeDatagram(channel, from, to, bytes, offset, length);
@@ -145,8 +152,14 @@ public final class TraceWriter {
 
   /** Records a datagram that is rejected before it reaches a loop. */
   public void recordRejected(
-      long timeNanos, RejectReason reason, Channel channel, int from, int to,
-      byte[] bytes, int offset, int length) {
+      long timeNanos,
+      RejectReason reason,
+      Channel channel,
+      int from,
+      int to,
+      byte[] bytes,
+      int offset,
+      int length) {
     WireWriter body = begin(EventType.DATAGRAM, timeNanos, to);
     body.writeByte(DatagramEvent.REJECTED.ordinal()).writeByte(reason.ordinal());
     writeDatagram(channel, from, to, bytes, offset, length);
