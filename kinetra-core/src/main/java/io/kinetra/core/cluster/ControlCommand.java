@@ -1,5 +1,7 @@
 package io.kinetra.core.cluster;
 
+import java.util.List;
+
 /** An input of the control loop that comes from the operator or the data loop. */
 public sealed interface ControlCommand {
   /** Founds a cluster with a random id, unless this node or one of its seeds knows a cluster. */
@@ -7,6 +9,9 @@ public sealed interface ControlCommand {
 
   /** States that every member that does not answer is down for good. */
   record Recover() implements ControlCommand {}
+
+  /** Replaces the seed list, for example after a DNS name resolved to other addresses. */
+  record UpdateSeeds(List<Long> seeds) implements ControlCommand {}
 
   /** Starts a graceful stop: a view marks this node as draining. */
   record Drain() implements ControlCommand {}
