@@ -107,8 +107,6 @@
               <includeResources>false</includeResources>
               <includeTestResources>false</includeTestResources>
               <sourceDirectories><directory>${project.build.sourceDirectory}</directory></sourceDirectories>
-              <consoleOutput>true</consoleOutput>
-              <logViolationsToConsole>false</logViolationsToConsole>
             </configuration>
             <executions>
               <execution><phase>process-test-classes</phase><goals><goal>check</goal></goals></execution>

@@ -192,7 +192,7 @@ final class FaultReader {
     int nodeCount =
         effect.nodes() instanceof Selection.Random draw
             ? draw.count()
-            : effect.nodes().getFixedNodes(cluster).cardinality();
+            : cluster.getFixedNodes(effect.nodes()).cardinality();
     return repetitionCount * nodeCount;
   }
 }

@@ -13,32 +13,32 @@ final class ProcessSchedule {
     CRASHED
   }
 
-  private static final class Process {
+  private static final class PlannedProcess {
     State state = State.RUNNING;
     long runningSinceNanos = -MIN_RUNNING_NANOS;
     long resumeNanos = NONE;
     long restartNanos = NONE;
   }
 
-  private final Process[] processes;
+  private final PlannedProcess[] processes;
   private final StepQueue steps;
 
   ProcessSchedule(int nodeCount, StepQueue steps) {
-    this.processes = new Process[nodeCount];
+    this.processes = new PlannedProcess[nodeCount];
     this.steps = steps;
-    Arrays.setAll(processes, node -> new Process());
+    Arrays.setAll(processes, node -> new PlannedProcess());
   }
 
   /** Returns whether a {@code random} selection may draw {@code node}. */
   boolean isEligible(long nowNanos, int node) {
-    Process process = processes[node];
+    PlannedProcess process = processes[node];
     return process.state == State.RUNNING
         && process.resumeNanos == NONE
         && nowNanos - process.runningSinceNanos >= MIN_RUNNING_NANOS;
   }
 
   void pause(long nowNanos, int node, long lengthNanos, boolean isExternal) {
-    Process process = processes[node];
+    PlannedProcess process = processes[node];
     long resumeNanos = nowNanos + lengthNanos;
     if (process.state == State.CRASHED || resumeNanos <= process.resumeNanos) {
       return;
@@ -59,7 +59,7 @@ final class ProcessSchedule {
   }
 
   void crash(long nowNanos, int node, long restartAfterNanos, DiskState disk, boolean isExternal) {
-    Process process = processes[node];
+    PlannedProcess process = processes[node];
     if (process.state != State.CRASHED) {
       process.state = State.CRASHED;
       process.resumeNanos = NONE;
@@ -69,7 +69,7 @@ final class ProcessSchedule {
   }
 
   void leave(long nowNanos, int node, long restartAfterNanos, boolean isExternal) {
-    Process process = processes[node];
+    PlannedProcess process = processes[node];
     if (process.state == State.RUNNING) {
       process.state = State.LEAVING;
       steps.emit(new TimelineEvent.Leave(nowNanos, node, isExternal));
@@ -79,7 +79,7 @@ final class ProcessSchedule {
 
   private void planRestart(
       long nowNanos, int node, long restartAfterNanos, DiskState disk, boolean isExternal) {
-    Process process = processes[node];
+    PlannedProcess process = processes[node];
     long restartNanos = restartAfterNanos == Fault.UNBOUNDED ? NONE : nowNanos + restartAfterNanos;
     process.restartNanos = restartNanos;
 

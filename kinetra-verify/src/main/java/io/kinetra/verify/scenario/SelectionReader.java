@@ -51,7 +51,7 @@ final class SelectionReader {
     BitSet grouped = new BitSet();
     for (YamlValue item : value.getItems()) {
       Selection group = read(item);
-      BitSet nodes = group.getFixedNodes(cluster);
+      BitSet nodes = cluster.getFixedNodes(group);
       if (nodes.intersects(grouped)) {
         nodes.and(grouped);
         throw item.createError(

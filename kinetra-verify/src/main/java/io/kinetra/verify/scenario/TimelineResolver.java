@@ -173,7 +173,7 @@ final class TimelineResolver {
 
   private BitSet select(Selection selection, long nowNanos, SeededRandom random, BitSet excluded) {
     if (!(selection instanceof Selection.Random draw)) {
-      return selection.getFixedNodes(scenario.cluster());
+      return scenario.cluster().getFixedNodes(selection);
     }
     // A shuffle of all nodes: making one node ineligible changes only the draws that had chosen it.
     BitSet nodes = new BitSet();
