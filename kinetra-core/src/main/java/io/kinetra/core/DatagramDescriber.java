@@ -2,6 +2,7 @@ package io.kinetra.core;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.link.LinkDescriber;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ public final class DatagramDescriber {
       }
       if (channel == Channel.CONTROL) {
         ControlMessageDescriber.describeMessages(reader, messages);
+      } else {
+        new LinkDescriber(DataLoop::describeMessage, messages).describeMessages(reader);
       }
     } catch (MalformedMessageException e) {
       Map<String, Object> fields = new LinkedHashMap<>();

@@ -71,7 +71,7 @@ public final class LinkLayer implements Loop {
       dropLinks(previous.view(), isNewGeneration ? View.EMPTY : state.view());
     }
     if (state.refutation() != previous.refutation()) {
-      suspendBackoffs(); // Peers have been rejecting the previous incarnation.
+      outgoing.suspendBackoffs(); // Peers have been rejecting the previous incarnation.
     }
   }
 
@@ -135,16 +135,7 @@ public final class LinkLayer implements Loop {
   /** Returns a fence after everything sent so far, and asks for its acks without delay. */
   public AckFence createFence() {
     SnapshotFence fence = new SnapshotFence(loopback);
-    for (int slot = 0; table.counters.queuedBytes > 0 && slot < table.getSlotCount(); slot++) {
-      Link link = table.findLink(slot);
-      if (link != null && link.queue != null) {
-        fence.addLink(link);
-        // The timer keeps its start, so a lazy segment that is older than one timeout is probed.
-        link.queue.urgentSegmentCount = link.queue.getSegmentCount();
-        link.queue.isFenced = link.queue.getUnsentBytes() > 0;
-        table.scheduleFlush(link);
-      }
-    }
+    outgoing.addLinksTo(fence);
     return fence;
   }
 
@@ -203,16 +194,6 @@ public final class LinkLayer implements Loop {
         outgoing.discardQueue(link);
         incoming.discardBuffers(link);
         table.removeLink(link);
-      }
-    }
-  }
-
-  private void suspendBackoffs() {
-    for (int slot = 0; slot < table.getSlotCount(); slot++) {
-      Link link = table.findLink(slot);
-      if (link != null && link.queue != null) {
-        link.queue.isBackoffSuspended = true;
-        table.scheduleFlush(link);
       }
     }
   }

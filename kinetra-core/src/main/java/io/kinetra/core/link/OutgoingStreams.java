@@ -1,6 +1,9 @@
 package io.kinetra.core.link;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /**
  * Queues the messages of all links, applies acks, detects losses and runs retransmission timers.
@@ -20,6 +23,7 @@ final class OutgoingStreams {
   private final LinkConfig config;
   private final LinkListener listener;
   private final ArrayDeque<SendQueue> spareQueues = new ArrayDeque<>();
+  private final BitSet queuedSlots = new BitSet();
   private int windowLimitedLinkCount;
 
   OutgoingStreams(LinkTable table, LinkConfig config, LinkListener listener) {
@@ -33,9 +37,35 @@ final class OutgoingStreams {
     if (queue == null) {
       queue = spareQueues.isEmpty() ? new SendQueue(table.pool) : spareQueues.pop();
       link.queue = queue;
+      queuedSlots.set(link.slot);
     }
     table.counters.queuedBytes += queue.append(buffer, offset, length);
     table.scheduleFlush(link);
+  }
+
+  /** Adds every link that holds data to {@code fence}, and asks for its acks without delay. */
+  void addLinksTo(SnapshotFence fence) {
+    updateQueues(
+        (link, queue) -> {
+          fence.addLink(link);
+          // The timer keeps its start, so a lazy segment that is older than one timeout is probed
+          // now.
+          queue.urgentSegmentCount = queue.getSegmentCount();
+          queue.isFenced = queue.getUnsentBytes() > 0;
+        });
+  }
+
+  /** Makes the next probe of every link follow its last one after a single timeout. */
+  void suspendBackoffs() {
+    updateQueues((link, queue) -> queue.isBackoffSuspended = true);
+  }
+
+  private void updateQueues(BiConsumer<Link, SendQueue> update) {
+    for (int slot = queuedSlots.nextSetBit(0); slot >= 0; slot = queuedSlots.nextSetBit(slot + 1)) {
+      Link link = table.getOrCreateLink(slot);
+      update.accept(link, Objects.requireNonNull(link.queue));
+      table.scheduleFlush(link);
+    }
   }
 
   /** Applies the acknowledgement in a validated header. */
@@ -65,6 +95,7 @@ final class OutgoingStreams {
     if (queue != null) {
       table.counters.queuedBytes -= queue.getQueuedBytes();
       link.queue = null;
+      queuedSlots.clear(link.slot);
       queue.reset();
       if (spareQueues.size() < MAX_SPARE_QUEUE_COUNT) {
         spareQueues.push(queue);
