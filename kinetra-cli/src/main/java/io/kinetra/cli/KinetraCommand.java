@@ -1,5 +1,8 @@
 package io.kinetra.cli;
 
+import io.kinetra.cli.cluster.ClusterCommand;
+import io.kinetra.cli.node.KeyCommand;
+import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.config.BadInputException;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -18,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "kinetra",
     description = "An actor cluster for game backends with one owner per name.",
-    subcommands = {})
+    subcommands = {NodeCommand.class, ClusterCommand.class, KeyCommand.class})
 public final class KinetraCommand {
   @Option(
       names = {"-h", "--help"},

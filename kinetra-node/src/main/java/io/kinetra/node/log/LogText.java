@@ -28,7 +28,8 @@ public final class LogText {
         .collect(Collectors.joining());
   }
 
-  private static String escapeInvisible(String text) {
+  /** Replaces control and formatting characters with their numbers. */
+  public static String escapeInvisible(String text) {
     StringBuilder escaped = new StringBuilder();
     text.codePoints()
         .forEach(

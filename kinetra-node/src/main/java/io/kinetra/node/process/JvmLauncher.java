@@ -90,6 +90,8 @@ public final class JvmLauncher implements AutoCloseable {
       throws IOException {
     ProcessBuilder builder =
         createBuilder(findUtility("setsid"), mainClass, List.of(), arguments, logFile);
+    // Settings meant for another cluster must not override those of the child's own file.
+    builder.environment().keySet().removeIf(variable -> variable.startsWith("KINETRA_"));
     return startProcess(builder.redirectOutput(builder.redirectError()));
   }
 

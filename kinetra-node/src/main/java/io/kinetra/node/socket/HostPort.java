@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
 
 /** An IPv4 address or DNS name with a port, as an operator writes it. */
 public record HostPort(String host, int port) {
-  public static final int DEFAULT_PORT = 7400;
+  /** The address of a node that is given none; its port is the default for every host. */
+  public static final HostPort DEFAULT = new HostPort("127.0.0.1", 7400);
 
   /** The highest control port, because the data port follows it. */
   private static final int MAX_PORT = 65_534;
@@ -26,7 +27,7 @@ public record HostPort(String host, int port) {
     Matcher matcher = SYNTAX.matcher(text.strip());
     int port = 0;
     if (matcher.matches()) {
-      port = matcher.group(2) == null ? DEFAULT_PORT : Integer.parseInt(matcher.group(2));
+      port = matcher.group(2) == null ? DEFAULT.port() : Integer.parseInt(matcher.group(2));
     }
     if (port < 1 || port > MAX_PORT) {
       throw new IllegalArgumentException(

@@ -1,0 +1,126 @@
+package io.kinetra.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.node.AdminCommands;
+import io.kinetra.node.DaemonThreads;
+import io.kinetra.node.admin.AdminClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+
+/**
+ * Queries the nodes of one cluster. A status is a {@code NodeStatus} in JSON, so that the command
+ * tolerates the added fields of another version; an unreachable node's has only {@code address} and
+ * {@code error}.
+ */
+public record ClusterClient(AdminClient admin, List<Long> seeds) {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final int MAX_CONNECTION_COUNT = 64;
+  private static final long POLL_INTERVAL_MILLIS = 100;
+
+  static long getAddress(JsonNode status) {
+    return Addresses.parse(status.path("address").asText());
+  }
+
+  static boolean isReachable(JsonNode status) {
+    return !status.has("error");
+  }
+
+  static boolean isLeased(JsonNode status) {
+    return status.path("is_leased").asBoolean();
+  }
+
+  static int getViewNumber(JsonNode status) {
+    return status.path("view_number").asInt();
+  }
+
+  /** One seed's status, and the address that reached it, which may not be the advertised one. */
+  record Contact(long address, JsonNode status) {}
+
+  JsonNode queryNode(long address, String argument) {
+    try {
+      return MAPPER.readTree(admin.call(address, AdminCommands.STATUS, argument));
+    } catch (IOException e) {
+      return JsonNodeFactory.instance
+          .objectNode()
+          .put("address", Addresses.format(address))
+          .put("error", e.getMessage());
+    }
+  }
+
+  /** Queries {@code addresses} in parallel, without their member lists. */
+  List<JsonNode> queryNodes(List<Long> addresses) {
+    ExecutorService executor =
+        Executors.newFixedThreadPool(MAX_CONNECTION_COUNT, DaemonThreads.createFactory("query"));
+    List<CompletableFuture<JsonNode>> statuses =
+        addresses.stream()
+            .map(
+                address ->
+                    CompletableFuture.supplyAsync(
+                        () -> queryNode(address, AdminCommands.WITHOUT_MEMBERS), executor))
+            .toList();
+    executor.shutdown();
+    return statuses.stream().map(CompletableFuture::join).toList();
+  }
+
+  /**
+   * Returns the best-informed seed with its member list: a leased one, else the one with the
+   * highest view. Among equals it is the lowest address, so that concurrent operators choose the
+   * same node.
+   */
+  Contact findContact() throws IOException {
+    List<JsonNode> statuses = queryNodes(seeds);
+    List<Contact> contacts = new ArrayList<>();
+    for (int i = 0; i < seeds.size(); i++) {
+      contacts.add(new Contact(seeds.get(i), statuses.get(i)));
+    }
+    Contact best =
+        contacts.stream()
+            .max(
+                Comparator.comparing((Contact contact) -> isReachable(contact.status()))
+                    .thenComparing(contact -> isLeased(contact.status()))
+                    .thenComparing(contact -> getViewNumber(contact.status()))
+                    .thenComparing(contact -> -contact.address()))
+            .orElseThrow();
+    JsonNode status = isReachable(best.status()) ? queryNode(best.address(), "") : best.status();
+    if (!isReachable(status)) {
+      throw new IOException(
+          "none of " + seeds.size() + " seeds answers; " + status.path("error").asText());
+    }
+    return new Contact(best.address(), status);
+  }
+
+  /** Returns the addresses in the latest view that a seed knows. */
+  public List<Long> findMembers() throws IOException {
+    return listMembers(findContact().status());
+  }
+
+  static List<Long> listMembers(JsonNode status) {
+    List<Long> addresses = new ArrayList<>();
+    status.path("members").forEach(member -> addresses.add(getAddress(member)));
+    return addresses;
+  }
+
+  /**
+   * Polls one node until {@code condition} holds or the timeout passes; returns its last status.
+   */
+  JsonNode waitUntil(long address, Predicate<JsonNode> condition, Duration timeout)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    JsonNode status = queryNode(address, "");
+    while (!condition.test(status) && System.nanoTime() - startNanos < timeout.toNanos()) {
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+      status = queryNode(address, "");
+    }
+    return status;
+  }
+}

@@ -1,0 +1,209 @@
+package io.kinetra.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.KinetraCommand;
+import io.kinetra.cli.node.ApplicationOptions;
+import io.kinetra.cli.node.KeyCommand;
+import io.kinetra.cli.node.Setting;
+import io.kinetra.cli.node.Settings;
+import io.kinetra.config.BadInputException;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.node.AdminCommands;
+import io.kinetra.node.admin.AdminClient;
+import io.kinetra.node.process.FreePorts;
+import io.kinetra.node.process.JvmLauncher;
+import io.kinetra.node.security.KeyRing;
+import io.kinetra.node.socket.HostPort;
+import io.kinetra.node.storage.DataDirectory;
+import io.kinetra.node.storage.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Starts node processes on loopback, founds their cluster and leaves them running. */
+@Command(name = "up", description = "Start a cluster on this machine, in the background.")
+final class UpCommand implements Callable<Integer> {
+  private static final int MAX_NODE_COUNT = 200;
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(60);
+
+  @Spec CommandSpec spec;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Number of nodes (default 3).")
+  int nodeCount = 3;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "Node i uses three ports from PORT + 3i (default: 7400 if free, else any).")
+  @Nullable Integer basePort;
+
+  @Mixin ApplicationOptions applicationOptions;
+  @Mixin LocalCluster cluster;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
+      throw new BadInputException(
+          "--nodes " + nodeCount + ": must be between 1 and " + MAX_NODE_COUNT);
+    }
+    if (!cluster.findProcesses().isEmpty()) {
+      throw new BadInputException(
+          "a cluster is running in "
+              + cluster.getDirectory()
+              + "; stop it with `kinetra cluster down`, or choose another --dir");
+    }
+    List<Long> addresses =
+        selectPorts().stream().map(port -> Addresses.parse("127.0.0.1:" + port)).toList();
+    writeFiles(addresses.stream().map(Addresses::format).toList());
+    ClusterClient client =
+        new ClusterClient(new AdminClient(KeyCommand.readKeyFile(cluster.getKeyFile())), addresses);
+    spec.commandLine()
+        .getErr()
+        .println("Starting " + nodeCount + " nodes; their logs are in " + cluster.getDirectory());
+    try (JvmLauncher launcher = new JvmLauncher()) {
+      List<Process> processes = new ArrayList<>();
+      for (int index = 0; index < nodeCount; index++) {
+        processes.add(startNode(launcher, index, addresses.get(index)));
+      }
+      waitForAll(client, processes, ClusterClient::isReachable);
+      client.admin().call(addresses.get(0), AdminCommands.INITIALIZE, "");
+      waitForAll(
+          client,
+          processes,
+          status ->
+              status.path("is_ready").asBoolean() && status.path("members").size() == nodeCount);
+      launcher.releaseChildren();
+    }
+    ClusterReport.collect(client).print(spec.commandLine().getOut());
+    return ExitStatus.SUCCESS;
+  }
+
+  private List<Integer> selectPorts() throws IOException {
+    int firstPort = basePort == null ? HostPort.DEFAULT.port() : basePort;
+    int lastPort = firstPort + nodeCount * FreePorts.PORTS_PER_NODE - 1;
+    List<Integer> ports =
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> firstPort + index * FreePorts.PORTS_PER_NODE)
+            .toList();
+    if (firstPort > 0
+        && lastPort > 0
+        && lastPort <= 0xFFFF
+        && ports.stream().allMatch(FreePorts::isNodePortFree)) {
+      return ports;
+    }
+    if (basePort != null) {
+      throw new BadInputException(
+          "--base-port "
+              + firstPort
+              + ": ports "
+              + firstPort
+              + " to "
+              + lastPort
+              + " must be free, and between 1 and 65535");
+    }
+    return FreePorts.findNodePorts(nodeCount);
+  }
+
+  private void writeFiles(List<String> seeds) throws IOException {
+    Settings options = new Settings().addOptions(spec.commandLine().getParseResult());
+    Map<String, Object> content = new LinkedHashMap<>(options.toMap());
+    content.put(Setting.SEEDS.getKey(), seeds);
+    content.put(Setting.SEEDS_COMPLETE.getKey(), true);
+    content.put(Setting.KEY_FILE.getKey(), cluster.getKeyFile().toString());
+    PrivateFiles.createDirectories(cluster.getDirectory());
+    if (!Files.exists(cluster.getKeyFile())) {
+      KeyRing.generate().write(cluster.getKeyFile());
+    }
+    if (!seeds.equals(readPreviousSeeds())) {
+      // A complete seed list cannot change, so other addresses make this a new cluster.
+      for (Path dataDirectory : cluster.listDataDirectories()) {
+        DataDirectory.deleteHint(dataDirectory);
+      }
+    }
+    PrivateFiles.replace(
+        cluster.getConfigFile(),
+        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(content));
+  }
+
+  private List<String> readPreviousSeeds() {
+    return Files.exists(cluster.getConfigFile())
+        ? new Settings().addFile(cluster.getConfigFile()).getList(Setting.SEEDS, seed -> seed)
+        : List.of();
+  }
+
+  private Process startNode(JvmLauncher launcher, int index, long address) throws IOException {
+    List<String> arguments =
+        List.of(
+            "node",
+            "--config",
+            cluster.getConfigFile().toString(),
+            "--bind",
+            Addresses.format(address),
+            "--data-directory",
+            cluster.getDataDirectory(index).toString(),
+            "--machine",
+            "local-" + index);
+    return launcher.startDetached(KinetraCommand.class, arguments, cluster.getLogFile(index));
+  }
+
+  private void waitForAll(
+      ClusterClient client, List<Process> processes, Predicate<JsonNode> condition)
+      throws IOException, InterruptedException {
+    Duration timeout = BASE_TIMEOUT.plusSeconds(nodeCount);
+    for (int index = 0; index < nodeCount; index++) {
+      JsonNode status =
+          client.waitUntil(
+              client.seeds().get(index),
+              condition.or(unused -> !processes.stream().allMatch(Process::isAlive)),
+              timeout);
+      checkProcesses(processes);
+      if (!condition.test(status)) {
+        throw new IOException(
+            "node "
+                + index
+                + " did not join within "
+                + timeout.toSeconds()
+                + " s; see "
+                + cluster.getLogFile(index));
+      }
+    }
+  }
+
+  private void checkProcesses(List<Process> processes) throws IOException {
+    for (int index = 0; index < nodeCount; index++) {
+      Process process = processes.get(index);
+      if (!process.isAlive()) {
+        List<String> lines = Files.readAllLines(cluster.getLogFile(index));
+        String message =
+            "node "
+                + index
+                + " exited with status "
+                + process.exitValue()
+                + "; "
+                + cluster.getLogFile(index)
+                + " ends with: "
+                + (lines.isEmpty() ? "" : lines.get(lines.size() - 1));
+        if (process.exitValue() == ExitStatus.BAD_INPUT) {
+          throw new BadInputException(message);
+        }
+        throw new IOException(message);
+      }
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.kinetra.cli.node;
+
+import io.kinetra.cli.ExitStatus;
+import io.kinetra.config.BadInputException;
+import io.kinetra.node.ApplicationLoader;
+import io.kinetra.node.KinetraNode;
+import io.kinetra.node.NodeBuilder;
+import io.kinetra.node.socket.HostPort;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs one node until it is drained. {@link Settings} reads the options by their names. */
+@Command(
+    name = "node",
+    sortOptions = false,
+    description = {
+      "Run one node.",
+      "SIGTERM and Ctrl-C move its actors away first. Options override KINETRA_* variables, which"
+          + " override the file; see docs/configuration.md."
+    })
+public final class NodeCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(names = "--config", paramLabel = "FILE", description = "YAML file of settings.")
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST:PORT",
+      description =
+          "Local address (default 127.0.0.1:7400). Uses UDP and TCP on PORT, and UDP on PORT+1.")
+  String bind = "";
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Address by which other nodes reach this one (default: --bind).")
+  String advertise = "";
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "LIST",
+      description = "Required. Comma-separated addresses or DNS names of nodes to join.")
+  List<String> seeds = new ArrayList<>();
+
+  @Option(
+      names = "--seeds-complete",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "BOOLEAN",
+      description =
+          "The seeds are all addresses that will ever be members; enables automatic recovery.")
+  String seedsComplete = "";
+
+  @Option(
+      names = "--key-file",
+      paramLabel = "FILE",
+      description = "Cluster keys; required beyond loopback.")
+  String keyFile = "";
+
+  @Option(
+      names = "--data-directory",
+      paramLabel = "DIR",
+      description = "The node's own directory (default .kinetra/node-PORT).")
+  String dataDirectory = "";
+
+  @Option(
+      names = "--machine",
+      paramLabel = "LABEL",
+      description = "Label of the nodes that fail together (default: the advertised IP address).")
+  String machine = "";
+
+  @Option(
+      names = "--zone",
+      paramLabel = "LABEL",
+      description = "Zone label for status and metrics.")
+  String zone = "";
+
+  @Mixin ApplicationOptions applicationOptions;
+
+  @Override
+  public Integer call() {
+    Settings settings =
+        new Settings()
+            .addFile(configFile)
+            .addEnvironment(System.getenv())
+            .addOptions(spec.commandLine().getParseResult());
+    try (KinetraNode node = startNode(settings)) {
+      node.drainOnShutdown();
+      return node.getTermination()
+          .handle((result, failure) -> failure == null ? ExitStatus.SUCCESS : ExitStatus.FAILURE)
+          .join();
+    }
+  }
+
+  private static KinetraNode startNode(Settings settings) {
+    try {
+      return configureNode(settings).start();
+    } catch (FileSystemException e) {
+      throw new BadInputException(
+          "cannot use " + e.getFile() + ": " + e.getClass().getSimpleName(), e);
+    } catch (IllegalArgumentException | IOException e) {
+      throw new BadInputException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private static NodeBuilder configureNode(Settings settings) throws IOException {
+    HostPort bindAddress = settings.find(Setting.BIND, HostPort::parse).orElse(HostPort.DEFAULT);
+    NodeBuilder builder =
+        KinetraNode.builder()
+            .bind(bindAddress.toString())
+            .seeds(settings.getList(Setting.SEEDS, text -> HostPort.parse(text).toString()))
+            .completeSeedList(settings.isEnabled(Setting.SEEDS_COMPLETE))
+            .dataDirectory(
+                settings
+                    .findPath(Setting.DATA_DIRECTORY)
+                    .orElse(Path.of(".kinetra", "node-" + bindAddress.port())))
+            .machine(settings.find(Setting.MACHINE, label -> label).orElse(""))
+            .zone(settings.find(Setting.ZONE, label -> label).orElse(""))
+            .config(settings.getConfig());
+    settings
+        .find(Setting.ADVERTISE, HostPort::parse)
+        .ifPresent(address -> builder.advertise(address.toString()));
+    settings.findPath(Setting.KEY_FILE).ifPresent(builder::keyFile);
+    ApplicationLoader.loadApplications(settings.getPaths(Setting.APP))
+        .forEach(builder::addApplication);
+    return builder;
+  }
+}

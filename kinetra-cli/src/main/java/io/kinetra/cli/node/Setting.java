@@ -1,0 +1,41 @@
+package io.kinetra.cli.node;
+
+import java.util.Locale;
+
+/** The settings of a node other than its tuning keys, which are below {@code config}. */
+public enum Setting {
+  BIND("bind"),
+  ADVERTISE("advertise"),
+  SEEDS("seeds"),
+  SEEDS_COMPLETE("seeds_complete"),
+  KEY_FILE("key_file"),
+  DATA_DIRECTORY("data_directory"),
+  MACHINE("machine"),
+  ZONE("zone"),
+  APP("app");
+
+  private final String key;
+
+  Setting(String key) {
+    this.key = key;
+  }
+
+  /** Returns the dotted key in a configuration file. */
+  public String getKey() {
+    return key;
+  }
+
+  boolean isPath() {
+    return this == APP || key.endsWith("file") || key.endsWith("directory");
+  }
+
+  /** Returns the command-line option, such as {@code --key-file}. */
+  public String getOptionName() {
+    return "--" + key.replaceAll("[._]", "-");
+  }
+
+  /** Returns the environment variable of a dotted key, such as {@code KINETRA_KEY_FILE}. */
+  public static String toVariableName(String key) {
+    return "KINETRA_" + key.replace('.', '_').toUpperCase(Locale.ROOT);
+  }
+}

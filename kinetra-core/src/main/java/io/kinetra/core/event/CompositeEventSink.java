@@ -1,0 +1,86 @@
+package io.kinetra.core.event;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.view.View;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every event to several sinks, in their order. */
+public final class CompositeEventSink implements EventSink {
+  private final EventSink[] sinks;
+
+  public CompositeEventSink(List<EventSink> sinks) {
+    this.sinks = sinks.toArray(new EventSink[0]);
+  }
+
+  @Override
+  public void onMember(
+      long nowNanos,
+      long member,
+      int generation,
+      int refutation,
+      MemberStatus status,
+      MemberCause cause,
+      long reporter) {
+    for (EventSink sink : sinks) {
+      sink.onMember(nowNanos, member, generation, refutation, status, cause, reporter);
+    }
+  }
+
+  @Override
+  public void onProbe(long nowNanos, long peer, long roundTripNanos) {
+    for (EventSink sink : sinks) {
+      sink.onProbe(nowNanos, peer, roundTripNanos);
+    }
+  }
+
+  @Override
+  public void onView(long nowNanos, View previous, View view) {
+    for (EventSink sink : sinks) {
+      sink.onView(nowNanos, previous, view);
+    }
+  }
+
+  @Override
+  public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
+    for (EventSink sink : sinks) {
+      sink.onLease(nowNanos, viewNumber, expiryNanos);
+    }
+  }
+
+  @Override
+  public void onActor(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {
+    for (EventSink sink : sinks) {
+      sink.onActor(nowNanos, kindName, key, fencingToken, generation, event, stopReason);
+    }
+  }
+
+  @Override
+  public void onRoute(long nowNanos, ActorKey key, long host) {
+    for (EventSink sink : sinks) {
+      sink.onRoute(nowNanos, key, host);
+    }
+  }
+
+  @Override
+  public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
+    for (EventSink sink : sinks) {
+      sink.onApplicationFailure(nowNanos, subject, failure);
+    }
+  }
+
+  @Override
+  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+    for (EventSink sink : sinks) {
+      sink.onDatagramRejected(nowNanos, source, reason);
+    }
+  }
+}

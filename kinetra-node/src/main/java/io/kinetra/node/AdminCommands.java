@@ -1,0 +1,64 @@
+package io.kinetra.node;
+
+import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.node.admin.AdminHandler;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** The commands that every node serves on its admin endpoint. */
+public final class AdminCommands {
+  /** Responds with the {@link NodeStatus} as JSON. */
+  public static final String STATUS = "status";
+
+  /** The argument of {@link #STATUS} that leaves the member list empty. */
+  public static final String WITHOUT_MEMBERS = "without-members";
+
+  /** Starts {@link KinetraNode#initialize}. */
+  public static final String INITIALIZE = "initialize";
+
+  /** Starts {@link KinetraNode#recover}. */
+  public static final String RECOVER = "recover";
+
+  /** Responds when the node has left the cluster. */
+  public static final String DRAIN = "drain";
+
+  private AdminCommands() {}
+
+  static Map<String, AdminHandler> create(
+      NodeRuntime runtime, Map<String, AdminHandler> extensions) {
+    Map<String, AdminHandler> handlers = new TreeMap<>(extensions);
+    handlers.put(
+        STATUS,
+        (argument, response) ->
+            response.write(
+                awaitResult(
+                        StatusCollector.requestStatus(runtime, !argument.equals(WITHOUT_MEMBERS)))
+                    .toJson()));
+    handlers.put(INITIALIZE, (argument, response) -> runtime.initialize());
+    handlers.put(
+        RECOVER,
+        (argument, response) -> runtime.control.submitCommand(new ControlCommand.Recover()));
+    handlers.put(
+        DRAIN,
+        (argument, response) -> {
+          runtime.startDrain();
+          awaitResult(runtime.stopRequest.thenApply(unused -> true));
+          if (!runtime.hasLeft) {
+            throw new IOException("the node was closed before it had left the cluster");
+          }
+        });
+    return handlers;
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> future)
+      throws IOException, InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw new IOException("the node failed to complete the command: " + e.getCause(), e);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.kinetra.node;
+
+import io.kinetra.api.Application;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+
+/** Loads the {@link Application}s that the jars of {@code --app} declare as services. */
+public final class ApplicationLoader {
+  private ApplicationLoader() {}
+
+  /**
+   * Returns the applications of {@code jars}, which share one class loader, so some of them may be
+   * libraries. A directory of classes counts as a jar.
+   *
+   * @throws IllegalArgumentException if a jar is missing, or if none declares a usable application
+   */
+  public static List<Application> loadApplications(List<Path> jars) throws IOException {
+    if (jars.isEmpty()) {
+      return List.of();
+    }
+    List<URL> urls = new ArrayList<>();
+    for (Path jar : jars) {
+      if (!Files.exists(jar)) {
+        throw new IllegalArgumentException("app " + jar + ": no such file");
+      }
+      urls.add(jar.toUri().toURL());
+    }
+    ClassLoader loader =
+        new URLClassLoader(urls.toArray(new URL[0]), Application.class.getClassLoader());
+    List<Application> applications = new ArrayList<>();
+    try {
+      ServiceLoader.load(Application.class, loader).forEach(applications::add);
+    } catch (ServiceConfigurationError | LinkageError e) {
+      throw new IllegalArgumentException(
+          "app " + jars + ": " + e + (e.getCause() == null ? "" : ": " + e.getCause()), e);
+    }
+    if (applications.isEmpty()) {
+      throw new IllegalArgumentException(
+          "app "
+              + jars
+              + ": no jar names a class in META-INF/services/"
+              + Application.class.getName());
+    }
+    return applications;
+  }
+}

@@ -1,0 +1,224 @@
+package io.kinetra.node;
+
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
+import io.kinetra.api.Placement;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.cluster.ControlCommand;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster node embedded in this JVM. All methods are thread-safe. The futures of actor calls
+ * complete on the data loop, so their dependent actions must not block.
+ *
+ * <pre>{@code
+ * KinetraNode node = KinetraNode.builder()
+ *     .bind("127.0.0.1:7400").seeds(List.of("127.0.0.1:7400")).addApplication(game).start();
+ * node.initialize(); // once per cluster
+ * node.awaitReady(Duration.ofSeconds(30));
+ * Outcome<Score> outcome = node.ask(MATCH.getRef("final"), new GetScore()).join();
+ * }</pre>
+ */
+public final class KinetraNode implements AutoCloseable {
+  private static final long READINESS_POLL_MILLIS = 10;
+
+  private record PendingCall<T>(CompletableFuture<T> future, T resultAfterStop) {
+    void completeAfterStop() {
+      future.complete(resultAfterStop);
+    }
+  }
+
+  private final NodeRuntime runtime;
+  private final Set<PendingCall<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+
+  KinetraNode(NodeRuntime runtime) {
+    this.runtime = runtime;
+    var unused =
+        runtime.termination.whenComplete(
+            (result, failure) -> pendingCalls.forEach(PendingCall::completeAfterStop));
+  }
+
+  public static NodeBuilder builder() {
+    return new NodeBuilder();
+  }
+
+  /**
+   * Runs {@code task} on the data loop, after this thread's earlier calls.
+   *
+   * @return false if {@code node.task_queue_capacity} is exceeded or the node has stopped
+   */
+  public boolean execute(Consumer<ActorSystem> task) {
+    return runtime.data.offerTask(task);
+  }
+
+  /** Sends a request with the configured {@code actor.request_timeout}. */
+  public <M, R> CompletableFuture<Outcome<R>> ask(ActorRef<M, R> target, M message) {
+    return submitRequest((system, callback) -> system.ask(target, message, callback));
+  }
+
+  /** Sends a request; {@code timeout} begins when the data loop takes it from the queue. */
+  public <M, R> CompletableFuture<Outcome<R>> ask(
+      ActorRef<M, R> target, M message, Duration timeout) {
+    return submitRequest((system, callback) -> system.ask(target, message, timeout, callback));
+  }
+
+  /** Sends a one-way message; the result is false only if it is certainly not handled. */
+  public <M> CompletableFuture<Boolean> tell(ActorRef<M, ?> target, M message) {
+    return submitCall(
+        (system, callback) -> callback.accept(system.tell(target, message)),
+        /* resultIfRefused= */ false,
+        /* resultAfterStop= */ true);
+  }
+
+  /** Registers the name and starts its actor on the primary of the name's shard. */
+  public CompletableFuture<Outcome<Owner>> create(ActorRef<?, ?> target) {
+    return create(target, Placement.PRIMARY);
+  }
+
+  /** Registers the name and starts its actor; see {@link ActorSystem#create}. */
+  public CompletableFuture<Outcome<Owner>> create(ActorRef<?, ?> target, Placement placement) {
+    return submitRequest((system, callback) -> system.create(target, placement, callback));
+  }
+
+  /** Finds the name's current owner without starting an actor. */
+  public CompletableFuture<Outcome<Owner>> lookup(ActorRef<?, ?> target) {
+    return submitRequest((system, callback) -> system.lookup(target, callback));
+  }
+
+  private <T> CompletableFuture<Outcome<T>> submitRequest(
+      BiConsumer<ActorSystem, Consumer<Outcome<T>>> request) {
+    Refusal refusal = runtime.stopRequest.isDone() ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
+    return submitCall(
+        request, new Outcome.Refused<>(refusal), new Outcome.Unknown<>("node stopped"));
+  }
+
+  private <T> CompletableFuture<T> submitCall(
+      BiConsumer<ActorSystem, Consumer<T>> call, T resultIfRefused, T resultAfterStop) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    PendingCall<T> pendingCall = new PendingCall<>(future, resultAfterStop);
+    Consumer<T> callback =
+        result -> {
+          pendingCalls.remove(pendingCall);
+          future.complete(result);
+        };
+    pendingCalls.add(pendingCall);
+    boolean isQueued =
+        execute(
+            system -> {
+              try {
+                call.accept(system, callback);
+              } catch (RuntimeException e) {
+                pendingCalls.remove(pendingCall);
+                future.completeExceptionally(e);
+              }
+            });
+    if (!isQueued) {
+      callback.accept(resultIfRefused);
+    }
+    return future;
+  }
+
+  /** Returns the advertised address in the encoding of {@code Addresses}. */
+  public long getAddress() {
+    return runtime.settings.identity().address();
+  }
+
+  /** Returns the time on the clock of both loops. */
+  public long getNanoTime() {
+    return runtime.clock.getAsLong();
+  }
+
+  /** Returns whether this node is a leased member that is not draining. */
+  public boolean isReady() {
+    return runtime.isReady();
+  }
+
+  /** Blocks until {@link #isReady}; throws if the timeout passes or the node stops first. */
+  public void awaitReady(Duration timeout) throws InterruptedException, TimeoutException {
+    long startNanos = System.nanoTime();
+    while (!isReady()) {
+      if (System.nanoTime() - startNanos > timeout.toNanos() || runtime.stopRequest.isDone()) {
+        throw new TimeoutException(
+            "the node did not become ready within timeout="
+                + timeout
+                + "; a new cluster needs initialize() on one node");
+      }
+      Thread.sleep(READINESS_POLL_MILLIS);
+    }
+  }
+
+  /** Queries both loops; the future fails if the control loop has stopped. */
+  public CompletableFuture<NodeStatus> requestStatus() {
+    return StatusCollector.requestStatus(runtime, /* listsMembers= */ true);
+  }
+
+  /** Blocks for {@link #requestStatus}, so it is not for actors. */
+  public NodeStatus getStatus() {
+    return requestStatus().join();
+  }
+
+  /**
+   * Founds a cluster, unless this node or one of its seeds knows one. Call it on one node only.
+   *
+   * @throws IllegalStateException while a seed's DNS name has no address
+   */
+  public void initialize() {
+    runtime.initialize();
+  }
+
+  /** States that every member that does not answer is down for good, and continues without them. */
+  public void recover() {
+    runtime.control.submitCommand(new ControlCommand.Recover());
+  }
+
+  /** Moves this node's actors to other nodes, leaves and stops; returns {@link #getTermination}. */
+  public CompletableFuture<@Nullable Void> drain() {
+    runtime.startDrain();
+    return getTermination();
+  }
+
+  /** Makes the JVM's shutdown, as after SIGTERM, wait for a {@link #drain}. */
+  public void drainOnShutdown() {
+    Thread hook =
+        new Thread(
+            () -> {
+              runtime.startDrain();
+              awaitTermination();
+            },
+            "kinetra-shutdown");
+    Runtime.getRuntime().addShutdownHook(hook);
+    var unused =
+        runtime.termination.whenComplete(
+            (result, failure) -> DaemonThreads.removeShutdownHook(hook));
+  }
+
+  /**
+   * Returns a future that completes when the node has released its ports and files. It fails if a
+   * loop failed or a drain exceeded {@code node.drain_timeout}.
+   */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return runtime.termination.copy();
+  }
+
+  /** Stops at once, which the other nodes treat as a crash; {@link #drain} stops gracefully. */
+  @Override
+  public void close() {
+    runtime.stopRequest.complete(null);
+    if (!runtime.isLoopThread()) {
+      awaitTermination();
+    }
+  }
+
+  private void awaitTermination() {
+    runtime.termination.handle((result, failure) -> true).join();
+  }
+}

@@ -1,0 +1,185 @@
+package io.kinetra.node;
+
+import io.kinetra.api.Application;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.Transport;
+import io.kinetra.node.admin.AdminHandler;
+import io.kinetra.node.loop.ChannelHooks;
+import io.kinetra.node.loop.LoopObserver;
+import io.kinetra.node.security.KeyRing;
+import io.kinetra.node.socket.HostPort;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a {@link KinetraNode}. Only {@link #seeds} is required. */
+public final class NodeBuilder {
+  HostPort bindAddress = HostPort.DEFAULT;
+  @Nullable HostPort advertisedAddress;
+  List<HostPort> seeds = List.of();
+  boolean isSeedListComplete;
+  KeyRing keyRing = KeyRing.LOOPBACK;
+  @Nullable Path keyFile;
+  @Nullable Path dataDirectory;
+  String machine = "";
+  String zone = "";
+  Config config = Config.DEFAULT;
+  LongSupplier clock = createDefaultClock();
+  final List<Application> applications = new ArrayList<>();
+  final Map<String, AdminHandler> adminHandlers = new TreeMap<>();
+
+  private final Map<Channel, List<EventSink>> eventSinks = new EnumMap<>(Channel.class);
+  private final Map<Channel, LoopObserver> observers = new EnumMap<>(Channel.class);
+  private BiFunction<Channel, Loop, Loop> inboundDecorator = (channel, next) -> next;
+  private BiFunction<Channel, Transport, Transport> outboundDecorator = (channel, next) -> next;
+
+  NodeBuilder() {}
+
+  private static LongSupplier createDefaultClock() {
+    long originNanos = System.nanoTime() - 1;
+    return () -> System.nanoTime() - originNanos;
+  }
+
+  /**
+   * Sets the local {@code host:port}. The node uses UDP and TCP on it, and UDP on the next port.
+   */
+  public NodeBuilder bind(String hostPort) {
+    bindAddress = HostPort.parse(hostPort);
+    return this;
+  }
+
+  /**
+   * Sets the {@code host:port} by which other nodes reach this one; the default is the bound one.
+   */
+  public NodeBuilder advertise(String hostPort) {
+    advertisedAddress = HostPort.parse(hostPort);
+    return this;
+  }
+
+  /** Sets the advertised addresses or DNS names of the nodes that this one asks for admission. */
+  public NodeBuilder seeds(List<String> hostPorts) {
+    seeds = hostPorts.stream().map(HostPort::parse).toList();
+    return this;
+  }
+
+  /**
+   * States that the seeds are all the addresses that will ever be members. The cluster then
+   * recovers from the loss of a majority by itself; a false statement can give a name two owners.
+   */
+  public NodeBuilder completeSeedList(boolean isComplete) {
+    isSeedListComplete = isComplete;
+    return this;
+  }
+
+  /** Sets fixed cluster keys. Beyond loopback, this or {@link #keyFile} is required. */
+  public NodeBuilder keyRing(KeyRing keys) {
+    keyRing = keys;
+    keyFile = null;
+    return this;
+  }
+
+  /** Sets the file of cluster keys, which the node reads again while it runs. */
+  public NodeBuilder keyFile(Path file) {
+    keyFile = file;
+    return this;
+  }
+
+  /** Sets the node's own directory. Without one, a restarted node knows only its seeds. */
+  public NodeBuilder dataDirectory(Path directory) {
+    dataDirectory = directory;
+    return this;
+  }
+
+  /**
+   * Sets the label shared by nodes that fail together; the default is the advertised IP address.
+   */
+  public NodeBuilder machine(String label) {
+    machine = label;
+    return this;
+  }
+
+  /** Sets the zone label, which appears in the status and in metrics. */
+  public NodeBuilder zone(String label) {
+    zone = label;
+    return this;
+  }
+
+  /** Sets the values of {@link NodeConfig#ALL_KEYS}. */
+  public NodeBuilder config(Config settings) {
+    config = settings;
+    return this;
+  }
+
+  /** Adds actor kinds and effects; every node of a cluster needs the same ones. */
+  public NodeBuilder addApplication(Application application) {
+    applications.add(application);
+    return this;
+  }
+
+  /** Replaces the node's only clock with one that is positive, monotonic and thread-safe. */
+  public NodeBuilder clock(LongSupplier nanoTime) {
+    clock = nanoTime;
+    return this;
+  }
+
+  /** Adds a receiver of one loop's events, which include datagrams that fail authentication. */
+  public NodeBuilder addEventSink(Channel channel, EventSink sink) {
+    eventSinks.computeIfAbsent(channel, unused -> new ArrayList<>()).add(sink);
+    return this;
+  }
+
+  /** Sets the observer of one loop's inputs and outputs. */
+  public NodeBuilder observer(Channel channel, LoopObserver observer) {
+    observers.put(channel, observer);
+    return this;
+  }
+
+  /** Wraps each channel's received datagrams before decryption; their source is only claimed. */
+  public NodeBuilder inboundDecorator(BiFunction<Channel, Loop, Loop> decorator) {
+    inboundDecorator = decorator;
+    return this;
+  }
+
+  /** Wraps each channel's outgoing datagrams before encryption. */
+  public NodeBuilder outboundDecorator(BiFunction<Channel, Transport, Transport> decorator) {
+    outboundDecorator = decorator;
+    return this;
+  }
+
+  /** Adds a command, whose name has no space, to the authenticated admin endpoint. */
+  public NodeBuilder addAdminHandler(String command, AdminHandler handler) {
+    adminHandlers.put(command, handler);
+    return this;
+  }
+
+  /**
+   * Binds the ports and starts the node, which then asks its seeds for admission. It never founds a
+   * cluster by itself: see {@link KinetraNode#initialize}.
+   *
+   * @throws IllegalArgumentException if the settings are incomplete or unsafe
+   * @throws IOException if a port, the key file or the data directory is unavailable
+   */
+  public KinetraNode start() throws IOException {
+    return new KinetraNode(NodeRuntime.start(this, NodeSettings.resolve(this)));
+  }
+
+  ChannelHooks createHooks(Channel channel, EventSink log) {
+    return new ChannelHooks(
+        Stream.concat(Stream.of(log), eventSinks.getOrDefault(channel, List.of()).stream())
+            .toList(),
+        observers.getOrDefault(channel, LoopObserver.NONE),
+        next -> inboundDecorator.apply(channel, next),
+        next -> outboundDecorator.apply(channel, next));
+  }
+}

@@ -1,0 +1,321 @@
+package io.kinetra.node;
+
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.cluster.ControlOutput;
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.node.admin.AdminServer;
+import io.kinetra.node.log.LogQueue;
+import io.kinetra.node.log.LoggingEventSink;
+import io.kinetra.node.loop.ChannelStack;
+import io.kinetra.node.loop.ControlDriver;
+import io.kinetra.node.loop.DataDriver;
+import io.kinetra.node.loop.LoopWatchdog;
+import io.kinetra.node.security.KeyFileWatcher;
+import io.kinetra.node.socket.UdpSocket;
+import io.kinetra.node.storage.DataDirectory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Owns the sockets, threads and files of one node: it wires them together and releases them. */
+final class NodeRuntime {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KinetraNode.class);
+  private static final long LOOP_JOIN_TIMEOUT_MILLIS = 2_000;
+  private static final long ADMIN_EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  final NodeSettings settings;
+  final Config config;
+  final LongSupplier clock;
+  final ChannelStack controlStack;
+  final ChannelStack dataStack;
+  final ControlDriver control;
+  final DataDriver data;
+  final LoopWatchdog watchdog;
+  final AdminServer adminServer;
+
+  /** Completes when the node is to stop: normally for a close or a completed drain. */
+  final CompletableFuture<@Nullable Void> stopRequest = new CompletableFuture<>();
+
+  /** Completes like {@link #stopRequest}, after everything has been released. */
+  final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+
+  volatile ClusterState clusterState = ClusterState.INITIAL;
+  volatile boolean hasLeft;
+
+  private final Deque<Closeable> resources;
+  private final LogQueue logQueue;
+  private final @Nullable DataDirectory dataDirectory;
+  private final Thread controlThread;
+  private final Thread dataThread;
+
+  static NodeRuntime start(NodeBuilder builder, NodeSettings settings) throws IOException {
+    Deque<Closeable> resources = new ArrayDeque<>();
+    try {
+      NodeRuntime runtime = new NodeRuntime(builder, settings, resources);
+      runtime.startThreads();
+      runtime.adminServer.start(AdminCommands.create(runtime, builder.adminHandlers));
+      return runtime;
+    } catch (IOException | RuntimeException e) {
+      closeAll(resources);
+      throw e;
+    }
+  }
+
+  private NodeRuntime(NodeBuilder builder, NodeSettings settings, Deque<Closeable> resources)
+      throws IOException {
+    this.settings = settings;
+    this.resources = resources;
+    config = builder.config;
+    clock = builder.clock;
+    ApplicationCatalog catalog = ApplicationCatalog.of(builder.applications);
+    logQueue = register(new LogQueue());
+    dataDirectory =
+        builder.dataDirectory == null ? null : register(new DataDirectory(builder.dataDirectory));
+    adminServer = register(new AdminServer(settings.bindAddress(), settings.keyRing()));
+    controlStack = createStack(builder, Channel.CONTROL);
+    dataStack = createStack(builder, Channel.DATA);
+    NodeIdentity identity = settings.identity();
+    data =
+        new DataDriver(
+            dataStack,
+            identity,
+            config,
+            catalog,
+            createEffectExecutor(),
+            this::submitCommand,
+            clock.getAsLong());
+    byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
+    control =
+        new ControlDriver(controlStack, identity, config, hint, new Output(), clock.getAsLong());
+    controlThread = createLoopThread("kinetra-control", control::run);
+    dataThread = createLoopThread("kinetra-data", data::run);
+    watchdog =
+        new LoopWatchdog(
+            dataStack.getEventLoop(),
+            dataThread,
+            data::getRunningActorName,
+            config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD));
+  }
+
+  private <T extends Closeable> T register(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private ChannelStack createStack(NodeBuilder builder, Channel channel) throws IOException {
+    int bufferSize = Math.toIntExact(config.get(NodeConfig.SOCKET_BUFFER_SIZE));
+    UdpSocket socket = register(new UdpSocket(settings.bindAddress(), channel, bufferSize));
+    if (channel == Channel.DATA && socket.getReceiveBufferSize() < bufferSize) {
+      LOGGER.info(
+          "The kernel limits receive buffers to {} bytes; under heavy load, raise"
+              + " net.core.rmem_max and net.core.wmem_max to {}",
+          socket.getReceiveBufferSize(),
+          bufferSize);
+    }
+    long address = settings.identity().address();
+    return new ChannelStack(
+        address,
+        channel,
+        socket,
+        settings.keyRing(),
+        clock,
+        config.get(NodeConfig.TASK_QUEUE_CAPACITY),
+        builder.createHooks(channel, new LoggingEventSink(address, logQueue)));
+  }
+
+  private ExecutorService createEffectExecutor() {
+    ExecutorService executor =
+        DaemonThreads.createPool(
+            "effect",
+            config.get(NodeConfig.EFFECT_THREAD_COUNT),
+            new LinkedBlockingQueue<>(config.get(NodeConfig.EFFECT_QUEUE_CAPACITY)));
+    // Effects that the last actors started, such as a final checkpoint, get time to finish.
+    resources.push(() -> DaemonThreads.shutDown(executor, 5));
+    return executor;
+  }
+
+  private interface LoopBody {
+    void run() throws IOException;
+  }
+
+  /** A loop that fails may have broken its invariants, so the whole node stops as in a crash. */
+  private Thread createLoopThread(String name, LoopBody body) {
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                body.run();
+              } catch (IOException | RuntimeException | Error e) {
+                stopRequest.completeExceptionally(e);
+              }
+            },
+            name);
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  private void startThreads() {
+    schedulePeriodicTasks();
+    LOGGER.info(
+        "Node {} starts on machine {} with key {} and {} seed addresses",
+        Addresses.format(settings.identity().address()),
+        settings.machine(),
+        settings.keyRing().get().getPrimary(),
+        settings.seeds().getAddresses().size());
+    controlThread.start();
+    dataThread.start();
+    Thread supervisor = new Thread(this::awaitStopRequest, "kinetra-node");
+    // This thread keeps the JVM alive for as long as the node runs.
+    supervisor.setDaemon(false);
+    supervisor.start();
+  }
+
+  /** File reads and DNS lookups can block, so they do not share the watchdog's thread. */
+  private void schedulePeriodicTasks() {
+    ScheduledExecutorService monitor = createScheduler("monitor");
+    scheduleTask(
+        monitor,
+        watchdog::checkProgress,
+        config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD) / LoopWatchdog.CHECKS_PER_THRESHOLD);
+    scheduleTask(monitor, adminServer::closeExpiredConnections, ADMIN_EXPIRY_INTERVAL_NANOS);
+    if (settings.keyRing() instanceof KeyFileWatcher watcher) {
+      scheduleTask(
+          createScheduler("keys"), watcher::reload, config.get(NodeConfig.KEY_RELOAD_INTERVAL));
+    }
+    if (settings.seeds().containsNames()) {
+      scheduleTask(
+          createScheduler("seeds"),
+          this::refreshSeeds,
+          config.get(NodeConfig.SEED_REFRESH_INTERVAL));
+    }
+  }
+
+  private ScheduledExecutorService createScheduler(String name) {
+    ScheduledExecutorService scheduler =
+        Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory(name));
+    resources.push(scheduler::shutdown);
+    return scheduler;
+  }
+
+  private static void scheduleTask(
+      ScheduledExecutorService scheduler, Runnable task, long intervalNanos) {
+    var unused =
+        scheduler.scheduleWithFixedDelay(task, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void refreshSeeds() {
+    if (settings.seeds().refresh()) {
+      submitCommand(new ControlCommand.UpdateSeeds(settings.seeds().getAddresses()));
+    }
+  }
+
+  private void submitCommand(ControlCommand command) {
+    control.submitCommand(command);
+  }
+
+  /** Founds a cluster, unless a seed that might know one has no address yet. */
+  void initialize() {
+    if (!settings.seeds().getUnresolvedSeeds().isEmpty()) {
+      throw new IllegalStateException(
+          "cannot found a cluster while seeds "
+              + settings.seeds().getUnresolvedSeeds()
+              + " have no address");
+    }
+    submitCommand(new ControlCommand.Initialize());
+  }
+
+  /** Starts a drain, which ends in a stop request at the latest after the drain timeout. */
+  void startDrain() {
+    submitCommand(new ControlCommand.Drain());
+    long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(config.get(NodeConfig.DRAIN_TIMEOUT));
+    CompletableFuture.delayedExecutor(timeoutMillis, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(
+            () ->
+                stopRequest.completeExceptionally(
+                    new TimeoutException(
+                        "the drain exceeded node.drain_timeout=" + timeoutMillis + "ms")));
+  }
+
+  boolean isReady() {
+    ClusterState state = clusterState;
+    return state.isMember()
+        && state.isLeased(clock.getAsLong())
+        && !state.view().isDraining(state.selfSlot())
+        && !stopRequest.isDone();
+  }
+
+  boolean isLoopThread() {
+    return Thread.currentThread().equals(dataThread)
+        || Thread.currentThread().equals(controlThread);
+  }
+
+  private void awaitStopRequest() {
+    Throwable failure = stopRequest.handle((unused, cause) -> cause).join();
+    controlStack.getEventLoop().stop();
+    dataStack.getEventLoop().stop();
+    try {
+      controlThread.join(LOOP_JOIN_TIMEOUT_MILLIS);
+      dataThread.join(LOOP_JOIN_TIMEOUT_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    closeAll(resources);
+    String address = Addresses.format(settings.identity().address());
+    if (failure == null) {
+      LOGGER.info("Node {} has {}", address, hasLeft ? "left the cluster" : "stopped");
+      termination.complete(null);
+    } else {
+      LOGGER.error("Node {} has stopped without leaving the cluster", address, failure);
+      termination.completeExceptionally(failure);
+    }
+  }
+
+  private static void closeAll(Deque<Closeable> resources) {
+    for (Closeable resource : resources) {
+      try {
+        resource.close();
+      } catch (IOException e) {
+        LOGGER.warn("Cannot release a resource of the node", e);
+      }
+    }
+  }
+
+  private final class Output implements ControlOutput {
+    @Override
+    public void publish(ClusterState state) {
+      // A caller that sees the new state then queues its task behind it.
+      data.submitClusterState(state);
+      clusterState = state;
+    }
+
+    @Override
+    public void storeHint(byte[] hint) {
+      if (dataDirectory != null) {
+        dataDirectory.storeHint(hint);
+      }
+    }
+
+    @Override
+    public void onLeft() {
+      hasLeft = true;
+      stopRequest.complete(null);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.kinetra.node;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.kinetra.core.DataStatus;
+import io.kinetra.core.cluster.ControlStatus;
+import io.kinetra.core.cluster.NodePhase;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.transport.Addresses;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node reports about itself and its cluster.
+ *
+ * @param clusterId 16 hexadecimal digits, all zero while the node knows no cluster
+ * @param keys the fingerprints of the accepted keys, beginning with the one used for sending
+ * @param data the data loop's counters, or null if it did not answer within a second
+ * @param rejectedDatagrams the discarded datagrams of both channels by reason
+ * @param blockedLoopCount the data loop iterations longer than {@code node.blocked_loop_threshold}
+ */
+public record NodeStatus(
+    String address,
+    String machine,
+    String zone,
+    long pid,
+    NodePhase phase,
+    String clusterId,
+    int viewNumber,
+    int generation,
+    int refutation,
+    boolean isLeased,
+    boolean isReady,
+    List<String> keys,
+    List<MemberInfo> members,
+    @Nullable DataStatus data,
+    Map<RejectReason, Long> rejectedDatagrams,
+    long sendFailureCount,
+    long blockedLoopCount) {
+
+  /** One member of the node's view, with the node's opinion of it. */
+  public record MemberInfo(
+      String address, int generation, int refutation, MemberStatus status, boolean isDraining) {
+    static MemberInfo of(ControlStatus.MemberEntry entry) {
+      return new MemberInfo(
+          Addresses.format(entry.member().address()),
+          entry.member().generation(),
+          entry.refutation(),
+          entry.status(),
+          entry.member().isDraining());
+    }
+  }
+
+  /** Loads Jackson on first use, so that a node that nobody queries does not pay for it. */
+  private static final class Json {
+    static final ObjectMapper MAPPER =
+        new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  }
+
+  /** Returns this status as a JSON object with snake_case names. */
+  public byte[] toJson() throws IOException {
+    return Json.MAPPER.writeValueAsBytes(this);
+  }
+}

@@ -1,0 +1,70 @@
+package io.kinetra.node;
+
+import io.kinetra.core.DataStatus;
+import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.cluster.ControlStatus;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.transport.Addresses;
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Queries both loops and combines their answers into a {@link NodeStatus}. */
+final class StatusCollector {
+  private static final int CONTROL_TIMEOUT_SECONDS = 5;
+  private static final int DATA_TIMEOUT_SECONDS = 1;
+
+  private StatusCollector() {}
+
+  static CompletableFuture<NodeStatus> requestStatus(NodeRuntime runtime, boolean listsMembers) {
+    CompletableFuture<@Nullable DataStatus> data =
+        runtime
+            .data
+            .requestStatus()
+            .orTimeout(DATA_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .handle((status, failure) -> status);
+    return runtime
+        .control
+        .requestStatus()
+        .orTimeout(CONTROL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .thenCombineAsync(
+            data, (control, counters) -> createStatus(runtime, control, counters, listsMembers));
+  }
+
+  private static NodeStatus createStatus(
+      NodeRuntime runtime, ControlStatus control, @Nullable DataStatus data, boolean listsMembers) {
+    Map<RejectReason, Long> rejections = new EnumMap<>(RejectReason.class);
+    for (RejectReason reason : RejectReason.values()) {
+      rejections.put(
+          reason,
+          runtime.controlStack.getRejectionCount(reason)
+              + runtime.dataStack.getRejectionCount(reason));
+    }
+    NodeSettings settings = runtime.settings;
+    ClusterState state = control.state();
+    return new NodeStatus(
+        Addresses.format(settings.identity().address()),
+        settings.machine(),
+        settings.zone(),
+        ProcessHandle.current().pid(),
+        control.phase(),
+        HexFormat.of().toHexDigits(state.clusterId()),
+        state.view().getNumber(),
+        state.generation(),
+        state.refutation(),
+        control.isLeased(),
+        runtime.isReady(),
+        settings.keyRing().get().getFingerprints(),
+        listsMembers
+            ? control.members().stream().map(NodeStatus.MemberInfo::of).toList()
+            : List.of(),
+        data,
+        rejections,
+        runtime.controlStack.getSendFailureCount() + runtime.dataStack.getSendFailureCount(),
+        runtime.watchdog.getBlockCount());
+  }
+}

@@ -1,0 +1,19 @@
+package io.kinetra.node.loop;
+
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.Transport;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * The extensions of one loop.
+ *
+ * @param inboundDecorator wraps the path of received, still encrypted datagrams
+ * @param outboundDecorator wraps the path of datagrams that are not yet encrypted
+ */
+public record ChannelHooks(
+    List<EventSink> eventSinks,
+    LoopObserver observer,
+    UnaryOperator<Loop> inboundDecorator,
+    UnaryOperator<Transport> outboundDecorator) {}

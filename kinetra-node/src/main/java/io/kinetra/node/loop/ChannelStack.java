@@ -1,0 +1,147 @@
+package io.kinetra.node.loop;
+
+import io.kinetra.core.event.CompositeEventSink;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.Transport;
+import io.kinetra.node.security.DecryptingLoop;
+import io.kinetra.node.security.EncryptingTransport;
+import io.kinetra.node.security.KeyRing;
+import io.kinetra.node.socket.UdpSocket;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The layers between one loop and its socket.
+ *
+ * <pre>
+ * socket, inbound decorator, decryption, observer, loop
+ * loop, observer, outbound decorator, encryption, socket
+ * </pre>
+ */
+public final class ChannelStack {
+  /** Empties a full receive buffer, so that no probe times out while its ack is waiting. */
+  private static final int MAX_CONTROL_BATCH = 8_192;
+
+  /** Bounds the time for which replies and timers wait behind received datagrams. */
+  private static final int MAX_DATA_BATCH = 128;
+
+  private final long address;
+  private final Channel channel;
+  private final UdpSocket socket;
+  private final Supplier<KeyRing> keyRing;
+  private final LongSupplier clock;
+  private final ChannelHooks hooks;
+  private final EventLoop eventLoop;
+  private final EventSink events;
+  private final AtomicLongArray rejectionCounts = new AtomicLongArray(RejectReason.values().length);
+
+  /** Assembles the layers of {@code channel} for the node that advertises {@code address}. */
+  public ChannelStack(
+      long address,
+      Channel channel,
+      UdpSocket socket,
+      Supplier<KeyRing> keyRing,
+      LongSupplier clock,
+      int taskCapacity,
+      ChannelHooks hooks) {
+    this.address = address;
+    this.channel = channel;
+    this.socket = socket;
+    this.keyRing = keyRing;
+    this.clock = clock;
+    this.hooks = hooks;
+    int maxDatagramBatch = channel == Channel.CONTROL ? MAX_CONTROL_BATCH : MAX_DATA_BATCH;
+    eventLoop = new EventLoop(socket, clock, maxDatagramBatch, taskCapacity);
+    EventSink counter =
+        new EventSink() {
+          @Override
+          public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+            rejectionCounts.incrementAndGet(reason.ordinal());
+          }
+        };
+    events =
+        new CompositeEventSink(
+            Stream.concat(Stream.of(counter), hooks.eventSinks().stream()).toList());
+  }
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  EventSink getEvents() {
+    return events;
+  }
+
+  LoopObserver getObserver() {
+    return hooks.observer();
+  }
+
+  /** Returns the transport for the loop; it is called once. */
+  Transport createTransport() {
+    Transport transport =
+        hooks.outboundDecorator().apply(new EncryptingTransport(address, channel, keyRing, socket));
+    LoopObserver observer = hooks.observer();
+    return (destination, buffer, offset, length) -> {
+      observer.onSend(destination, buffer, offset, length);
+      transport.send(destination, buffer, offset, length);
+    };
+  }
+
+  /** Drives {@code loop} on the calling thread until the event loop is stopped. */
+  void run(Loop loop) throws IOException {
+    Loop observed = new ObservedLoop(loop, hooks.observer());
+    Loop decrypting = new DecryptingLoop(address, channel, keyRing, events, observed);
+    try {
+      eventLoop.run(hooks.inboundDecorator().apply(decrypting));
+    } finally {
+      hooks.observer().onStop(clock.getAsLong());
+    }
+  }
+
+  /** Evaluates {@code query}, which must not change the loop, on the loop's thread. */
+  <T> CompletableFuture<T> runQuery(LongFunction<T> query) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    if (!eventLoop.offerTask(nowNanos -> result.complete(query.apply(nowNanos)))) {
+      result.completeExceptionally(
+          new RejectedExecutionException("the " + channel + " loop is stopped or overloaded"));
+    }
+    return result;
+  }
+
+  public long getRejectionCount(RejectReason reason) {
+    return rejectionCounts.get(reason.ordinal());
+  }
+
+  public long getSendFailureCount() {
+    return socket.getSendFailureCount();
+  }
+
+  private record ObservedLoop(Loop loop, LoopObserver observer) implements Loop {
+    @Override
+    public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+      observer.onDatagram(nowNanos, source, buffer, offset, length);
+      loop.handleDatagram(nowNanos, source, buffer, offset, length);
+    }
+
+    @Override
+    public void poll(long nowNanos) {
+      observer.onPoll(nowNanos);
+      loop.poll(nowNanos);
+      observer.onPollComplete(nowNanos, loop);
+    }
+
+    @Override
+    public long getNextDeadlineNanos() {
+      return loop.getNextDeadlineNanos();
+    }
+  }
+}

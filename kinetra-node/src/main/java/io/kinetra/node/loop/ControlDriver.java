@@ -1,0 +1,81 @@
+package io.kinetra.node.loop;
+
+import io.kinetra.core.ControlLoop;
+import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.cluster.ControlOutput;
+import io.kinetra.core.cluster.ControlStatus;
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.config.Config;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** Constructs the {@link ControlLoop} and passes other threads' inputs to it. */
+public final class ControlDriver {
+  private final ChannelStack stack;
+  private final LoopObserver observer;
+  private final ControlLoop loop;
+
+  /** Creates the loop; {@code output} is called on the loop's thread. */
+  public ControlDriver(
+      ChannelStack stack,
+      NodeIdentity identity,
+      Config config,
+      byte[] hint,
+      ControlOutput output,
+      long nowNanos) {
+    this.stack = stack;
+    observer = stack.getObserver();
+    observer.onStart(nowNanos, identity, config, hint);
+    loop =
+        new ControlLoop(
+            identity,
+            config,
+            hint,
+            stack.createTransport(),
+            new ObservedOutput(output, observer),
+            stack.getEvents(),
+            nowNanos);
+  }
+
+  /** Drives the loop on the calling thread until its event loop is stopped. */
+  public void run() throws IOException {
+    stack.run(loop);
+  }
+
+  /** Queues {@code command} from any thread. */
+  public void submitCommand(ControlCommand command) {
+    stack
+        .getEventLoop()
+        .submitProtocolInput(
+            nowNanos -> {
+              observer.onCommand(nowNanos, command);
+              loop.handleCommand(nowNanos, command);
+            });
+  }
+
+  public CompletableFuture<ControlStatus> requestStatus() {
+    return stack.runQuery(loop::getStatus);
+  }
+
+  private record ObservedOutput(ControlOutput next, LoopObserver observer)
+      implements ControlOutput {
+    @Override
+    public void publish(ClusterState state) {
+      observer.onPublish(state);
+      next.publish(state);
+    }
+
+    @Override
+    public void storeHint(byte[] hint) {
+      observer.onStoreHint(hint);
+      next.storeHint(hint);
+    }
+
+    @Override
+    public void onLeft() {
+      observer.onLeft();
+      next.onLeft();
+    }
+  }
+}

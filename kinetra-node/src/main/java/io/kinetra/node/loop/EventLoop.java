@@ -1,0 +1,156 @@
+package io.kinetra.node.loop;
+
+import io.kinetra.core.transport.Loop;
+import io.kinetra.node.security.Envelope;
+import io.kinetra.node.socket.UdpSocket;
+import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jctools.queues.atomic.MpscChunkedAtomicArrayQueue;
+
+/**
+ * Drives one {@link Loop} from one socket and two queues. Each iteration runs queued inputs, reads
+ * the socket, polls, and sleeps until the next input or deadline. The clock is read anew for every
+ * call, because lease checks rely on it.
+ */
+public final class EventLoop {
+  /** Protocol inputs come at a bounded rate, so only a loop that is stuck for good exceeds this. */
+  private static final int PROTOCOL_QUEUE_CAPACITY = 1 << 20;
+
+  private static final int QUEUE_CHUNK_LENGTH = 256;
+  private static final int MAX_TASK_BATCH = 256;
+
+  /** A longer gap before a poll may be a pause, during which acks have reached the socket. */
+  private static final long PAUSE_THRESHOLD_NANOS = 5_000_000;
+
+  private final UdpSocket socket;
+  private final LongSupplier clock;
+  private final int maxDatagramBatch;
+  private final Queue<LongConsumer> protocolInputs =
+      new MpscChunkedAtomicArrayQueue<>(QUEUE_CHUNK_LENGTH, PROTOCOL_QUEUE_CAPACITY);
+  private final Queue<LongConsumer> tasks;
+  private final AtomicBoolean isSleeping = new AtomicBoolean();
+  private final byte[] datagram = new byte[UdpSocket.BUFFER_LENGTH];
+  private long lastReceiveNanos;
+  private volatile boolean isStopped;
+  private volatile long iterationCount;
+
+  /**
+   * Creates a loop that does nothing until {@link #run}.
+   *
+   * @param maxDatagramBatch the number of datagrams after which timers run although more are
+   *     waiting
+   */
+  public EventLoop(UdpSocket socket, LongSupplier clock, int maxDatagramBatch, int taskCapacity) {
+    this.socket = socket;
+    this.clock = clock;
+    this.maxDatagramBatch = maxDatagramBatch;
+    tasks = new MpscChunkedAtomicArrayQueue<>(QUEUE_CHUNK_LENGTH, taskCapacity);
+  }
+
+  /**
+   * Queues an input that must not be lost. It runs before every task that is queued later.
+   *
+   * @throws IllegalStateException if the queue is full, which ends the calling loop
+   */
+  public void submitProtocolInput(LongConsumer input) {
+    if (!isStopped && !protocolInputs.offer(input)) {
+      throw new IllegalStateException(PROTOCOL_QUEUE_CAPACITY + " inputs are waiting for a loop");
+    }
+    wakeUpIfSleeping();
+  }
+
+  /**
+   * Queues a task, which receives the time; returns false if the queue is full or the loop ended.
+   */
+  public boolean offerTask(LongConsumer task) {
+    boolean isAccepted = !isStopped && tasks.offer(task);
+    wakeUpIfSleeping();
+    return isAccepted;
+  }
+
+  private void wakeUpIfSleeping() {
+    if (isSleeping.get() && isSleeping.compareAndSet(true, false)) {
+      socket.wakeUp();
+    }
+  }
+
+  /** Drives {@code loop} on the calling thread until {@link #stop}. */
+  public void run(Loop loop) throws IOException {
+    for (long iteration = 1; !isStopped; iteration++) {
+      runQueuedInputs();
+      boolean isSocketEmpty = receiveDatagrams(loop);
+      long nowNanos = clock.getAsLong();
+      if (nowNanos - lastReceiveNanos > PAUSE_THRESHOLD_NANOS) {
+        isSocketEmpty = receiveDatagrams(loop);
+        nowNanos = clock.getAsLong();
+      }
+      loop.poll(nowNanos);
+      iterationCount = iteration;
+      if (isSocketEmpty) {
+        sleepUntil(loop.getNextDeadlineNanos());
+      }
+    }
+  }
+
+  private void runQueuedInputs() {
+    for (int i = 0; i < MAX_TASK_BATCH; i++) {
+      LongConsumer task = tasks.poll();
+      runProtocolInputs();
+      if (task == null) {
+        return;
+      }
+      task.accept(clock.getAsLong());
+    }
+  }
+
+  private void runProtocolInputs() {
+    for (LongConsumer input = protocolInputs.poll(); input != null; input = protocolInputs.poll()) {
+      input.accept(clock.getAsLong());
+    }
+  }
+
+  /** Returns whether the socket is empty. */
+  private boolean receiveDatagrams(Loop loop) throws IOException {
+    lastReceiveNanos = clock.getAsLong();
+    for (int i = 0; i < maxDatagramBatch; i++) {
+      int length = socket.receive(datagram);
+      if (length < 0) {
+        return true;
+      }
+      lastReceiveNanos = clock.getAsLong();
+      loop.handleDatagram(
+          lastReceiveNanos, Envelope.readSource(datagram, 0, length), datagram, 0, length);
+    }
+    return false;
+  }
+
+  private void sleepUntil(long deadlineNanos) throws IOException {
+    // Producers queue first and read the flag second, so one side always sees the other.
+    isSleeping.set(true);
+    long nowNanos = clock.getAsLong();
+    if (deadlineNanos > nowNanos && protocolInputs.isEmpty() && tasks.isEmpty() && !isStopped) {
+      socket.awaitInput(deadlineNanos - nowNanos);
+    }
+    isSleeping.set(false);
+  }
+
+  /**
+   * Returns a number that is equal in two calls only if one iteration was busy in between, or -1.
+   */
+  public long getBusyIteration() {
+    return isSleeping.get() ? -1 : iterationCount;
+  }
+
+  /** Makes {@link #run} return after its current iteration. */
+  public void stop() {
+    isStopped = true;
+    wakeUpIfSleeping();
+  }
+
+  public boolean isStopped() {
+    return isStopped;
+  }
+}

@@ -1,0 +1,2 @@
+/** The embedding API, and the assembly of one real node. */
+package io.kinetra.node;
