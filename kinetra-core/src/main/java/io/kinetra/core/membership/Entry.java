@@ -23,7 +23,7 @@ record Entry(
   /** The limit on an encoded entry of a view's member. */
   static final int MAX_LENGTH = 2 + 4 + 5 + 1 + 2 + 2;
 
-  /** The limit on a refutation number, which leaves room to refute it. */
+  /** The limit on a refutation number; a node that reaches it stops refuting and is evicted. */
   static final int MAX_REFUTATION = Integer.MAX_VALUE - 1;
 
   Entry(int slot, int generation, int refutation, boolean isAccused) {

@@ -57,11 +57,13 @@ final class EntryMerger {
   }
 
   private void refute(long nowNanos, Entry entry, int senderSlot) {
-    if (entry.isAccused() && !pathMonitor.isImpaired(nowNanos)) {
+    if (entry.isAccused()
+        && entry.refutation() < Entry.MAX_REFUTATION
+        && !pathMonitor.isImpaired(nowNanos)) {
       table.update(
           nowNanos,
           entry.slot(),
-          Math.min(Entry.MAX_REFUTATION, entry.refutation() + 1),
+          entry.refutation() + 1,
           MemberStatus.ALIVE,
           MemberCause.REFUTATION,
           senderSlot);

@@ -1,0 +1,101 @@
+package io.kinetra.core.membership;
+
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.transport.Transport;
+import io.kinetra.core.view.Member;
+import io.kinetra.core.view.View;
+import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One detector with its recorded events. The member in slot i has address i + 1. */
+final class TestNode implements EventSink {
+  static final long CLUSTER_ID = 7;
+
+  /** One change in a node's table. */
+  record Change(long timeNanos, int slot, int generation, int refutation, MemberStatus status) {}
+
+  final int slot;
+  final Membership membership;
+
+  /** Every change except the members that views add. */
+  final List<Change> changes = new ArrayList<>();
+
+  final List<RejectReason> rejections = new ArrayList<>();
+  private View view = View.EMPTY;
+
+  TestNode(int slot, long seed, Config config, Transport transport) {
+    this.slot = slot;
+    NodeIdentity identity = new NodeIdentity(slot + 1L, 0, List.of(), false, seed);
+    membership = new Membership(identity, config, transport, (nowNanos, changedSlot) -> {}, this);
+  }
+
+  /** Returns a view in which slot i has {@code generations[i]}, where 0 is a vacancy. */
+  static View createView(int... generations) {
+    List<Member> members =
+        IntStream.range(0, generations.length)
+            .filter(slot -> generations[slot] != 0)
+            .mapToObj(slot -> new Member(slot, slot + 1L, generations[slot], 0, false))
+            .toList();
+    return new View(IntStream.of(generations).max().orElse(0), 0, generations.length, members);
+  }
+
+  static View createUniformView(int memberCount) {
+    return createView(IntStream.range(0, memberCount).map(slot -> 1).toArray());
+  }
+
+  void applyView(long nowNanos, View next) {
+    view = next;
+    membership.applyView(nowNanos, CLUSTER_ID, next, next.findSlot(slot + 1L), LongSets.EMPTY_SET);
+  }
+
+  /** Delivers a datagram as the control loop does: only from a generation in the view. */
+  void receive(long nowNanos, int senderSlot, byte[] datagram) {
+    WireReader reader = new WireReader().wrap(datagram);
+    DatagramHeader header = new DatagramHeader();
+    if (header.tryRead(reader) && header.getGeneration() == view.getGeneration(senderSlot)) {
+      membership.handleMessage(
+          nowNanos, senderSlot, header.getRefutation(), reader.readUnsignedByte(), reader);
+    }
+  }
+
+  /** Delivers {@code entries} as gossip from refutation 0 of {@code senderSlot}. */
+  void receiveGossip(long nowNanos, int senderSlot, List<Entry> entries) {
+    WireWriter body = new WireWriter();
+    entries.forEach(entry -> entry.write(body));
+    membership.handleMessage(
+        nowNanos,
+        senderSlot,
+        0,
+        MessageType.GOSSIP.getCode(),
+        new WireReader().wrap(body.toByteArray()));
+  }
+
+  @Override
+  public void onMember(
+      long nowNanos,
+      long member,
+      int generation,
+      int refutation,
+      MemberStatus status,
+      MemberCause cause,
+      long reporter) {
+    if (cause != MemberCause.VIEW || status != MemberStatus.ALIVE) {
+      changes.add(new Change(nowNanos, (int) member - 1, generation, refutation, status));
+    }
+  }
+
+  @Override
+  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+    rejections.add(reason);
+  }
+}
