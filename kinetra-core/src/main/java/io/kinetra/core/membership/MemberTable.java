@@ -11,6 +11,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -55,6 +58,7 @@ final class MemberTable {
   private int[] bucketDigests = new int[0];
   private int digest;
   private @Nullable Int2IntMap deadSnapshot = Int2IntMaps.EMPTY_MAP;
+  private @Nullable IntSet deadSlotsSnapshot = IntSets.EMPTY_SET;
 
   MemberTable(MembershipListener listener, EventSink events) {
     this.listener = listener;
@@ -162,6 +166,15 @@ final class MemberTable {
       deadSnapshot = Int2IntMaps.unmodifiable(deadRefutations.clone());
     }
     return deadSnapshot;
+  }
+
+  IntSet getDeadSlots() {
+    if (deadSlotsSnapshot == null) {
+      IntSet slots = new IntOpenHashSet(statusCounts[DEAD]);
+      deadRefutations.keySet().intStream().filter(this::isDead).forEach(slots::add);
+      deadSlotsSnapshot = IntSets.unmodifiable(slots);
+    }
+    return deadSlotsSnapshot;
   }
 
   int getMemberCount() {
@@ -272,6 +285,9 @@ final class MemberTable {
   }
 
   private void store(int slot, int refutation, byte status) {
+    if ((statuses[slot] == DEAD) != (status == DEAD)) {
+      deadSlotsSnapshot = null;
+    }
     int previousHash = hashEntry(slot);
     statusCounts[statuses[slot]]--;
     statusCounts[status]++;

@@ -146,6 +146,7 @@ public final class Membership {
   public void probePeer(long nowNanos, int slot) {
     if (isMember()
         && isLinkProbeAllowed
+        && !isImpaired(nowNanos)
         && table.isPeer(slot)
         && table.isAlive(slot)
         && random.nextInt(table.getMemberCount()) < LINK_PROBER_COUNT) {
@@ -226,6 +227,9 @@ public final class Membership {
   private void runRound(long nowNanos) {
     isLinkProbeAllowed = true;
     pathMonitor.runRound(nowNanos);
+    if (pathMonitor.isImpaired(nowNanos)) {
+      return; // Peers will reject this node's pings, which would make all of them look silent.
+    }
     int slot = table.getSlotAfterSelf(schedule.getDistance(table.getMemberCount()));
     if (table.isDead(slot)) {
       // This ping discovers a heal, however long the split lasts.

@@ -75,6 +75,7 @@ class IncarnationTest {
     node.applyView(nowNanos, TestNode.createView(1, 1));
     runFor(6 * SECOND);
     assertThat(membership.getDeadRefutations()).containsOnly(entry(1, 0));
+    assertThat(membership.getDeadSlots().toIntArray()).containsExactly(1);
     transport.datagrams.clear();
 
     receivePing(1, 0, new Entry(0, 1, 0, false));
@@ -83,6 +84,7 @@ class IncarnationTest {
     receivePing(1, 0, new Entry(0, 1, 0, false));
 
     assertThat(membership.getStatus(1)).isEqualTo(ALIVE);
+    assertThat(membership.getDeadSlots().toIntArray()).isEmpty();
     assertThat(transport.findBodies(MessageType.ACK)).hasSize(1);
     assertThat(node.rejections)
         .containsExactly(RejectReason.DEAD_INCARNATION, RejectReason.DEAD_INCARNATION);

@@ -1,6 +1,5 @@
 package io.kinetra.core.membership;
 
-
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
