@@ -1,5 +1,7 @@
 package io.kinetra.api;
 
+import io.kinetra.core.codec.ValueFormat;
+import io.kinetra.core.codec.ValueFormats;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.function.BiConsumer;
@@ -32,6 +34,24 @@ public final class Codecs {
         return decoder.apply(reader);
       }
     };
+  }
+
+  /**
+   * Returns a codec for a record, an enum, or a sealed interface of these. Components may be
+   * primitives and their wrappers, strings, byte arrays, such types again, and lists, maps and
+   * optionals of them; references may be null. Values nest at most 64 deep.
+   *
+   * <p>Two releases understand each other if components are only appended: a reader skips those it
+   * does not know and fills missing ones with zero, null or an empty collection. Subtypes and enum
+   * constants are identified by their simple names, so they may be added and reordered.
+   *
+   * @throws IllegalArgumentException naming the first component of an unsupported type
+   */
+  public static <T> Codec<T> forType(Class<T> type) {
+    ValueFormat format = ValueFormats.createFormat(type);
+    return of(
+        (value, writer) -> format.write(value, writer, 0),
+        reader -> type.cast(format.read(reader, 0)));
   }
 
   /** Encodes one value, for example in {@link Actor#saveState}. */

@@ -65,6 +65,11 @@ public final class WireWriter {
     return this;
   }
 
+  /** Overwrites four bytes that were written earlier, such as a length. */
+  public void setInt(int offset, int value) {
+    INT.set(buffer, offset, value);
+  }
+
   public WireWriter writeLong(long value) {
     reserve(Long.BYTES);
     LONG.set(buffer, length, value);

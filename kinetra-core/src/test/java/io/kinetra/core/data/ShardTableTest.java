@@ -1,0 +1,85 @@
+package io.kinetra.core.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.view.Member;
+import io.kinetra.core.view.View;
+import java.util.IntSummaryStatistics;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShardTableTest {
+  private static ShardTable createTable(int slotCount, IntPredicate isOccupied) {
+    return ShardTable.EMPTY.advanceTo(
+        new View(
+            1,
+            1,
+            slotCount,
+            IntStream.range(0, slotCount)
+                .filter(isOccupied)
+                .mapToObj(slot -> new Member(slot, slot + 1L, 1, slot / 30, false))
+                .toList()));
+  }
+
+  private static IntStream streamShards() {
+    return IntStream.range(0, ShardTable.SHARD_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 12, 1_200, 5_000, 8_192})
+  void balancesShardsWithinOne(int memberCount) {
+    ShardTable table = createTable(memberCount, slot -> true);
+    int[] counts = new int[memberCount];
+    streamShards().forEach(shard -> counts[table.getPrimary(shard)]++);
+
+    IntSummaryStatistics statistics = IntStream.of(counts).summaryStatistics();
+    assertThat(statistics.getMax() - statistics.getMin()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void movesOnlyTheShardsOfAJoiner() {
+    ShardTable before = createTable(100, slot -> slot != 40);
+    ShardTable after = createTable(101, slot -> slot != 40);
+
+    assertThat(
+            streamShards()
+                .filter(shard -> before.getPrimary(shard) != after.getPrimary(shard))
+                .map(after::getPrimary)
+                .distinct())
+        .containsExactly(100);
+  }
+
+  @Test
+  void movesOnlyTheShardsOfARemovedMember() {
+    ShardTable before = createTable(100, slot -> true);
+    ShardTable after = createTable(100, slot -> slot != 40);
+
+    assertThat(
+            streamShards()
+                .filter(shard -> before.getPrimary(shard) != after.getPrimary(shard))
+                .map(before::getPrimary)
+                .distinct())
+        .containsExactly(40);
+  }
+
+  @Test
+  void selectsABackupOnAnotherMachine() {
+    ShardTable table = createTable(120, slot -> true);
+
+    assertThat(
+            streamShards()
+                .filter(shard -> table.findBackup(shard) / 30 == table.getPrimary(shard) / 30))
+        .isEmpty();
+  }
+
+  @Test
+  void servesAllShardsFromTheLastMember() {
+    ShardTable table = createTable(1_200, slot -> slot == 777);
+
+    assertThat(streamShards().map(table::getPrimary).distinct()).containsExactly(777);
+    assertThat(table.findBackup(0)).isEqualTo(-1);
+  }
+}
