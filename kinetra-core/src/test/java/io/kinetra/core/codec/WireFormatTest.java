@@ -46,6 +46,6 @@ class WireFormatTest {
 
   @Test
   void keepsTheHashOfANameAcrossReleases() {
-    assertThat(ActorKey.of("match", "m-1").getHash()).isEqualTo(0L);
+    assertThat(ActorKey.of("match", "m-1").getHash()).isEqualTo(-8114176690999233624L);
   }
 }

@@ -1,0 +1,35 @@
+# Keeping the order of messages while a route changes
+
+## Problem
+
+One sender's messages to one activation must stay in order when a cached route is stale, when a shard moves and when
+an actor migrates. The common message must not pay for that.
+
+## Observation
+
+An activation is on one host, and a link is FIFO. Order can only break if a message that was not handled is sent again
+after a later one was handled.
+
+## Options
+
+| Option | Cost on the common path | Why not |
+|---|---|---|
+| The activation keeps a sequence number per sender | A map per actor | Memory: the limit is 400 bytes per actor. It also detects gaps without repairing them |
+| The caller counts messages in flight per name | A map insert and removal per message, and an answer for every `tell` | Doubles the datagrams of one-way traffic |
+| The primary forwards | None | The caller cannot stop a paused primary from forwarding an old message after it has used the backup |
+| Bounce, block and flush | Two `isEmpty` checks and one array read | Chosen |
+
+A receiver that cannot handle a message returns all of it, so callers keep no copy. It then bounces that name from that
+caller until the caller flushes. The caller holds new messages until the flush is answered. If it has sent nothing else
+to that node, which is the usual case in sparse traffic, it skips the wait.
+
+## Route changes without a bounce
+
+- **A shard moves.** The first idea was to refuse any bounce sent under an older view. That loses one-way messages in
+  every rolling restart. Each caller instead remembers, per shard, where it last sent (32 KB), and flushes that node
+  before it switches.
+- **The cache evicts a route.** Bumping a limit on each eviction would refuse about 0.1% of bounces at 40,000 messages/s
+  (calculated). With a cache of two halves, the evicted half has been unused for a whole cycle, so only very old
+  bounces are refused.
+- **A node stops answering.** The caller cannot flush it, and uses the backup. Any bounce that later comes from that
+  node is refused, which is allowed: the message was certainly not handled.
