@@ -5,6 +5,11 @@
 <module name="Checker">
   <property name="charset" value="UTF-8"/>
   <module name="SuppressWarningsFilter"/>
+  <!-- Error Prone accepts a discarded result if it is assigned to a variable called "unused". -->
+  <module name="SuppressionSingleFilter">
+    <property name="checks" value="UnusedLocalVariable"/>
+    <property name="message" value="'unused"/>
+  </module>
   <module name="FileLength"><property name="max" value="600"/></module>
   <module name="TreeWalker">
     <module name="SuppressWarningsHolder"/>
