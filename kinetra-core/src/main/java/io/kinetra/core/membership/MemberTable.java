@@ -219,7 +219,7 @@ final class MemberTable {
 
   /** Returns whether {@code slot} differs from what a view alone implies: alive at refutation 0. */
   boolean isModified(int slot) {
-    return slot < statuses.length && (refutations[slot] != 0 || statuses[slot] > ALIVE);
+    return slot < statuses.length && (refutations[slot] != 0 || statuses[slot] >= SUSPECT);
   }
 
   private IntList findChangedSlots(View next) {
@@ -307,7 +307,7 @@ final class MemberTable {
       return 0;
     }
     long member = (long) slot << Integer.SIZE | view.getGeneration(slot);
-    long state = 2L * refutations[slot] + (statuses[slot] > ALIVE ? 1 : 0);
+    long state = 2L * refutations[slot] + (statuses[slot] >= SUSPECT ? 1 : 0);
     return (int) SeededRandom.deriveSeed(member, state);
   }
 

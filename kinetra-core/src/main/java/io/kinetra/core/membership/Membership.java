@@ -11,6 +11,7 @@ import io.kinetra.core.transport.Transport;
 import io.kinetra.core.view.View;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Map;
 
@@ -205,6 +206,13 @@ public final class Membership {
    */
   public boolean isImpaired(long nowNanos) {
     return pathMonitor.isImpaired(nowNanos);
+  }
+
+  /**
+   * Returns the slots that are dead now: immutable, and the same instance while nothing changes.
+   */
+  public IntSet getDeadSlots() {
+    return table.getDeadSlots();
   }
 
   public int getSuspectCount() {
