@@ -1,0 +1,99 @@
+package io.kinetra.store;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A PostgreSQL server on loopback, in a temporary directory, from Debian's or PATH's binaries. */
+final class PostgresServer implements AutoCloseable {
+  private static final Path DEBIAN_DIRECTORY = Path.of("/usr/lib/postgresql");
+  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
+  private final Path directory = Files.createTempDirectory("kinetra-postgres");
+  private final int port;
+
+  PostgresServer() throws IOException, InterruptedException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    if (IS_ROOT) {
+      Files.setOwner(
+          directory,
+          directory
+              .getFileSystem()
+              .getUserPrincipalLookupService()
+              .lookupPrincipalByName("nobody"));
+    }
+    runTool("initdb", "--no-sync", "--auth=trust", "--username=kinetra", "-D", "data");
+    start();
+  }
+
+  String getUrl() {
+    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=kinetra";
+  }
+
+  void start() throws IOException, InterruptedException {
+    runTool(
+        "pg_ctl",
+        "start",
+        "-D",
+        "data",
+        "-l",
+        "server.log",
+        "-o",
+        "-h 127.0.0.1 -p " + port + " -c unix_socket_directories=''");
+  }
+
+  /** Ends the server without a shutdown checkpoint, so that the next start replays its log. */
+  void crash() throws IOException, InterruptedException {
+    runTool("pg_ctl", "stop", "-D", "data", "-m", "immediate");
+  }
+
+  @Override
+  public void close() throws IOException, InterruptedException {
+    crash();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  private void runTool(String name, String... arguments) throws IOException, InterruptedException {
+    // PostgreSQL refuses to run as root.
+    List<String> command =
+        new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", "nobody", "--") : List.of());
+    command.add(findTool(name));
+    command.addAll(List.of(arguments));
+    Path log = directory.resolve(name + ".log");
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    if (process.waitFor() != 0) {
+      throw new IOException(command + " failed: " + Files.readString(log));
+    }
+  }
+
+  private static String findTool(String name) throws IOException {
+    if (!Files.isDirectory(DEBIAN_DIRECTORY)) {
+      return name;
+    }
+    try (Stream<Path> versions = Files.list(DEBIAN_DIRECTORY)) {
+      return versions
+          .map(version -> version.resolve("bin").resolve(name))
+          .filter(Files::isExecutable)
+          .max(Comparator.naturalOrder())
+          .map(Path::toString)
+          .orElse(name);
+    }
+  }
+}
