@@ -3,6 +3,8 @@ package io.kinetra.cli;
 import io.kinetra.cli.cluster.ClusterCommand;
 import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.NodeCommand;
+import io.kinetra.cli.trace.CheckCommand;
+import io.kinetra.cli.trace.TraceCommand;
 import io.kinetra.config.BadInputException;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -21,7 +23,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "kinetra",
     description = "An actor cluster for game backends with one owner per name.",
-    subcommands = {NodeCommand.class, ClusterCommand.class, KeyCommand.class})
+    subcommands = {
+      CheckCommand.class,
+      TraceCommand.class,
+      NodeCommand.class,
+      ClusterCommand.class,
+      KeyCommand.class
+    })
 public final class KinetraCommand {
   @Option(
       names = {"-h", "--help"},

@@ -23,5 +23,9 @@ public enum EventType {
   /** An interval in which events of a node are missing. */
   GAP,
   /** A remark about a node, such as an application failure or a replay divergence. */
-  NOTE
+  NOTE,
+  /** A defect that ended or spoiled the run, such as an exception from a loop. */
+  FAILURE,
+  /** The end of a one-way message at its sender. It is stored as a {@link #REQUEST}. */
+  TELL
 }

@@ -3,6 +3,7 @@ package io.kinetra.verify.trace;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -80,6 +81,19 @@ public final class TraceEvent {
   /** Returns a reader at the start of the body, valid until the next call. */
   WireReader openBody() {
     return body.wrap(records.getBuffer(), bodyOffset, bodyLength);
+  }
+
+  boolean hasSameContent(TraceEvent other) {
+    return type == other.type
+        && getTimeNanos() == other.getTimeNanos()
+        && node == other.node
+        && Arrays.equals(
+            records.getBuffer(),
+            bodyOffset,
+            bodyOffset + bodyLength,
+            other.records.getBuffer(),
+            other.bodyOffset,
+            other.bodyOffset + other.bodyLength);
   }
 
   void copyBodyTo(WireWriter target) {

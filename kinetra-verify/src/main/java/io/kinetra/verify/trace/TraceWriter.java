@@ -114,6 +114,12 @@ public final class TraceWriter {
     commit();
   }
 
+  /** Records a defect that fails the run; {@code node} may be {@link NodeAddresses#NO_NODE}. */
+  public void recordFailure(long timeNanos, int node, String text) {
+    begin(EventType.FAILURE, timeNanos, node).writeString(text);
+    commit();
+  }
+
   /** Records a plaintext datagram as {@code from} sends it. */
   public void recordSent(
       long timeNanos, Channel channel, int from, int to, byte[] bytes, int offset, int length) {

@@ -1,0 +1,79 @@
+package io.kinetra.cli.trace;
+
+import io.kinetra.cli.ExitStatus;
+import io.kinetra.verify.trace.EventFields;
+import io.kinetra.verify.trace.EventType;
+import io.kinetra.verify.trace.Trace;
+import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.verify.trace.TraceReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code kinetra trace export}. */
+@Command(name = "export", description = "Print the events as JSON Lines, in time order.")
+final class ExportCommand implements Callable<Integer> {
+  private static final int FLUSH_LENGTH = 64 << 10;
+
+  @Spec CommandSpec spec;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "DIR",
+      description = "The output directory of each machine.")
+  List<Path> directories = List.of();
+
+  @Option(
+      names = "--types",
+      split = ",",
+      paramLabel = "TYPE",
+      description = "The event types to print: ${COMPLETION-CANDIDATES}. Default: all.")
+  Set<EventType> types = EnumSet.allOf(EventType.class);
+
+  @Option(
+      names = "--node",
+      split = ",",
+      paramLabel = "N",
+      description = "Print only the events at these nodes.")
+  Set<Integer> nodes = new TreeSet<>();
+
+  @Option(names = "--from-ns", paramLabel = "TIME", description = "The first time_ns to print.")
+  long fromNanos = Long.MIN_VALUE / 2;
+
+  @Option(names = "--to-ns", paramLabel = "TIME", description = "The last time_ns to print.")
+  long toNanos = Long.MAX_VALUE;
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter out = spec.commandLine().getOut();
+    TraceReader reader = Trace.open(directories).readFrom(fromNanos);
+    StringBuilder lines = new StringBuilder();
+    for (TraceEvent event = reader.readNext();
+        event != null && event.getTimeNanos() <= toNanos;
+        event = reader.readNext()) {
+      if (types.contains(EventFields.getExportedType(event))
+          && (nodes.isEmpty() || nodes.contains(event.getNode()))) {
+        lines.append(EventFields.formatJson(event)).append('\n');
+      }
+      if (lines.length() >= FLUSH_LENGTH) {
+        out.append(lines);
+        lines.setLength(0);
+        if (out.checkError()) {
+          break; // The reader of the pipe has exited.
+        }
+      }
+    }
+    out.append(lines);
+    return ExitStatus.SUCCESS;
+  }
+}

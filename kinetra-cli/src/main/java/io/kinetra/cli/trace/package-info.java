@@ -1,0 +1,2 @@
+/** The commands that read a finished run's output. */
+package io.kinetra.cli.trace;

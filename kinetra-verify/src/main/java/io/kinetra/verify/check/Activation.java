@@ -1,0 +1,62 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.trace.Records;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One activation. The node stage and the name stage never run at once, and each has its own fields,
+ * because the node stage is up to one batch ahead.
+ */
+final class Activation {
+  final long nameId;
+  final long fencingToken;
+  final ProcessLife process;
+  private final @Nullable String nameText;
+
+  // The node stage's fields.
+  boolean isSuspendedOnHost;
+  int handledCount;
+
+  // The name stage's fields.
+  ActorEvent state = ActorEvent.STARTED;
+  int generation;
+  long stateNanos;
+  long supersededNanos = Limits.NEVER;
+
+  /** The next older activation of the name that is still remembered. */
+  @Nullable Activation previous;
+
+  Activation(Records.Name name, long fencingToken, ProcessLife process) {
+    nameId = name.id();
+    nameText = name.text();
+    this.fencingToken = fencingToken;
+    this.process = process;
+  }
+
+  int getHost() {
+    return process.getNode();
+  }
+
+  String getName() {
+    return new Records.Name(nameId, nameText).format();
+  }
+
+  /** Returns whether it has been stopped or told that it lost, at {@link #stateNanos}. */
+  boolean hasEnded() {
+    return state == ActorEvent.STOPPED || state == ActorEvent.LOST;
+  }
+
+  /** Returns whether it runs: neither its next event, a crash nor a lease expiry has come. */
+  boolean isRunning(long nowNanos) {
+    return !hasEnded()
+        && state != ActorEvent.SUSPENDED
+        && process.isAlive(nowNanos)
+        && process.isLeased(nowNanos);
+  }
+
+  @Override
+  public String toString() {
+    return Records.formatActivation(getHost(), fencingToken);
+  }
+}

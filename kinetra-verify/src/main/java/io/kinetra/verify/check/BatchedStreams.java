@@ -1,0 +1,69 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.verify.trace.TraceWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * The in-memory streams of a run: one for the events without a node, then one for each partition.
+ * It cuts them into batches and passes these to a consumer on the pool.
+ */
+final class BatchedStreams {
+  private static final long MAX_BATCH_NANOS = Limits.SECOND;
+  private static final long TARGET_BATCH_LENGTH = 24 << 20;
+
+  /** Receives batches one at a time; the chunks are valid only during the call. */
+  interface BatchConsumer {
+    void accept(List<TraceWriter.Chunk> chunks, long endNanos, boolean isFinal);
+  }
+
+  private final TaskPool pool;
+  private final BatchConsumer consumer;
+  private final List<TraceWriter> writers = new ArrayList<>();
+  private final Queue<List<TraceWriter.Chunk>> spareBatches = new ConcurrentLinkedQueue<>();
+  private long batchStartNanos;
+
+  BatchedStreams(int partitionCount, TaskPool pool, BatchConsumer consumer) {
+    this.pool = pool;
+    this.consumer = consumer;
+    for (int i = 0; i <= partitionCount; i++) {
+      writers.add(new TraceWriter());
+    }
+  }
+
+  TraceWriter getGlobalWriter() {
+    return writers.get(0);
+  }
+
+  TraceWriter getPartitionWriter(int partition) {
+    return writers.get(partition + 1);
+  }
+
+  /** Submits a batch if enough has accumulated; all events before {@code timeNanos} are written. */
+  void submitIfDue(long timeNanos) {
+    long length = 0;
+    for (TraceWriter writer : writers) {
+      length += writer.getBufferedLength();
+    }
+    if (length >= TARGET_BATCH_LENGTH || timeNanos - batchStartNanos >= MAX_BATCH_NANOS) {
+      submit(timeNanos, false);
+    }
+  }
+
+  void submit(long endNanos, boolean isFinal) {
+    batchStartNanos = endNanos;
+    List<TraceWriter.Chunk> spare = spareBatches.poll();
+    List<TraceWriter.Chunk> chunks = new ArrayList<>(writers.size());
+    for (int i = 0; i < writers.size(); i++) {
+      chunks.add(writers.get(i).takeChunk(spare == null ? new WireWriter() : spare.get(i).bytes()));
+    }
+    pool.submit(
+        () -> {
+          consumer.accept(chunks, endNanos, isFinal);
+          spareBatches.add(chunks);
+        });
+  }
+}

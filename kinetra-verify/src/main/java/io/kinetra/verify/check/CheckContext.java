@@ -1,0 +1,67 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.RunManifest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state that all stages share. A node's entries are modified only by its own node stage. */
+final class CheckContext {
+  private final RunManifest manifest;
+  private final Limits limits;
+  private final int shardCount;
+  private final Measurement measurement = new Measurement();
+
+  /** Each node's processes, after one that stands for the time before its first start. */
+  private final List<List<ProcessLife>> processesByNode = new ArrayList<>();
+
+  CheckContext(RunManifest manifest, int shardCount) {
+    this.manifest = manifest;
+    this.shardCount = shardCount;
+    limits = Limits.of(manifest);
+    for (int node = 0; node < manifest.nodeCount(); node++) {
+      processesByNode.add(new ArrayList<>(List.of(new ProcessLife(node))));
+    }
+  }
+
+  RunManifest getManifest() {
+    return manifest;
+  }
+
+  Limits getLimits() {
+    return limits;
+  }
+
+  /** Returns the number of name shards, which is also the number of sender shards. */
+  int getShardCount() {
+    return shardCount;
+  }
+
+  Measurement getMeasurement() {
+    return measurement;
+  }
+
+  /** Returns the node's latest process. */
+  ProcessLife getProcess(int node) {
+    List<ProcessLife> processes = processesByNode.get(node);
+    return processes.get(processes.size() - 1);
+  }
+
+  @Nullable ProcessLife findProcess(int node, int startIndex) {
+    List<ProcessLife> processes = processesByNode.get(node);
+    return startIndex + 1 < processes.size() ? processes.get(startIndex + 1) : null;
+  }
+
+  ProcessLife startProcess(int node) {
+    processesByNode.get(node).add(new ProcessLife(node));
+    return getProcess(node);
+  }
+
+  /** Returns whether any events of the node are missing. */
+  boolean hasGap(int node) {
+    return node != NodeAddresses.NO_NODE
+        && processesByNode.get(node).stream()
+            .anyMatch(process -> !process.isObserved(Limits.NEVER - 1));
+  }
+}

@@ -1,0 +1,41 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.verify.trace.Records;
+import java.util.Comparator;
+
+/** An input of the cluster stage, which sees the events of all nodes in time order. */
+sealed interface ClusterEvent {
+  Comparator<ClusterEvent> ORDER =
+      (left, right) ->
+          left.timeNanos() != right.timeNanos()
+              ? Long.compare(left.timeNanos(), right.timeNanos())
+              : Integer.compare(left.node(), right.node());
+
+  long timeNanos();
+
+  int node();
+
+  record Process(long timeNanos, int node, ProcessEvent event) implements ClusterEvent {}
+
+  record Gap(long timeNanos, int node) implements ClusterEvent {}
+
+  record Marker(long timeNanos, int node) implements ClusterEvent {}
+
+  record Condition(long timeNanos, int node, Records.Condition condition) implements ClusterEvent {}
+
+  /** A network queue overflowed. */
+  record Congestion(long timeNanos, int node) implements ClusterEvent {}
+
+  /** A change of a table, other than between alive and suspect within one generation. */
+  record Member(long timeNanos, int node, Records.MemberChange change) implements ClusterEvent {}
+
+  record View(long timeNanos, int node, Records.ViewChange change) implements ClusterEvent {}
+
+  record Lease(long timeNanos, int node, long expiryNanos) implements ClusterEvent {}
+
+  /** The node now has suspended activations, or has none any more. */
+  record Suspension(long timeNanos, int node, boolean hasSuspended) implements ClusterEvent {}
+
+  record LateRequest(long timeNanos, int node, Records.Request request) implements ClusterEvent {}
+}

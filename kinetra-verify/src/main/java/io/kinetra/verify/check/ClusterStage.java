@@ -1,0 +1,176 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.RunManifest;
+import java.util.List;
+
+/**
+ * The serial stage: keeps the ground truth, and runs the checkers that need every node's events.
+ */
+final class ClusterStage {
+  private final Measurement measurement;
+
+  private final int nodeCount;
+  private final Violations violations = new Violations();
+  private final ProcessTable processes;
+  private final ViewHistory views;
+  private final GroundTruth truth;
+  private final MemberTables tables;
+  private final DetectionChecker detection;
+  private final FalseDeathChecker falseDeaths;
+  private final ConvergenceChecker convergence;
+  private long nextSampleNanos = Limits.NEVER;
+  private boolean isShuttingDown;
+
+  ClusterStage(RunManifest manifest, Limits limits, Measurement measurement) {
+
+    this.measurement = measurement;
+    nodeCount = manifest.nodeCount();
+    processes = new ProcessTable(nodeCount, limits.pauseNanos());
+    views = new ViewHistory(manifest, violations);
+    truth = new GroundTruth(manifest, processes, views);
+    tables = new MemberTables(nodeCount);
+    detection = new DetectionChecker(nodeCount, truth, tables, violations);
+    falseDeaths =
+        new FalseDeathChecker(manifest.isExclusive(), truth, processes, views, violations);
+    convergence = new ConvergenceChecker(nodeCount, truth, processes, views, tables, violations);
+  }
+
+  /** Processes the events of one batch, which ends before {@code endNanos}. */
+  void process(List<ClusterEvent> events, long endNanos) {
+    events.sort(ClusterEvent.ORDER);
+    for (ClusterEvent event : events) {
+      if (nextSampleNanos == Limits.NEVER) {
+        long period = ConvergenceChecker.SAMPLE_PERIOD_NANOS;
+        nextSampleNanos = (Math.floorDiv(event.timeNanos(), period) + 1) * period;
+      }
+      advance(event.timeNanos());
+      apply(event);
+    }
+    advance(endNanos);
+  }
+
+  void finish(long endNanos) {
+    for (int node = 0; node < nodeCount; node++) {
+      detection.onObserverEnd(endNanos, node);
+    }
+  }
+
+  GroundTruth getTruth() {
+    return truth;
+  }
+
+  ViewHistory getViews() {
+    return views;
+  }
+
+  Violations getViolations() {
+    return violations;
+  }
+
+  DetectionChecker getDetection() {
+    return detection;
+  }
+
+  FalseDeathChecker getFalseDeaths() {
+    return falseDeaths;
+  }
+
+  ConvergenceChecker getConvergence() {
+    return convergence;
+  }
+
+  private void advance(long timeNanos) {
+    for (;
+        nextSampleNanos < timeNanos && !isShuttingDown;
+        nextSampleNanos += ConvergenceChecker.SAMPLE_PERIOD_NANOS) {
+      truth.advance(nextSampleNanos + 1);
+      convergence.sample(nextSampleNanos, measurement.hasStarted(nextSampleNanos));
+    }
+    truth.advance(timeNanos);
+  }
+
+  private void apply(ClusterEvent event) {
+    long nowNanos = event.timeNanos();
+    int node = event.node();
+    if (event instanceof ClusterEvent.Member member) {
+      applyMember(nowNanos, node, member.change());
+    } else if (event instanceof ClusterEvent.Lease lease) {
+      convergence.onLease(node, lease.expiryNanos());
+    } else if (event instanceof ClusterEvent.View view) {
+      convergence.onView(node, view.change().id());
+      if (views.install(nowNanos, node, view.change())) {
+        truth.invalidate();
+      }
+    } else if (event instanceof ClusterEvent.Suspension suspension) {
+      convergence.onSuspension(node, suspension.hasSuspended());
+    } else if (event instanceof ClusterEvent.LateRequest late) {
+      DeliveryChecker.checkDeadline(late, truth, violations);
+    } else {
+      applyFault(event);
+    }
+  }
+
+  private void applyFault(ClusterEvent event) {
+    if (event instanceof ClusterEvent.Process process) {
+      applyProcess(event.timeNanos(), event.node(), process.event());
+    } else if (event instanceof ClusterEvent.Condition condition) {
+      truth.setCondition(condition.condition());
+    } else if (event instanceof ClusterEvent.Congestion) {
+      truth.noteCongestion();
+    } else if (event instanceof ClusterEvent.Gap) {
+      endObserver(event.timeNanos(), event.node());
+      processes.beginGap(event.node());
+      truth.invalidate();
+      truth.disturb();
+    } else {
+      truth.disturb();
+    }
+  }
+
+  private void applyMember(long nowNanos, int observer, Records.MemberChange change) {
+    if (!processes.isRunning(observer) || !processes.isObserved(observer)) {
+      return;
+    }
+    if (change.member() == observer
+        && change.isLive()
+        && change.generation() != processes.getGeneration(observer)) {
+      processes.setGeneration(observer, change.generation());
+      truth.invalidate();
+    }
+    tables.apply(observer, change);
+    detection.onTableChange(nowNanos, observer, change.member());
+    if (change.status() == MemberStatus.DEAD) {
+      falseDeaths.onDead(nowNanos, observer, change);
+    }
+  }
+
+  private void applyProcess(long nowNanos, int node, ProcessEvent event) {
+    if (!processes.isApplicable(node, event)) {
+      return;
+    }
+    if (event != ProcessEvent.PAUSE && event != ProcessEvent.RESUME) {
+      endObserver(nowNanos, node);
+      convergence.onStart(node);
+      isShuttingDown |= event != ProcessEvent.START && measurement.hasEnded(nowNanos);
+    }
+    int generation =
+        processes.isObserved(node)
+            ? processes.getGeneration(node)
+            : views.getLatestGenerations()[node];
+    if (event == ProcessEvent.CRASH && generation != 0 && !isShuttingDown) {
+      detection.onCrash(nowNanos, node, generation);
+    }
+    if (processes.apply(nowNanos, node, event)) {
+      truth.invalidate();
+    }
+    truth.disturb();
+  }
+
+  private void endObserver(long nowNanos, int node) {
+    detection.onObserverEnd(nowNanos, node);
+    tables.clear(node);
+  }
+}

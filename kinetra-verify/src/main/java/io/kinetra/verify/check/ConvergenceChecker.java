@@ -1,0 +1,173 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.trace.NodeAddresses;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P5, for membership: 30 s after the faults have stopped, the nodes of the serving side have one
+ * view that consists of exactly them, regard each other as live, hold leases and have no suspended
+ * actor. {@link DuplicateChecker} and {@link AvailabilityChecker} cover the names.
+ */
+final class ConvergenceChecker {
+  static final long SAMPLE_PERIOD_NANOS = 50 * Limits.MILLISECOND;
+
+  /** The time that a disagreement may last if it begins in a settled cluster. */
+  private static final long RELAPSE_NANOS = 5 * Limits.SECOND;
+
+  private final GroundTruth truth;
+  private final ProcessTable processes;
+  private final ViewHistory views;
+  private final MemberTables tables;
+  private final Violations violations;
+  private final long[] viewIds;
+  private final long[] leaseExpiries;
+  private final BitSet suspending = new BitSet();
+  private long disagreementNanos = Limits.NEVER;
+  private long reportedDisturbanceNanos = Limits.NEVER;
+  private long formationNanos = -1;
+  private long maxNanos;
+  private long settledNanos;
+
+  ConvergenceChecker(
+      int nodeCount,
+      GroundTruth truth,
+      ProcessTable processes,
+      ViewHistory views,
+      MemberTables tables,
+      Violations violations) {
+    this.truth = truth;
+    this.processes = processes;
+    this.views = views;
+    this.tables = tables;
+    this.violations = violations;
+    viewIds = new long[nodeCount];
+    leaseExpiries = new long[nodeCount];
+  }
+
+  void onView(int node, long viewId) {
+    viewIds[node] = viewId;
+  }
+
+  void onLease(int node, long expiryNanos) {
+    leaseExpiries[node] = Math.max(leaseExpiries[node], expiryNanos);
+  }
+
+  void onSuspension(int node, boolean hasSuspended) {
+    suspending.set(node, hasSuspended);
+  }
+
+  void onStart(int node) {
+    viewIds[node] = 0;
+    leaseExpiries[node] = 0;
+    suspending.clear(node);
+  }
+
+  /** Evaluates the agreement; the cluster stage calls it every {@link #SAMPLE_PERIOD_NANOS}. */
+  void sample(long nowNanos, boolean isMeasuring) {
+    Situation situation = truth.getSituation(nowNanos);
+    BitSet core = situation.core();
+    String disagreement = core.isEmpty() ? null : findDisagreement(nowNanos, core);
+    long disturbanceNanos = truth.findLastDisturbance(nowNanos);
+    long quietNanos = nowNanos - disturbanceNanos;
+    if (formationNanos < 0 && disagreement == null && core.cardinality() == viewIds.length) {
+      formationNanos = quietNanos;
+    }
+    boolean isFromFault = disagreementNanos - Limits.CONVERGENCE_NANOS < disturbanceNanos;
+    if (isMeasuring && isFromFault && situation.isFaultFree() && !core.isEmpty()) {
+      maxNanos = Math.max(maxNanos, quietNanos);
+    }
+    disagreementNanos = disagreement == null ? Limits.NEVER : Math.min(disagreementNanos, nowNanos);
+    if (core.isEmpty()
+        || quietNanos < Limits.CONVERGENCE_NANOS
+        || (!isMeasuring && formationNanos < 0)) {
+      return;
+    }
+    settledNanos += SAMPLE_PERIOD_NANOS;
+    if (disagreement != null
+        && (isFromFault || nowNanos - disagreementNanos >= RELAPSE_NANOS)
+        && reportedDisturbanceNanos != disturbanceNanos) {
+      reportedDisturbanceNanos = disturbanceNanos;
+      violations.add(
+          "P5",
+          nowNanos,
+          NodeAddresses.NO_NODE,
+          "%.1f s after the last fault at time_ns=%d, %s",
+          quietNanos / 1e9,
+          disturbanceNanos,
+          disagreement);
+    }
+  }
+
+  long getMaxNanos() {
+    return maxNanos;
+  }
+
+  long getSettledNanos() {
+    return settledNanos;
+  }
+
+  @Nullable Double getFormationSeconds() {
+    return formationNanos < 0 ? null : Limits.toSeconds(formationNanos);
+  }
+
+  boolean isConverged() {
+    return disagreementNanos == Limits.NEVER;
+  }
+
+  private @Nullable String findDisagreement(long nowNanos, BitSet core) {
+    int first = core.nextSetBit(0);
+    int[] generations = views.findGenerations(viewIds[first]);
+    if (generations == null) {
+      return "node=" + first + " has no view";
+    }
+    long expectedHash = 0;
+    for (int node = 0; node < generations.length; node++) {
+      int expected = core.get(node) ? processes.getGeneration(node) : 0;
+      if (core.get(node) && expected == 0) {
+        return "node=" + node + " has not joined";
+      }
+      if (generations[node] != expected) {
+        return "the view of node=" + first + describeEntry(node, generations[node], expected);
+      }
+      expectedHash += MemberTables.hashEntry(node, expected);
+    }
+    for (int node = first; node >= 0; node = core.nextSetBit(node + 1)) {
+      if (viewIds[node] != viewIds[first]) {
+        return "node=" + node + " and node=" + first + " have different views";
+      } else if (tables.getHash(node) != expectedHash) {
+        return describeTable(node, generations);
+      } else if (leaseExpiries[node] <= nowNanos) {
+        return "node=" + node + " holds no lease";
+      } else if (suspending.get(node)) {
+        return "node="
+            + node
+            + " has suspended actors that have neither resumed nor been told that they lost";
+      }
+    }
+    return null;
+  }
+
+  private String describeTable(int observer, int[] generations) {
+    int member = 0;
+    while (tables.getLiveGeneration(observer, member) == generations[member]) {
+      member++;
+    }
+    return "the table of node="
+        + observer
+        + describeEntry(member, tables.getLiveGeneration(observer, member), generations[member]);
+  }
+
+  private static String describeEntry(int member, int actual, int expected) {
+    return " has member="
+        + member
+        + " "
+        + describeGeneration(actual)
+        + "; expected "
+        + describeGeneration(expected);
+  }
+
+  private static String describeGeneration(int generation) {
+    return generation == 0 ? "dead or absent" : "live with generation=" + generation;
+  }
+}

@@ -1,0 +1,153 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.core.transport.Channel;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.verify.trace.Records;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+
+/**
+ * P3, for one node: it never revives an incarnation that it has marked dead, accepts no datagram
+ * from one, and takes a higher generation after each restart or eviction.
+ */
+final class FinalityChecker {
+  /** A recent rise of a member's floor, which the data loop may not have seen yet. */
+  private record Rise(long timeNanos, int member, long previousFloor) {}
+
+  private final int node;
+  private final int nodeCount;
+  private final long handoffNanos;
+  private final Violations violations;
+  private final ArrayDeque<Rise> recentRises = new ArrayDeque<>();
+
+  /** For each member, the lowest incarnation that is not known to be dead. */
+  private long[] floors = new long[0];
+
+  private final BitSet liveMembers = new BitSet();
+
+  private ProcessLife process;
+  private int earlierGeneration;
+  private int ownGeneration;
+
+  FinalityChecker(ProcessLife process, int nodeCount, Limits limits, Violations violations) {
+    this.process = process;
+    this.nodeCount = nodeCount;
+    this.violations = violations;
+    node = process.getNode();
+    handoffNanos = limits.handoffNanos();
+  }
+
+  void onStart(ProcessLife newProcess) {
+    process = newProcess;
+    floors = new long[0];
+    recentRises.clear();
+    liveMembers.clear();
+    earlierGeneration = Math.max(earlierGeneration, ownGeneration);
+    ownGeneration = 0;
+  }
+
+  void onMember(long nowNanos, Records.MemberChange change) {
+    if (floors.length == 0) {
+      floors = new long[nodeCount];
+    }
+    int member = change.member();
+    long incarnation = toIncarnation(change.generation(), change.refutation());
+    if (change.isLive() && incarnation < floors[member]) {
+      violations.add(
+          "P3",
+          nowNanos,
+          node,
+          "observer=%d set member=%d incarnation=(%d, %d) to %s after %s",
+          node,
+          member,
+          change.generation(),
+          change.refutation(),
+          Records.formatConstant(change.status()),
+          describeFloor(member));
+    }
+    liveMembers.set(member, change.isLive() && incarnation >= floors[member]);
+    raiseFloor(
+        nowNanos,
+        member,
+        change.isLive() ? toIncarnation(change.generation(), 0) : incarnation + 1);
+    if (member == node && change.isLive() && change.generation() != ownGeneration) {
+      ownGeneration = change.generation();
+      if (ownGeneration <= earlierGeneration) {
+        violations.add(
+            "P3",
+            nowNanos,
+            node,
+            "node=%d restarted with generation=%d; expected more than its earlier generation=%d",
+            node,
+            ownGeneration,
+            earlierGeneration);
+      }
+    }
+  }
+
+  /** Returns whether the table holds this generation of the member as alive or suspect. */
+  boolean isLive(int member, int generation) {
+    return liveMembers.get(member) && floors[member] >>> Integer.SIZE == generation;
+  }
+
+  void onDelivered(long nowNanos, Records.Datagram datagram, DatagramHeader header) {
+    int sender = datagram.from();
+    boolean isData = datagram.channel() == Channel.DATA;
+    if (header.getGeneration() != 0
+        && isKnownDead(nowNanos, sender, header.getGeneration(), header.getRefutation(), isData)) {
+      violations.add(
+          "P3",
+          nowNanos,
+          node,
+          "node=%d accepted a %s datagram from node=%d incarnation=(%d, %d) after %s",
+          node,
+          Records.formatConstant(datagram.channel()),
+          sender,
+          header.getGeneration(),
+          header.getRefutation(),
+          describeFloor(sender));
+    }
+  }
+
+  /** Returns whether the control loop, or else the data loop, must know the incarnation as dead. */
+  boolean isKnownDead(
+      long nowNanos, int member, int generation, int refutation, boolean isDataLoop) {
+    long incarnation = toIncarnation(generation, refutation);
+    if (member < 0 || member >= floors.length || incarnation >= floors[member]) {
+      return false;
+    }
+    expireRises(nowNanos);
+    return !isDataLoop
+        || recentRises.stream()
+            .noneMatch(rise -> rise.member() == member && incarnation >= rise.previousFloor());
+  }
+
+  private void raiseFloor(long nowNanos, int member, long floor) {
+    if (floor > floors[member]) {
+      if (handoffNanos > 0) {
+        expireRises(nowNanos);
+        recentRises.add(new Rise(nowNanos, member, floors[member]));
+      }
+      floors[member] = floor;
+    }
+  }
+
+  private void expireRises(long nowNanos) {
+    while (!recentRises.isEmpty()
+        && process.hasRunFor(handoffNanos, recentRises.getFirst().timeNanos(), nowNanos)) {
+      recentRises.removeFirst();
+    }
+  }
+
+  private String describeFloor(int member) {
+    int generation = (int) (floors[member] >>> Integer.SIZE);
+    int refutation = (int) floors[member];
+    return refutation == 0
+        ? "it had seen generation=" + generation
+        : "it had marked incarnation=(" + generation + ", " + (refutation - 1) + ") dead";
+  }
+
+  private static long toIncarnation(int generation, int refutation) {
+    return (long) generation << Integer.SIZE | refutation;
+  }
+}

@@ -1,0 +1,80 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.trace.EventType;
+import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.Trace;
+import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.verify.trace.TraceWriter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntFunction;
+
+/**
+ * Adds the gaps that no stream marks: those of a machine whose directory is absent, and of one that
+ * stopped before the run had finished, as after a power loss.
+ */
+final class GapInference {
+  /** Linux writes dirty pages back within this time, so a power loss keeps all older events. */
+  private static final long WRITEBACK_NANOS = 35 * Limits.SECOND;
+
+  private final int nodeCount;
+  private final IntFunction<TraceWriter> writers;
+  private final BitSet started = new BitSet();
+  private final BitSet marked = new BitSet();
+
+  /** For each machine, the time from which its events may be incomplete. */
+  private final long[] incompleteNanos;
+
+  GapInference(Trace trace, IntFunction<TraceWriter> writers) {
+    this.writers = writers;
+    nodeCount = trace.getManifest().nodeCount();
+    incompleteNanos = new long[trace.getManifests().size()];
+    Arrays.setAll(
+        incompleteNanos,
+        host ->
+            trace.getManifests().get(host).usage() != null
+                ? Limits.NEVER
+                : trace.findLastNanos(host) - WRITEBACK_NANOS);
+  }
+
+  /** Runs before {@code event}, which the machine at {@code hostPosition} recorded, is written. */
+  void inspect(TraceEvent event, int hostPosition) {
+    int node = event.getNode();
+    long nowNanos = event.getTimeNanos();
+    if (node == NodeAddresses.NO_NODE) {
+      if (event.getType() == EventType.PHASE) {
+        markAbsentNodes(nowNanos);
+      }
+    } else if (event.getType() == EventType.PROCESS) {
+      if (Records.readProcessEvent(event) == ProcessEvent.START) {
+        started.set(node);
+        marked.clear(node);
+      }
+    } else if (event.getType() == EventType.GAP) {
+      ensureStarted(nowNanos, node);
+    } else if (nowNanos >= incompleteNanos[hostPosition] && !marked.get(node)) {
+      mark(nowNanos, node, "the machine stopped before the run had finished");
+    }
+  }
+
+  private void markAbsentNodes(long nowNanos) {
+    for (int node = started.nextClearBit(0); node < nodeCount; node = started.nextClearBit(node)) {
+      mark(nowNanos, node, "no directory holds the node's events");
+    }
+  }
+
+  private void mark(long nowNanos, int node, String cause) {
+    ensureStarted(nowNanos, node);
+    marked.set(node);
+    writers.apply(node).recordGap(nowNanos, node, Limits.NEVER, cause);
+  }
+
+  private void ensureStarted(long nowNanos, int node) {
+    if (!started.get(node)) {
+      started.set(node);
+      writers.apply(node).recordProcess(nowNanos, node, ProcessEvent.START);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.trace.RunManifest;
+
+/**
+ * The bounds of the promises, and the allowances for a transport's measurement error.
+ *
+ * @param clockErrorNanos the largest error in the difference of two nodes' times
+ * @param handoffNanos the time that a control loop's change may take to reach its data loop
+ * @param timerSlackNanos the time by which a request's deadline may be noticed late
+ * @param pauseNanos the longest pause of a healthy node
+ * @param failureSecondCount the seconds with failed calls in a settled cluster that violate P5
+ */
+record Limits(
+    long clockErrorNanos,
+    long handoffNanos,
+    long timerSlackNanos,
+    long pauseNanos,
+    int failureSecondCount) {
+  static final long MILLISECOND = 1_000_000;
+  static final long SECOND = 1_000 * MILLISECOND;
+
+  /** The time of what has not happened. */
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** A time before every event, from which any duration can be subtracted. */
+  static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+  static final long DETECTION_NANOS = 15 * SECOND;
+  static final long UNROUTABLE_NANOS = 15 * SECOND;
+  static final long CONVERGENCE_NANOS = 30 * SECOND;
+  static final long REQUEST_TIMEOUT_NANOS = 2 * SECOND;
+
+  /** Returns the limits for a run whose machines' clock offsets err by at most the given bound. */
+  static Limits of(RunManifest manifest) {
+    if (manifest.transport().equals(RunManifest.SIMULATOR)) {
+      return new Limits(0, 0, 250 * MILLISECOND, 2 * SECOND, 1);
+    }
+    return new Limits(
+        2 * manifest.clockErrorNanos(), 250 * MILLISECOND, SECOND, 2_250 * MILLISECOND, 3);
+  }
+
+  /** Returns seconds, rounded to microseconds. */
+  static double toSeconds(long nanos) {
+    return Math.round(nanos / 1e3) / 1e6;
+  }
+}

@@ -1,0 +1,112 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.RequestResult;
+import io.kinetra.verify.trace.WorkloadNames;
+
+/**
+ * P4, for lookups: one returns the current owner or fails. It never returns an incarnation that the
+ * caller knows is dead or an owner replaced before it began, and never reports a held name as free.
+ */
+final class LookupChecker {
+  private final CheckContext context;
+  private final GroundTruth truth;
+  private final NameTable names;
+  private final Violations violations;
+
+  LookupChecker(CheckContext context, GroundTruth truth, NameTable names, Violations violations) {
+    this.context = context;
+    this.truth = truth;
+    this.names = names;
+    this.violations = violations;
+  }
+
+  /** Checks the result against the caller's own table, which only the node stage has. */
+  static void checkCallerKnowledge(
+      long nowNanos,
+      int caller,
+      Records.Lookup lookup,
+      FinalityChecker finality,
+      Violations violations) {
+    if (lookup.result() == RequestResult.OK
+        && finality.isKnownDead(
+            nowNanos, lookup.host(), lookup.generation(), lookup.refutation(), true)) {
+      report(
+          violations,
+          new NameEvent.Answer(nowNanos, caller, lookup),
+          "owner="
+              + lookup.host()
+              + " incarnation=("
+              + lookup.generation()
+              + ", "
+              + lookup.refutation()
+              + "), which the caller knew to be dead");
+    }
+  }
+
+  /** Runs once the clock error has passed since the lookup ended. */
+  void check(NameEvent.Answer answer, long nowNanos) {
+    Records.Lookup lookup = answer.lookup();
+    long startNanos = lookup.startNanos() - context.getLimits().clockErrorNanos();
+    if (lookup.result() == RequestResult.OK) {
+      checkOwner(answer, startNanos);
+      return;
+    }
+    Activation newest = names.findNewest(lookup.nameId());
+    // Under the available policy, a side cannot know the names of another.
+    boolean isAuthoritative =
+        context.getManifest().isExclusive()
+            || (truth.isSettled(nowNanos) && truth.getSituation(nowNanos).isFaultFree());
+    if (newest != null
+        && isAuthoritative
+        && !newest.hasEnded()
+        && newest.stateNanos < startNanos
+        && newest.process.isObserved(nowNanos)
+        && !truth.isRemoved(newest.getHost(), newest.generation, nowNanos)) {
+      report(
+          violations,
+          answer,
+          "not_found, although activation=" + newest + " held the name throughout");
+    }
+  }
+
+  private void checkOwner(NameEvent.Answer answer, long startNanos) {
+    Records.Lookup lookup = answer.lookup();
+    Activation owner = names.find(lookup.nameId(), lookup.host(), lookup.fencingToken());
+    if (owner == null) {
+      if (!context.hasGap(lookup.host())
+          && answer.timeNanos() - startNanos < NameTable.RETENTION_NANOS) {
+        report(
+            violations,
+            answer,
+            "activation="
+                + Records.formatActivation(lookup.host(), lookup.fencingToken())
+                + ", which had not started under that name or had ended long before");
+      }
+    } else if (context.getManifest().isExclusive() && owner.supersededNanos < startNanos) {
+      report(
+          violations,
+          answer,
+          "activation=" + owner + ", which had been replaced at time_ns=" + owner.supersededNanos);
+    } else if (owner.hasEnded() && owner.stateNanos < startNanos) {
+      report(
+          violations,
+          answer,
+          "activation=" + owner + ", which had ended at time_ns=" + owner.stateNanos);
+    }
+  }
+
+  private static void report(Violations violations, NameEvent.Answer answer, String result) {
+    String name = WorkloadNames.format(answer.lookup().nameId());
+    violations.addForName(
+        "P4",
+        answer.timeNanos(),
+        answer.node(),
+        name,
+        "the lookup of name=%s that node=%d began at time_ns=%d returned %s",
+        name,
+        answer.node(),
+        answer.lookup().startNanos(),
+        result);
+  }
+}

@@ -1,0 +1,72 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.core.event.ActorEvent;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The activations of one shard's names, newest first. An ended one is remembered for a while. */
+final class NameTable {
+  static final long RETENTION_NANOS = 120 * Limits.SECOND;
+
+  private final Long2ObjectOpenHashMap<Activation> newestByName = new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<Activation> endedActivations = new ArrayDeque<>();
+
+  @Nullable Activation findNewest(long nameId) {
+    return newestByName.get(nameId);
+  }
+
+  @Nullable Activation find(long nameId, int host, long fencingToken) {
+    Activation activation = findNewest(nameId);
+    while (activation != null
+        && (activation.fencingToken != fencingToken || activation.getHost() != host)) {
+      activation = activation.previous;
+    }
+    return activation;
+  }
+
+  void apply(NameEvent.Transition transition) {
+    Activation activation = transition.activation();
+    activation.state = transition.event();
+    activation.stateNanos = transition.timeNanos();
+    // An activation that ends during a rejoin may report generation 0.
+    activation.generation = activation.hasEnded() ? activation.generation : transition.generation();
+    if (transition.event() == ActorEvent.STARTED) {
+      activation.previous = newestByName.put(activation.nameId, activation);
+      removeExpiredPredecessors(activation, transition.timeNanos() - RETENTION_NANOS);
+    } else if (activation.hasEnded()) {
+      endedActivations.add(activation);
+    }
+  }
+
+  /** Forgets the names whose activations all ended long ago. */
+  void expire(long nowNanos) {
+    long limitNanos = nowNanos - RETENTION_NANOS;
+    while (!endedActivations.isEmpty() && endedActivations.getFirst().stateNanos < limitNanos) {
+      Activation newest = findNewest(endedActivations.removeFirst().nameId);
+      if (newest != null) {
+        removeExpiredPredecessors(newest, limitNanos);
+        if (newest.previous == null && isExpired(newest, limitNanos)) {
+          newestByName.remove(newest.nameId);
+        }
+      }
+    }
+  }
+
+  private static void removeExpiredPredecessors(Activation newest, long limitNanos) {
+    Activation activation = newest;
+    while (activation.previous != null) {
+      if (isExpired(activation.previous, limitNanos)) {
+        activation.previous = activation.previous.previous;
+      } else {
+        activation = activation.previous;
+      }
+    }
+  }
+
+  private static boolean isExpired(Activation activation, long limitNanos) {
+    return activation.hasEnded()
+        ? activation.stateNanos < limitNanos
+        : activation.supersededNanos < limitNanos && activation.process.getEndNanos() < limitNanos;
+  }
+}

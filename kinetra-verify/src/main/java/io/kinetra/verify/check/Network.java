@@ -1,0 +1,169 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.trace.Impairment;
+import io.kinetra.verify.trace.RunManifest;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The quality of every link under one set of impairments. Nodes that the impairments treat alike
+ * form a group, so that the work grows with the square of the groups and not of the nodes.
+ */
+final class Network {
+  private static final double MAX_LOSS_RATE = 0.05 + 1e-9;
+  private static final double MAX_BURST_LENGTH = 8;
+  private static final double MAX_DELAY_NANOS = 500.0 * Limits.MILLISECOND;
+  private static final double MAX_CPU_FACTOR = 20;
+  private static final double MIN_MACHINE_BITS_PER_SECOND = 10e6;
+  private static final double MIN_NODE_BITS_PER_SECOND = 1e6;
+
+  /** The state of a link in both directions. */
+  enum Quality {
+    /** Full-size datagrams pass within the loss and delay that the promises assume. */
+    GOOD,
+    /** Nothing passes. */
+    CUT,
+    DEGRADED
+  }
+
+  private final List<Impairment> linkImpairments = new ArrayList<>();
+  private final BitSet slowNodes = new BitSet();
+  private final BitSet starvedNodes = new BitSet();
+  private final int[] groupByNode;
+  private final Quality[][] qualities;
+  private boolean hasBandwidthLimit;
+  private boolean isSaturated;
+  private boolean isPerfect;
+
+  /** {@code isCongested} tells whether a queue has overflowed under the present impairments. */
+  Network(RunManifest manifest, List<Impairment> impairments, boolean isCongested) {
+    isPerfect =
+        manifest.baseLossRate() <= MAX_LOSS_RATE
+            && manifest.baseDelayNanos() < 100 * Limits.MILLISECOND;
+    impairments.forEach(impairment -> classify(impairment, manifest, isCongested));
+    groupByNode = new int[manifest.nodeCount()];
+    IntArrayList representatives = assignGroups();
+    int groupCount = representatives.size();
+    qualities = new Quality[groupCount][groupCount];
+    for (int left = 0; left < groupCount; left++) {
+      for (int right = 0; right < groupCount; right++) {
+        Quality forward =
+            assess(manifest, representatives.getInt(left), representatives.getInt(right));
+        Quality backward =
+            assess(manifest, representatives.getInt(right), representatives.getInt(left));
+        qualities[left][right] = forward == backward ? forward : Quality.DEGRADED;
+      }
+    }
+  }
+
+  int getGroupCount() {
+    return qualities.length;
+  }
+
+  int getGroup(int node) {
+    return groupByNode[node];
+  }
+
+  /** Returns the quality between two different nodes of the given groups. */
+  Quality getGroupQuality(int leftGroup, int rightGroup) {
+    return qualities[leftGroup][rightGroup];
+  }
+
+  boolean canReach(int left, int right) {
+    return left == right || qualities[groupByNode[left]][groupByNode[right]] == Quality.GOOD;
+  }
+
+  /** Returns whether the node's CPU cost is raised at all. */
+  boolean isSlow(int node) {
+    return slowNodes.get(node);
+  }
+
+  /** Returns whether the node is too slow to count as healthy. */
+  boolean isStarved(int node) {
+    return starvedNodes.get(node);
+  }
+
+  boolean hasBandwidthLimit() {
+    return hasBandwidthLimit;
+  }
+
+  /** Returns whether no impairment could make a request miss its deadline on a good link. */
+  boolean isPerfect() {
+    return isPerfect;
+  }
+
+  private void classify(Impairment impairment, RunManifest manifest, boolean isCongested) {
+    switch (impairment.kind()) {
+      case LOSS, DELAY -> {
+        linkImpairments.add(impairment);
+        isPerfect &= impairment.kind() == Impairment.Kind.LOSS && impairment.magnitude() >= 1;
+      }
+      case CUT -> linkImpairments.add(impairment);
+      case BANDWIDTH -> {
+        double nodesPerMachine =
+            (double) manifest.nodeCount() / Math.max(1, manifest.machineCount());
+        double required =
+            Math.max(MIN_MACHINE_BITS_PER_SECOND, nodesPerMachine * MIN_NODE_BITS_PER_SECOND);
+        hasBandwidthLimit = true;
+        isSaturated |= isCongested || impairment.magnitude() < required;
+        isPerfect = false;
+      }
+      case SLOW -> {
+        slowNodes.or(impairment.sources());
+        isPerfect = false;
+        if (impairment.magnitude() > MAX_CPU_FACTOR) {
+          starvedNodes.or(impairment.sources());
+        }
+      }
+      case DUPLICATE, DRIFT -> {}
+    }
+  }
+
+  private IntArrayList assignGroups() {
+    Map<BitSet, Integer> groupsBySignature = new HashMap<>();
+    IntArrayList representatives = new IntArrayList();
+    for (int node = 0; node < groupByNode.length; node++) {
+      BitSet signature = new BitSet();
+      for (int i = 0; i < linkImpairments.size(); i++) {
+        signature.set(2 * i, linkImpairments.get(i).sources().get(node));
+        signature.set(2 * i + 1, linkImpairments.get(i).destinations().get(node));
+      }
+      groupByNode[node] =
+          groupsBySignature.computeIfAbsent(signature, unused -> representatives.size());
+      if (groupByNode[node] == representatives.size()) {
+        representatives.add(node);
+      }
+    }
+    return representatives;
+  }
+
+  private Quality assess(RunManifest manifest, int source, int destination) {
+    double deliveryRate = 1 - manifest.baseLossRate();
+    double delayNanos = (double) manifest.baseDelayNanos();
+    boolean isBursty = false;
+    for (Impairment impairment : linkImpairments) {
+      boolean isForward =
+          impairment.sources().get(source) && impairment.destinations().get(destination);
+      if (impairment.kind() == Impairment.Kind.CUT) {
+        if (isForward
+            || (impairment.sources().get(destination) && impairment.destinations().get(source))) {
+          return Quality.CUT;
+        }
+      } else if (isForward && impairment.kind() == Impairment.Kind.DELAY) {
+        delayNanos += impairment.magnitude();
+      } else if (isForward) {
+        if (impairment.magnitude() >= 1 && impairment.minSize() == 0) {
+          return Quality.CUT;
+        }
+        deliveryRate *= 1 - impairment.magnitude();
+        isBursty |= impairment.burstLength() > MAX_BURST_LENGTH;
+      }
+    }
+    boolean isGood = 1 - deliveryRate <= MAX_LOSS_RATE && delayNanos <= MAX_DELAY_NANOS;
+    return isGood && !isBursty && !isSaturated ? Quality.GOOD : Quality.DEGRADED;
+  }
+}

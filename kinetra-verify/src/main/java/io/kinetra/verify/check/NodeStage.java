@@ -1,0 +1,257 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.verify.trace.DropReason;
+import io.kinetra.verify.trace.EventType;
+import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.RequestResult;
+import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.verify.trace.TraceWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first stage, for one partition's nodes: decodes their events, runs the checks that need only
+ * one node, and passes on what the later stages need.
+ */
+final class NodeStage {
+  /** A reply that took longer may have waited for a failover. */
+  private static final long SLOW_REPLY_NANOS = 250 * Limits.MILLISECOND;
+
+  private final CheckContext context;
+  private final Outbox outbox;
+  private final Violations violations = new Violations();
+  private final TrafficStatistics statistics;
+  private final TraceEvent event = new TraceEvent();
+  private final DatagramHeader header = new DatagramHeader();
+  private final @Nullable NodeState[] states;
+
+  /** The checkers of one node; {@code host} is replaced at each start. */
+  private final class NodeState {
+    final FinalityChecker finality;
+    ProcessLife process;
+    HostChecker host;
+    long congestionSecond = -1;
+
+    NodeState(int node) {
+      process = context.getProcess(node);
+      finality = new FinalityChecker(process, states.length, context.getLimits(), violations);
+      host = new HostChecker(process, context.getLimits(), violations);
+    }
+  }
+
+  NodeStage(CheckContext context) {
+    this.context = context;
+    outbox = new Outbox(context.getShardCount());
+    statistics = new TrafficStatistics(context);
+    states = new NodeState[context.getManifest().nodeCount()];
+  }
+
+  void process(TraceWriter.Chunk chunk) {
+    outbox.clear();
+    event.wrap(chunk);
+    while (event.advance()) {
+      statistics.countEvent();
+      if (event.getType() == EventType.FAILURE) {
+        violations.addFailure(event);
+      } else if (event.getNode() != NodeAddresses.NO_NODE) {
+        dispatch(event.getTimeNanos(), event.getNode(), getState(event.getNode()));
+      }
+    }
+  }
+
+  void finish() {
+    for (NodeState state : states) {
+      if (state != null) {
+        state.host.settleLease(Limits.NEVER);
+      }
+    }
+  }
+
+  Outbox getOutbox() {
+    return outbox;
+  }
+
+  Violations getViolations() {
+    return violations;
+  }
+
+  TrafficStatistics getStatistics() {
+    return statistics;
+  }
+
+  private NodeState getState(int node) {
+    NodeState state = states[node];
+    if (state == null) {
+      state = new NodeState(node);
+      states[node] = state;
+    }
+    return state;
+  }
+
+  private void dispatch(long nowNanos, int node, NodeState state) {
+    switch (event.getType()) {
+      case DATAGRAM -> onDatagram(nowNanos, node, state);
+      case HANDLED -> onHandled(nowNanos, node, state);
+      case REQUEST -> onRequest(nowNanos, node, state);
+      case LOOKUP -> onLookup(nowNanos, node, state);
+      case ACTOR -> onActor(nowNanos, node, state);
+      case MEMBER -> onMember(nowNanos, node, state);
+      case VIEW ->
+          outbox.add(new ClusterEvent.View(nowNanos, node, Records.ViewChange.read(event)));
+      case LEASE -> onLease(nowNanos, node, state);
+      case PROCESS -> onProcess(nowNanos, node, state);
+      case PROBE -> outbox.addProbe(nowNanos, Records.Probe.read(event).roundTripNanos());
+      case GAP -> {
+        state.process.beginGap(nowNanos);
+        outbox.add(new ClusterEvent.Gap(nowNanos, node));
+        statistics.countGap(node);
+      }
+      case FAULT, PHASE, CONDITION, ROUTE, NOTE, FAILURE, TELL -> {}
+    }
+  }
+
+  private void onProcess(long nowNanos, int node, NodeState state) {
+    ProcessEvent transition = Records.readProcessEvent(event);
+    switch (transition) {
+      case START -> {
+        state.process.end(nowNanos);
+        state.host.settleLease(Limits.NEVER);
+        state.process = context.startProcess(node);
+        state.finality.onStart(state.process);
+        state.host = new HostChecker(state.process, context.getLimits(), violations);
+      }
+      case CRASH, STOP -> state.process.end(nowNanos);
+      case PAUSE -> state.process.setResumeNanos(Limits.NEVER);
+      case RESUME -> state.process.setResumeNanos(nowNanos);
+    }
+    outbox.add(new ClusterEvent.Process(nowNanos, node, transition));
+  }
+
+  private void onMember(long nowNanos, int node, NodeState state) {
+    Records.MemberChange change = Records.MemberChange.read(event);
+    if (change.member() == NodeAddresses.NO_NODE || change.generation() == 0) {
+      return;
+    }
+    boolean wasLive = state.finality.isLive(change.member(), change.generation());
+    state.finality.onMember(nowNanos, change);
+    if (!wasLive || !change.isLive()) {
+      outbox.add(new ClusterEvent.Member(nowNanos, node, change));
+    }
+  }
+
+  private void onLease(long nowNanos, int node, NodeState state) {
+    long expiryNanos = Records.Lease.read(event).expiryNanos();
+    state.host.settleLease(nowNanos);
+    state.process.extendLease(nowNanos, expiryNanos);
+    outbox.add(new ClusterEvent.Lease(nowNanos, node, expiryNanos));
+  }
+
+  private void onActor(long nowNanos, int node, NodeState state) {
+    Records.ActorChange change = Records.ActorChange.read(event);
+    boolean hadSuspended = state.host.hasSuspended();
+    Activation activation = state.host.onActor(nowNanos, change);
+    if (activation != null) {
+      outbox.add(
+          activation.nameId,
+          new NameEvent.Transition(
+              nowNanos, node, activation, change.event(), change.generation()));
+    }
+    if (hadSuspended != state.host.hasSuspended()) {
+      outbox.add(new ClusterEvent.Suspension(nowNanos, node, !hadSuspended));
+    }
+  }
+
+  private void onHandled(long nowNanos, int node, NodeState state) {
+    Records.Handled handled = Records.Handled.read(event);
+    Activation activation = state.host.onHandled(nowNanos, handled);
+    statistics.countHandled(nowNanos);
+    outbox
+        .getDeliveries(handled.sender())
+        .addHandled(
+            nowNanos,
+            node,
+            handled,
+            activation == null ? DeliveryLog.UNKNOWN_NAME : activation.nameId);
+  }
+
+  private void onRequest(long nowNanos, int node, NodeState state) {
+    Records.Request request = Records.Request.read(event);
+    statistics.countRequest(nowNanos, request);
+    outbox.getDeliveries(node).addEnd(nowNanos, node, request);
+    long elapsedNanos = nowNanos - request.startNanos();
+    if (request.isOneWay()
+        || (request.result() == RequestResult.OK && elapsedNanos < SLOW_REPLY_NANOS)) {
+      return;
+    }
+    addCall(
+        nowNanos,
+        state,
+        request.nameId(),
+        request.startNanos(),
+        request.result(),
+        request.refusal());
+    long slackNanos = context.getLimits().timerSlackNanos();
+    if (state.process.hasRunFor(
+        slackNanos, request.startNanos() + Limits.REQUEST_TIMEOUT_NANOS, nowNanos)) {
+      outbox.add(new ClusterEvent.LateRequest(nowNanos, node, request));
+    }
+  }
+
+  private void onLookup(long nowNanos, int node, NodeState state) {
+    Records.Lookup lookup = Records.Lookup.read(event);
+    statistics.countLookup(lookup);
+    if (lookup.result() == RequestResult.OK || lookup.refusal() == Refusal.NOT_FOUND) {
+      LookupChecker.checkCallerKnowledge(nowNanos, node, lookup, state.finality, violations);
+      outbox.add(lookup.nameId(), new NameEvent.Answer(nowNanos, node, lookup));
+    } else {
+      addCall(
+          nowNanos, state, lookup.nameId(), lookup.startNanos(), lookup.result(), lookup.refusal());
+    }
+  }
+
+  private void addCall(
+      long nowNanos,
+      NodeState state,
+      long nameId,
+      long startNanos,
+      RequestResult result,
+      @Nullable Refusal refusal) {
+    if (refusal == Refusal.OVERLOADED) {
+      statistics.markOverload(nowNanos);
+      return;
+    }
+    ProcessLife process = state.process;
+    boolean isLeased = process.isLeased(startNanos) && process.isLeased(nowNanos);
+    outbox.add(
+        nameId,
+        new NameEvent.Call(
+            nowNanos, process.getNode(), nameId, startNanos, result, refusal, isLeased));
+  }
+
+  private void onDatagram(long nowNanos, int node, NodeState state) {
+    Records.Datagram datagram = Records.Datagram.read(event);
+    switch (datagram.event()) {
+      case SENT -> statistics.countSent(nowNanos, node, datagram.channel(), datagram.size());
+      case DELIVERED -> {
+        if (datagram.tryReadHeader(header)) {
+          state.finality.onDelivered(nowNanos, datagram, header);
+        }
+      }
+      case DROPPED -> onDropped(nowNanos, node, state, datagram.getReason());
+      case REJECTED -> {}
+    }
+  }
+
+  private void onDropped(long nowNanos, int node, NodeState state, @Nullable Enum<?> reason) {
+    if (reason == DropReason.QUEUE_FULL || reason == DropReason.RECEIVE_BUFFER_FULL) {
+      statistics.markOverload(nowNanos);
+    }
+    if (reason == DropReason.QUEUE_FULL && nowNanos / Limits.SECOND != state.congestionSecond) {
+      state.congestionSecond = nowNanos / Limits.SECOND;
+      outbox.add(new ClusterEvent.Congestion(nowNanos, node));
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.trace.Records;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * S1, S4 and the durability part of P4, for one shard of names. Under the exclusive policy, two
+ * activations of a name never run at once, fencing tokens increase, a name moves only after its
+ * release or its host's eviction, and an activation whose name has had another owner never resumes.
+ * Under the available policy, overlaps are only counted.
+ */
+final class OwnershipChecker {
+  private final boolean isExclusive;
+  private final GroundTruth truth;
+  private final NameTable names;
+  private final DuplicateChecker duplicates;
+  private final Violations violations;
+  private final List<Activation> newlySuperseded = new ArrayList<>();
+  private final long[] transitionCounts = new long[ActorEvent.values().length];
+  private long lostUntakenCount;
+
+  OwnershipChecker(
+      boolean isExclusive,
+      GroundTruth truth,
+      NameTable names,
+      DuplicateChecker duplicates,
+      Violations violations) {
+    this.isExclusive = isExclusive;
+    this.truth = truth;
+    this.names = names;
+    this.duplicates = duplicates;
+    this.violations = violations;
+  }
+
+  /** Runs when the name table has applied the transition. */
+  void onTransition(NameEvent.Transition transition) {
+    Activation activation = transition.activation();
+    transitionCounts[transition.event().ordinal()]++;
+    if (transition.event() == ActorEvent.STARTED) {
+      supersedePredecessors(transition.timeNanos(), activation);
+    } else if (transition.event() == ActorEvent.RESUMED
+        && isExclusive
+        && activation.supersededNanos != Limits.NEVER) {
+      report(
+          "S4",
+          transition.timeNanos(),
+          activation,
+          "resumed although another activation had started at time_ns="
+              + activation.supersededNanos);
+    } else if (transition.event() == ActorEvent.LOST && !hasRival(activation)) {
+      lostUntakenCount++;
+    }
+  }
+
+  /** Runs once the clock error has passed since the transition, so that its causes are known. */
+  void checkTransition(NameEvent.Transition transition, long nowNanos) {
+    Activation activation = transition.activation();
+    if (transition.event() == ActorEvent.LOST) {
+      if (isExclusive && !truth.isRemoved(activation.getHost(), activation.generation, nowNanos)) {
+        report(
+            "P4",
+            transition.timeNanos(),
+            activation,
+            "lost although its generation=" + activation.generation + " had not been evicted");
+      }
+      return;
+    }
+    for (Activation other = names.findNewest(activation.nameId);
+        other != null;
+        other = other.previous) {
+      if (other != activation && !other.hasEnded() && other.stateNanos <= transition.timeNanos()) {
+        checkPair(transition, other, nowNanos);
+      }
+    }
+  }
+
+  /** Passes the activations that were superseded since the last call to {@code target}. */
+  void drainSuperseded(SupersededActivations target) {
+    newlySuperseded.forEach(target::add);
+    newlySuperseded.clear();
+  }
+
+  long getTransitionCount(ActorEvent event) {
+    return transitionCounts[event.ordinal()];
+  }
+
+  long getLostUntakenCount() {
+    return lostUntakenCount;
+  }
+
+  private void checkPair(NameEvent.Transition transition, Activation other, long nowNanos) {
+    Activation activation = transition.activation();
+    String action = Records.formatConstant(transition.event());
+    if (other.isRunning(nowNanos)) {
+      if (duplicates.addOverlap(activation, other) && isExclusive) {
+        report(
+            "S1",
+            transition.timeNanos(),
+            activation,
+            action
+                + " while activation="
+                + other
+                + " had been running since time_ns="
+                + other.stateNanos);
+      }
+    } else if (isExclusive
+        && transition.event() == ActorEvent.STARTED
+        && other.process.isObserved(nowNanos)
+        && !truth.isRemoved(other.getHost(), other.generation, nowNanos)) {
+      report(
+          "P4",
+          transition.timeNanos(),
+          activation,
+          "started although activation="
+              + other
+              + " had not been released and its generation="
+              + other.generation
+              + " had not been evicted");
+    }
+  }
+
+  private void supersedePredecessors(long nowNanos, Activation successor) {
+    for (Activation other = successor.previous; other != null; other = other.previous) {
+      if (other.supersededNanos == Limits.NEVER) {
+        other.supersededNanos = nowNanos;
+        if (isExclusive) {
+          newlySuperseded.add(other);
+          if (successor.fencingToken <= other.fencingToken) {
+            report(
+                "S1",
+                nowNanos,
+                successor,
+                "has a fencing token that is not above that of its predecessor=" + other);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean hasRival(Activation activation) {
+    return activation.supersededNanos != Limits.NEVER
+        || (activation.previous != null && duplicates.hasOverlap(activation));
+  }
+
+  private void report(String invariant, long timeNanos, Activation activation, String problem) {
+    violations.addForName(
+        invariant,
+        timeNanos,
+        activation.getHost(),
+        activation.getName(),
+        "activation=%s of name=%s %s",
+        activation,
+        activation.getName(),
+        problem);
+  }
+}

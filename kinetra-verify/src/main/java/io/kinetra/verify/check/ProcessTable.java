@@ -1,0 +1,113 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.trace.ProcessEvent;
+import java.util.BitSet;
+
+/** The present state of each node's process, as the cluster stage knows it. */
+final class ProcessTable {
+  /** Pauses with less running time than this between them count as one. */
+  private static final long MIN_RUN_NANOS = 1_500 * Limits.MILLISECOND;
+
+  private final long maxPauseNanos;
+  private final BitSet running = new BitSet();
+  private final BitSet unobserved = new BitSet();
+  private final BitSet paused = new BitSet();
+  private final BitSet frozen = new BitSet();
+  private final int[] generations;
+  private final long[] pauseStartNanos;
+  private final long[] resumeNanos;
+  private final long[] earlierPauseNanos;
+  private long nextFreezeNanos = Limits.NEVER;
+
+  ProcessTable(int nodeCount, long maxPauseNanos) {
+    this.maxPauseNanos = maxPauseNanos;
+    generations = new int[nodeCount];
+    pauseStartNanos = new long[nodeCount];
+    resumeNanos = new long[nodeCount];
+    earlierPauseNanos = new long[nodeCount];
+  }
+
+  /** Returns false if the event repeats another machine's report or does not apply. */
+  boolean isApplicable(int node, ProcessEvent event) {
+    return switch (event) {
+      case START -> true;
+      case CRASH, STOP -> running.get(node);
+      case PAUSE -> running.get(node) && !paused.get(node);
+      case RESUME -> paused.get(node);
+    };
+  }
+
+  /** Applies an event, and returns whether the set of responsive nodes may have changed. */
+  boolean apply(long nowNanos, int node, ProcessEvent event) {
+    boolean wasFrozen = frozen.get(node);
+    frozen.clear(node);
+    paused.set(node, event == ProcessEvent.PAUSE);
+    if (event == ProcessEvent.PAUSE) {
+      if (nowNanos - resumeNanos[node] >= MIN_RUN_NANOS) {
+        earlierPauseNanos[node] = 0;
+      }
+      pauseStartNanos[node] = nowNanos;
+      nextFreezeNanos = Math.min(nextFreezeNanos, getFreezeNanos(node));
+      return false;
+    }
+    if (event == ProcessEvent.RESUME) {
+      earlierPauseNanos[node] += nowNanos - pauseStartNanos[node];
+      resumeNanos[node] = nowNanos;
+      return wasFrozen;
+    }
+    running.set(node, event == ProcessEvent.START);
+    unobserved.clear(node);
+    generations[node] = 0;
+    earlierPauseNanos[node] = 0;
+    return true;
+  }
+
+  /** Returns a lower bound on the time at which a present pause exceeds the bound. */
+  long getNextFreezeNanos() {
+    return nextFreezeNanos;
+  }
+
+  /** Marks the nodes whose pause has exceeded the bound, and returns whether there are new ones. */
+  boolean freeze(long nowNanos) {
+    boolean hasChanged = false;
+    nextFreezeNanos = Limits.NEVER;
+    for (int node = paused.nextSetBit(0); node >= 0; node = paused.nextSetBit(node + 1)) {
+      if (getFreezeNanos(node) > nowNanos) {
+        nextFreezeNanos = Math.min(nextFreezeNanos, getFreezeNanos(node));
+      } else if (!frozen.get(node)) {
+        frozen.set(node);
+        hasChanged = true;
+      }
+    }
+    return hasChanged;
+  }
+
+  void beginGap(int node) {
+    unobserved.set(node);
+  }
+
+  /** Sets the generation that the node's process reported as its own. */
+  void setGeneration(int node, int generation) {
+    generations[node] = generation;
+  }
+
+  int getGeneration(int node) {
+    return generations[node];
+  }
+
+  boolean isRunning(int node) {
+    return running.get(node);
+  }
+
+  boolean isObserved(int node) {
+    return !unobserved.get(node);
+  }
+
+  BitSet copyFrozen() {
+    return (BitSet) frozen.clone();
+  }
+
+  private long getFreezeNanos(int node) {
+    return pauseStartNanos[node] + Math.max(0, maxPauseNanos - earlierPauseNanos[node]) + 1;
+  }
+}

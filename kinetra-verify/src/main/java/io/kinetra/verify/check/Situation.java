@@ -1,0 +1,22 @@
+package io.kinetra.verify.check;
+
+import java.util.BitSet;
+
+/**
+ * The ground truth during an interval in which nothing relevant changes.
+ *
+ * @param frozen the nodes whose pause has exceeded the bound
+ * @param healthy the responsive nodes that reach more than half of the voters
+ * @param halfHealthy the responsive nodes that reach at least half of the voters
+ * @param observers the responsive nodes for which at most half of the uncut links are degraded
+ * @param core the nodes that P5 obliges to agree and to serve; empty if P5 does not apply
+ * @param isFaultFree whether no condition or long pause is active
+ */
+record Situation(
+    Network network,
+    BitSet frozen,
+    BitSet healthy,
+    BitSet halfHealthy,
+    BitSet observers,
+    BitSet core,
+    boolean isFaultFree) {}

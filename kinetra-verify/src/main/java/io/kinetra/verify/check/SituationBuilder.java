@@ -1,0 +1,170 @@
+package io.kinetra.verify.check;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** Derives a {@link Situation} from the network, the processes and the latest view. */
+final class SituationBuilder {
+  private final Network network;
+  private final ProcessTable processes;
+  private final int nodeCount;
+  private final boolean isExclusive;
+  private final int[] viewGenerations;
+  private final BitSet frozen;
+  private final BitSet responsive = new BitSet();
+
+  /** The responsive nodes that can vote. Without quorums, every responsive node counts. */
+  private final BitSet voters = new BitSet();
+
+  private final int[] responsiveCounts;
+  private final int[] voterCounts;
+  private int electorateSize;
+
+  SituationBuilder(
+      Network network, ProcessTable processes, int[] viewGenerations, boolean isExclusive) {
+    this.network = network;
+    this.processes = processes;
+    this.viewGenerations = viewGenerations;
+    this.isExclusive = isExclusive;
+    nodeCount = viewGenerations.length;
+    frozen = processes.copyFrozen();
+    responsiveCounts = new int[network.getGroupCount()];
+    voterCounts = new int[network.getGroupCount()];
+    for (int node = 0; node < nodeCount; node++) {
+      countNode(node);
+    }
+  }
+
+  Situation build(boolean hasCondition) {
+    int groupCount = network.getGroupCount();
+    int[] reachableVoterCounts = new int[groupCount];
+    int[] goodLinkSurpluses = new int[groupCount];
+    for (int group = 0; group < groupCount; group++) {
+      for (int other = 0; other < groupCount; other++) {
+        Network.Quality quality = network.getGroupQuality(group, other);
+        if (quality == Network.Quality.GOOD) {
+          reachableVoterCounts[group] += voterCounts[other];
+          goodLinkSurpluses[group] += responsiveCounts[other];
+        } else if (quality == Network.Quality.DEGRADED) {
+          goodLinkSurpluses[group] -= responsiveCounts[other];
+        }
+      }
+    }
+    // A node reaches itself even if the links within its group are impaired.
+    IntUnaryOperator countReached =
+        node ->
+            reachableVoterCounts[network.getGroup(node)]
+                + (voters.get(node) && !isGroupConnected(node) ? 1 : 0);
+    return new Situation(
+        network,
+        frozen,
+        select(node -> electorateSize > 0 && 2 * countReached.applyAsInt(node) > electorateSize),
+        select(node -> electorateSize > 0 && 2 * countReached.applyAsInt(node) >= electorateSize),
+        select(
+            node ->
+                goodLinkSurpluses[network.getGroup(node)] + (isGroupConnected(node) ? 0 : 1) >= 0),
+        findCore(),
+        !hasCondition && frozen.isEmpty());
+  }
+
+  private void countNode(int node) {
+    boolean isResponsive =
+        processes.isRunning(node)
+            && processes.isObserved(node)
+            && !frozen.get(node)
+            && !network.isStarved(node);
+    boolean isElector = isExclusive ? viewGenerations[node] != 0 : processes.isRunning(node);
+    electorateSize += isElector ? 1 : 0;
+    if (isResponsive) {
+      responsive.set(node);
+      responsiveCounts[network.getGroup(node)]++;
+      if (isElector && (!isExclusive || viewGenerations[node] == processes.getGeneration(node))) {
+        voters.set(node);
+        voterCounts[network.getGroup(node)]++;
+      }
+    }
+  }
+
+  private boolean isGroupConnected(int node) {
+    int group = network.getGroup(node);
+    return network.getGroupQuality(group, group) == Network.Quality.GOOD;
+  }
+
+  /**
+   * Returns the side that must serve. There is one only if the running nodes fall into sides with
+   * good links inside and none between, because otherwise no membership is the right one.
+   */
+  private BitSet findCore() {
+    for (int node = 0; node < nodeCount; node++) {
+      if (processes.isRunning(node) && !frozen.get(node) && !responsive.get(node)) {
+        return new BitSet();
+      }
+    }
+    BitSet core = new BitSet();
+    BitSet remaining = (BitSet) responsive.clone();
+    while (!remaining.isEmpty()) {
+      int first = remaining.nextSetBit(0);
+      BitSet side = select(node -> network.canReach(first, node));
+      if (!isIsolatedClique(side)) {
+        return new BitSet();
+      }
+      if (canServe(side) && side.cardinality() > core.cardinality()) {
+        core = side;
+      }
+      remaining.andNot(side);
+    }
+    return core;
+  }
+
+  private boolean isIsolatedClique(BitSet side) {
+    int[] insideCounts = new int[network.getGroupCount()];
+    side.stream().forEach(node -> insideCounts[network.getGroup(node)]++);
+    for (int group = 0; group < insideCounts.length; group++) {
+      for (int other = 0; insideCounts[group] > 0 && other < insideCounts.length; other++) {
+        Network.Quality quality = network.getGroupQuality(group, other);
+        boolean hasInsidePeer = insideCounts[other] > (other == group ? 1 : 0);
+        boolean hasOutsidePeer = responsiveCounts[other] > insideCounts[other];
+        if ((hasInsidePeer && quality != Network.Quality.GOOD)
+            || (hasOutsidePeer && quality != Network.Quality.CUT)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean canServe(BitSet side) {
+    if (side.cardinality() == nodeCount) {
+      return true; // Every listed address answers, so a lost quorum must be recovered.
+    }
+    if (!isExclusive) {
+      return side.stream().anyMatch(node -> processes.getGeneration(node) != 0);
+    }
+    BitSet sideVoters = (BitSet) side.clone();
+    sideVoters.and(voters);
+    int doubledCount = 2 * sideVoters.cardinality();
+    return doubledCount > electorateSize
+        || (doubledCount > 0 && doubledCount == electorateSize && hasOldest(sideVoters));
+  }
+
+  /**
+   * Returns whether {@code nodes} holds every member of the lowest generation, hence the oldest.
+   */
+  private boolean hasOldest(BitSet nodes) {
+    int oldest =
+        Arrays.stream(viewGenerations).filter(generation -> generation != 0).min().orElse(0);
+    return IntStream.range(0, nodeCount)
+        .allMatch(node -> viewGenerations[node] != oldest || nodes.get(node));
+  }
+
+  private BitSet select(IntPredicate predicate) {
+    BitSet nodes = new BitSet(nodeCount);
+    for (int node = responsive.nextSetBit(0); node >= 0; node = responsive.nextSetBit(node + 1)) {
+      nodes.set(node, predicate.test(node));
+    }
+    return nodes;
+  }
+}

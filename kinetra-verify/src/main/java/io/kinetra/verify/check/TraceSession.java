@@ -1,0 +1,126 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Violation;
+import io.kinetra.verify.trace.BlockFileWriter;
+import io.kinetra.verify.trace.RunDirectory;
+import io.kinetra.verify.trace.RunManifest;
+import io.kinetra.verify.trace.TraceDigest;
+import io.kinetra.verify.trace.TraceWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hashes, checks and optionally stores the trace of a simulation while it runs. Each partition's
+ * writer is confined to the thread that runs the partition; the methods of this class are called
+ * while no writer is in use. All events of a node, its {@code process} events included, must go to
+ * one partition.
+ */
+public final class TraceSession implements AutoCloseable {
+  private final RunManifest manifest;
+  private final @Nullable RunDirectory directory;
+  private final TaskPool pool;
+  private final BatchedStreams streams;
+  private final HistoryChecker checker;
+  private final TraceDigest digest;
+  private final List<BlockFileWriter> files = new ArrayList<>();
+  private final long wallStartNanos = System.nanoTime();
+  private long completedNanos;
+
+  /**
+   * Starts a session.
+   *
+   * @param threadCount with 1, all work happens in the calls; otherwise in the background
+   * @param outputDirectory where to store the trace; null to hash and check only
+   */
+  public TraceSession(
+      RunManifest manifest, int partitionCount, int threadCount, @Nullable Path outputDirectory)
+      throws IOException {
+    this.manifest = manifest;
+    directory = outputDirectory == null ? null : RunDirectory.create(outputDirectory, manifest);
+    for (int i = 0; directory != null && i <= partitionCount; i++) {
+      String streamName = i == 0 ? "faults" : String.format(Locale.ROOT, "partition-%04d", i - 1);
+      files.add(new BlockFileWriter(directory, streamName));
+    }
+    pool = new TaskPool(threadCount);
+    streams = new BatchedStreams(partitionCount, pool, this::processBatch);
+    checker = new HistoryChecker(manifest, partitionCount, pool);
+    digest = new TraceDigest(partitionCount + 1);
+  }
+
+  /** Returns the writer of the events without a node: faults, conditions and phases. */
+  public TraceWriter getGlobalWriter() {
+    return streams.getGlobalWriter();
+  }
+
+  public TraceWriter getPartitionWriter(int partition) {
+    return streams.getPartitionWriter(partition);
+  }
+
+  /** Reports that every event before {@code timeNanos} is written. It is cheap to call often. */
+  public void completeEpoch(long timeNanos) {
+    completedNanos = timeNanos;
+    streams.submitIfDue(timeNanos);
+  }
+
+  /**
+   * Returns the violations up to the last epoch, except those that only the end of a run reveals.
+   */
+  public List<Violation> getViolations() {
+    streams.submit(completedNanos, false);
+    pool.drain();
+    return checker.summarize().listViolations();
+  }
+
+  /** Completes the checks and the files, and closes the session. */
+  public Report finish(long endNanos, double cpuSeconds) throws IOException {
+    streams.submit(endNanos, true);
+    pool.drain();
+    close();
+    RunManifest finished =
+        manifest.withUsage(Limits.toSeconds(System.nanoTime() - wallStartNanos), cpuSeconds);
+    if (directory != null) {
+      directory.writeManifest(finished);
+    }
+    return checker
+        .summarize()
+        .build(endNanos, digest.format(), Objects.requireNonNull(finished.usage()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    pool.close();
+    while (!files.isEmpty()) {
+      files.remove(files.size() - 1).close();
+    }
+  }
+
+  private void processBatch(List<TraceWriter.Chunk> chunks, long endNanos, boolean isFinal) {
+    pool.run(
+        2,
+        task -> {
+          if (task == 0) {
+            checker.process(chunks, endNanos, isFinal);
+          } else {
+            pool.run(chunks.size(), index -> store(index, chunks.get(index)));
+          }
+        });
+  }
+
+  private void store(int streamIndex, TraceWriter.Chunk chunk) {
+    digest.update(streamIndex, chunk.bytes().getBuffer(), chunk.bytes().getLength());
+    if (!files.isEmpty()) {
+      try {
+        files.get(streamIndex).append(chunk);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

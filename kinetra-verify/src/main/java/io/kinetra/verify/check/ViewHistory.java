@@ -1,0 +1,110 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.RunManifest;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The members of the views that any node has installed, and when each generation was removed. */
+final class ViewHistory {
+  private record Entry(int number, int[] generations) {}
+
+  private final Violations violations;
+  private final boolean isExclusive;
+  private final Long2ObjectOpenHashMap<Entry> viewsById = new Long2ObjectOpenHashMap<>();
+  private final Int2LongOpenHashMap idsByNumber = new Int2LongOpenHashMap();
+  private final Long2LongOpenHashMap removalTimes = new Long2LongOpenHashMap();
+  private Entry latest;
+
+  ViewHistory(RunManifest manifest, Violations violations) {
+    this.violations = violations;
+    isExclusive = manifest.isExclusive();
+    latest = new Entry(0, new int[manifest.nodeCount()]);
+    removalTimes.defaultReturnValue(Limits.NEVER);
+  }
+
+  /** Returns one number for a generation of a node. */
+  static long toKey(int node, int generation) {
+    return (long) node << Integer.SIZE | generation;
+  }
+
+  /** Notes an installation, and returns whether the view is the new latest one. */
+  boolean install(long nowNanos, int node, Records.ViewChange change) {
+    Entry previous = change.isFirst() ? null : viewsById.get(change.previousId());
+    if (viewsById.containsKey(change.id()) || (previous == null && !change.isFirst())) {
+      return false;
+    }
+    Entry view = new Entry(change.number(), applyChange(previous, change));
+    viewsById.put(change.id(), view);
+    if (isExclusive && idsByNumber.containsKey(view.number())) {
+      violations.add(
+          "S1",
+          nowNanos,
+          node,
+          "node=%d installed view number=%d with id=%016x, but another node installed id=%016x",
+          node,
+          view.number(),
+          change.id(),
+          idsByNumber.get(view.number()));
+    }
+    idsByNumber.putIfAbsent(view.number(), change.id());
+    noteRemovals(nowNanos, isExclusive || previous == null ? latest : previous, view);
+    if (view.number() <= latest.number()) {
+      return false;
+    }
+    latest = view;
+    return true;
+  }
+
+  /** Returns each node's generation in the view with the highest number; 0 for a non-member. */
+  int[] getLatestGenerations() {
+    return latest.generations();
+  }
+
+  /** Returns each node's generation in a view, or null if the view is unknown. */
+  int @Nullable [] findGenerations(long viewId) {
+    Entry view = viewsById.get(viewId);
+    return view == null ? null : view.generations();
+  }
+
+  /** Returns when a node first installed a view without the generation, or {@link Limits#NEVER}. */
+  long getRemovalNanos(int node, int generation) {
+    return removalTimes.get(toKey(node, generation));
+  }
+
+  int getViewCount() {
+    return viewsById.size();
+  }
+
+  private int[] applyChange(@Nullable Entry previous, Records.ViewChange change) {
+    int[] generations =
+        previous == null ? new int[latest.generations().length] : previous.generations().clone();
+    for (int i = 0; i < change.removed().size(); i += 2) {
+      setGeneration(generations, change.removed().getInt(i), 0);
+    }
+    for (int i = 0; i < change.added().size(); i += 2) {
+      setGeneration(generations, change.added().getInt(i), change.added().getInt(i + 1));
+    }
+    return generations;
+  }
+
+  private static void setGeneration(int[] generations, int node, int generation) {
+    if (node != NodeAddresses.NO_NODE) {
+      generations[node] = generation;
+    }
+  }
+
+  private void noteRemovals(long nowNanos, Entry before, Entry after) {
+    for (int node = 0;
+        after.number() > before.number() && node < before.generations().length;
+        node++) {
+      int generation = before.generations()[node];
+      if (generation != 0 && generation != after.generations()[node]) {
+        removalTimes.putIfAbsent(toKey(node, generation), nowNanos);
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.report.Violation;
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.TraceEvent;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the violations of one task, and formats only those that the report can list. */
+final class Violations {
+  /** The report lists this many violations of each invariant. */
+  static final int MAX_LISTED_COUNT = 20;
+
+  private final List<Violation> listed = new ArrayList<>();
+  private final Object2IntOpenHashMap<String> listedCounts = new Object2IntOpenHashMap<>();
+  private long count;
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  void add(String invariant, long timeNanos, int node, String format, Object... values) {
+    addForName(invariant, timeNanos, node, null, format, values);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  void addForName(
+      String invariant,
+      long timeNanos,
+      int node,
+      @Nullable String name,
+      String format,
+      Object... values) {
+    count++;
+    if (listedCounts.getInt(invariant) < MAX_LISTED_COUNT) {
+      listedCounts.addTo(invariant, 1);
+      listed.add(
+          new Violation(
+              invariant, timeNanos, String.format(Locale.ROOT, format, values), node, name));
+    }
+  }
+
+  /** Adds a {@link EventType#FAILURE} event. */
+  void addFailure(TraceEvent event) {
+    add("run", event.getTimeNanos(), event.getNode(), "%s", Records.readNote(event));
+  }
+
+  long getCount() {
+    return count;
+  }
+
+  /** Returns the earliest violations of each invariant among {@code parts}, in time order. */
+  static List<Violation> merge(List<Violations> parts) {
+    List<Violation> all = new ArrayList<>();
+    parts.forEach(part -> all.addAll(part.listed));
+    all.sort(Comparator.comparingLong(Violation::timeNanos).thenComparing(Violation::message));
+    Object2IntOpenHashMap<String> counts = new Object2IntOpenHashMap<>();
+    return all.stream()
+        .filter(violation -> counts.addTo(violation.invariant(), 1) < MAX_LISTED_COUNT)
+        .toList();
+  }
+}

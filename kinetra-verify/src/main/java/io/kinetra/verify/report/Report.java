@@ -1,0 +1,129 @@
+package io.kinetra.verify.report;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdict and figures of one run; docs/traces.md defines each. A maximum is 0 if nothing
+ * happened that it measures.
+ *
+ * @param violations the earliest violations of each invariant, in time order
+ * @param violationCount the number of violations, listed or not
+ * @param warnings the limits of this check, such as missing events
+ */
+public record Report(
+    String name,
+    String transport,
+    long seed,
+    List<Violation> violations,
+    long violationCount,
+    String traceDigest,
+    @JsonProperty("duration_s") double durationSeconds,
+    @JsonProperty("wall_s") double wallSeconds,
+    @JsonProperty("cpu_s") double cpuSeconds,
+    long messageCount,
+    Requests requests,
+    @JsonProperty("latency_ms") Latency latency,
+    @JsonProperty("detection_max_s") double detectionMaxSeconds,
+    @JsonProperty("failover_max_s") double failoverMaxSeconds,
+    @JsonProperty("convergence_max_s") double convergenceMaxSeconds,
+    long falseDeathCount,
+    long overlapCount,
+    Map<String, Long> refusals,
+    Lookups lookups,
+    Membership membership,
+    Actors actors,
+    Coverage coverage,
+    long eventCount,
+    List<String> warnings) {
+
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  /** The ends of the requests that were scheduled during the measured interval. */
+  public record Requests(long ok, long refused, long unknown) {}
+
+  /** Milliseconds from the scheduled send time to the reply. */
+  public record Latency(double p50, double p99, double p999, double max) {}
+
+  /** The ends of the lookups that began during the measured interval. */
+  public record Lookups(long owner, long notFound, long unavailable) {}
+
+  /**
+   * Probe round trips in milliseconds.
+   *
+   * @param idleP99 before the first fault
+   * @param worstWindowP99 in the worst five-second window
+   */
+  public record ProbeRoundTrip(double p50, double p99, double idleP99, double worstWindowP99) {}
+
+  /**
+   * The control channel's payload bytes sent per second during the measured interval.
+   *
+   * @param relayCount the nodes that sent more than three times the median
+   */
+  public record ControlTraffic(
+      double ordinaryMean, double ordinaryMax, int relayCount, double relayMean, double relayMax) {}
+
+  /**
+   * The figures of the control plane.
+   *
+   * @param formationSeconds from the last process start until all nodes first agreed; null if never
+   * @param isConverged whether the nodes agreed at the end, or P5 did not apply there
+   */
+  public record Membership(
+      @JsonProperty("formation_s") @Nullable Double formationSeconds,
+      @JsonProperty("is_converged") boolean isConverged,
+      int viewCount,
+      long evictionCount,
+      long healthyEvictionCount,
+      @JsonProperty("probe_round_trip_ms") ProbeRoundTrip probeRoundTrip,
+      @JsonProperty("control_bytes_per_s") ControlTraffic controlTraffic) {}
+
+  /**
+   * The transitions of activations.
+   *
+   * @param lostTakenCount the lost activations whose name had another owner
+   * @param lostUntakenCount the lost activations whose name nobody had taken
+   */
+  public record Actors(
+      long startedCount,
+      long suspendedCount,
+      long resumedCount,
+      long lostTakenCount,
+      long lostUntakenCount) {}
+
+  /**
+   * How much the conditional promises applied, which shows whether a clean verdict is vacuous.
+   *
+   * @param detectionCount the pairs of a crash and an observer that P2 covered
+   * @param settledSeconds the time during which P5 required agreement
+   * @param healthyShare the share of node time during the measured interval that S2 covered
+   */
+  public record Coverage(
+      long detectionCount, @JsonProperty("settled_s") double settledSeconds, double healthyShare) {}
+
+  /** Returns the report as one line of JSON. */
+  public String toJson() {
+    return toJson(new TreeMap<>());
+  }
+
+  /** Returns the report as one line of JSON, with {@code extraFields} at its end. */
+  public String toJson(Map<String, ?> extraFields) {
+    ObjectNode tree = MAPPER.valueToTree(this);
+    extraFields.forEach((key, value) -> tree.set(key, MAPPER.valueToTree(value)));
+    return tree.toString();
+  }
+
+  /** Returns the report as lines for a terminal. */
+  public String toText() {
+    return ReportText.format(this);
+  }
+}

@@ -1,0 +1,117 @@
+package io.kinetra.verify.report;
+
+import java.util.HexFormat;
+import java.util.Locale;
+
+/** Formats a report for a terminal. */
+public final class ReportText {
+  private final StringBuilder text = new StringBuilder();
+
+  private ReportText() {}
+
+  /** Replaces control characters by escapes, so that an actor name cannot forge output. */
+  public static String escape(String value) {
+    StringBuilder escaped = new StringBuilder();
+    for (int i = 0; i < value.length(); i++) {
+      char character = value.charAt(i);
+      if (Character.isISOControl(character)) {
+        escaped.append("\\x").append(HexFormat.of().toHexDigits((byte) character));
+      } else {
+        escaped.append(character);
+      }
+    }
+    return escaped.toString();
+  }
+
+  static String format(Report report) {
+    ReportText result = new ReportText();
+    result.addRow("run", "%s (%s, seed %d)", report.name(), report.transport(), report.seed());
+    result.addRow(
+        "time",
+        "%.1f s measured, %.1f s wall, %.1f s CPU",
+        report.durationSeconds(),
+        report.wallSeconds(),
+        report.cpuSeconds());
+    result.addLoad(report);
+    result.addFaults(report);
+    result.addRow("trace", "%,d events, digest %s", report.eventCount(), report.traceDigest());
+    result.addVerdict(report);
+    return result.text.toString();
+  }
+
+  private void addLoad(Report report) {
+    Report.Requests requests = report.requests();
+    addRow(
+        "requests",
+        "%,d ok, %,d refused, %,d unknown; %,d messages handled",
+        requests.ok(),
+        requests.refused(),
+        requests.unknown(),
+        report.messageCount());
+    Report.Latency latency = report.latency();
+    addRow(
+        "latency",
+        "p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms",
+        latency.p50(),
+        latency.p99(),
+        latency.p999());
+    Report.Lookups lookups = report.lookups();
+    addRow(
+        "lookups",
+        "%,d owner, %,d not found, %,d unavailable",
+        lookups.owner(),
+        lookups.notFound(),
+        lookups.unavailable());
+  }
+
+  private void addFaults(Report report) {
+    addRow(
+        "worst case",
+        "detection %.2f s, failover %.2f s, convergence %.2f s",
+        report.detectionMaxSeconds(),
+        report.failoverMaxSeconds(),
+        report.convergenceMaxSeconds());
+    Report.Membership membership = report.membership();
+    addRow(
+        "membership",
+        "%,d views, %,d evictions (%,d of healthy nodes), %,d false deaths",
+        membership.viewCount(),
+        membership.evictionCount(),
+        membership.healthyEvictionCount(),
+        report.falseDeathCount());
+    Report.Actors actors = report.actors();
+    addRow(
+        "actors",
+        "%,d started, %,d suspended, %,d resumed, %,d lost, %,d overlaps",
+        actors.startedCount(),
+        actors.suspendedCount(),
+        actors.resumedCount(),
+        actors.lostTakenCount() + actors.lostUntakenCount(),
+        report.overlapCount());
+  }
+
+  private void addVerdict(Report report) {
+    for (String warning : report.warnings()) {
+      addRow("warning", "%s", warning);
+    }
+    for (Violation violation : report.violations()) {
+      addRow(
+          violation.invariant(), "at %.6f s: %s", violation.timeNanos() / 1e9, violation.message());
+    }
+    if (report.violationCount() == 0) {
+      addRow("verdict", "PASS: no violation of P2 to P5 or S1 to S4");
+    } else {
+      addRow(
+          "verdict",
+          "FAIL: %,d violations, %d listed",
+          report.violationCount(),
+          report.violations().size());
+    }
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private void addRow(String label, String format, Object... values) {
+    text.append(String.format(Locale.ROOT, "%-11s ", label));
+    text.append(escape(String.format(Locale.ROOT, format, values))).append('\n');
+  }
+}

@@ -1,0 +1,197 @@
+package io.kinetra.verify.trace;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.core.DatagramDescriber;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.transport.DatagramHeader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a record to its exported fields, in the order in which they are printed. */
+public final class EventFields {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private final Map<String, Object> fields = new LinkedHashMap<>();
+
+  private EventFields() {}
+
+  /** Returns the event as one line of JSON. */
+  public static String formatJson(TraceEvent event) {
+    try {
+      return MAPPER.writeValueAsString(describe(event));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static EventType getExportedType(TraceEvent event) {
+    boolean isTell = event.getType() == EventType.REQUEST && Records.Request.read(event).isOneWay();
+    return isTell ? EventType.TELL : event.getType();
+  }
+
+  public static Map<String, Object> describe(TraceEvent event) {
+    EventFields result = new EventFields();
+    result.put("time_ns", event.getTimeNanos()).put("type", getExportedType(event));
+    result.putNode("node", event.getNode()).putBody(event);
+    return result.fields;
+  }
+
+  private EventFields putBody(TraceEvent event) {
+    return switch (event.getType()) {
+      case PROCESS -> put("event", Records.readProcessEvent(event));
+      case FAULT -> putFault(Records.FaultMarker.read(event));
+      case MEMBER -> putMember(Records.MemberChange.read(event));
+      case VIEW -> putView(Records.ViewChange.read(event));
+      case LEASE -> putLease(Records.Lease.read(event));
+      case ACTOR -> putActor(event.getNode(), Records.ActorChange.read(event));
+      case LOOKUP -> putLookup(Records.Lookup.read(event));
+      case HANDLED -> putHandled(event.getNode(), Records.Handled.read(event));
+      case REQUEST, TELL -> putRequest(event.getNode(), Records.Request.read(event));
+      case DATAGRAM -> putDatagram(Records.Datagram.read(event));
+      case PHASE -> put("event", Records.readPhase(event));
+      case CONDITION -> putCondition(Records.Condition.read(event));
+      case PROBE -> putProbe(Records.Probe.read(event));
+      case ROUTE -> putRoute(Records.Route.read(event));
+      case GAP -> putGap(Records.Gap.read(event));
+      case NOTE, FAILURE -> put("text", Records.readNote(event));
+    };
+  }
+
+  private EventFields putFault(Records.FaultMarker fault) {
+    put("event", fault.isStart() ? "start" : "end").put("index", fault.index());
+    return put("fault_type", fault.faultType());
+  }
+
+  private EventFields putMember(Records.MemberChange change) {
+    put("member", change.member()).put("generation", change.generation());
+    put("refutation", change.refutation()).put("status", change.status());
+    return put("cause", change.cause()).putNode("reporter", change.reporter());
+  }
+
+  private EventFields putView(Records.ViewChange view) {
+    put("id", HexFormat.of().toHexDigits(view.id())).put("number", view.number());
+    put("member_count", view.memberCount());
+    put("added", selectAlternate(view.added(), 0))
+        .put("removed", selectAlternate(view.removed(), 0));
+    put("added_generations", selectAlternate(view.added(), 1));
+    return put("removed_generations", selectAlternate(view.removed(), 1));
+  }
+
+  private EventFields putLease(Records.Lease lease) {
+    return put("view", lease.viewNumber()).put("expiry_ns", lease.expiryNanos());
+  }
+
+  private EventFields putActor(int node, Records.ActorChange change) {
+    put("name", change.name().format()).putActivation(node, change.fencingToken());
+    put("generation", change.generation()).put("fencing_token", change.fencingToken());
+    return put("event", change.event()).put("reason", change.stopReason());
+  }
+
+  private EventFields putLookup(Records.Lookup lookup) {
+    put("name", WorkloadNames.format(lookup.nameId())).put("start_ns", lookup.startNanos());
+    if (lookup.result() != RequestResult.OK) {
+      return put("result", "unavailable")
+          .put("reason", lookup.refusal() == null ? "timeout" : lookup.refusal());
+    }
+    put("result", "owner").put("owner", lookup.host()).put("generation", lookup.generation());
+    return put("refutation", lookup.refutation())
+        .putActivation(lookup.host(), lookup.fencingToken());
+  }
+
+  private EventFields putHandled(int node, Records.Handled handled) {
+    put("request_id", Sequences.formatRequestId(handled.sender(), handled.sequence()));
+    putActivation(node, handled.fencingToken()).put("sender", handled.sender());
+    return put("sequence", handled.sequence()).put("counter", handled.counter());
+  }
+
+  private EventFields putRequest(int node, Records.Request request) {
+
+    put("request_id", Sequences.formatRequestId(node, request.sequence()));
+    put("name", WorkloadNames.format(request.nameId())).put("start_ns", request.startNanos());
+    put("scheduled_ns", request.scheduledNanos()).put("result", request.result());
+    if (request.result() == RequestResult.OK) {
+      putActivation(request.host(), request.fencingToken()).put("counter", request.counter());
+    }
+    return put("reason", request.refusal());
+  }
+
+  private EventFields putDatagram(Records.Datagram datagram) {
+    put("event", datagram.event()).put("channel", datagram.channel());
+    put("from", datagram.from()).put("to", datagram.to());
+    DatagramHeader header = new DatagramHeader();
+    datagram.tryReadHeader(header);
+    put("generation", header.getGeneration()).put("refutation", header.getRefutation());
+    put("size", datagram.size()).put("reason", datagram.getReason());
+    WireReader payload = datagram.payload();
+    if (payload.getRemaining() < datagram.size() || datagram.size() == 0) {
+      return put("messages", List.of()).put("is_payload_omitted", true);
+    }
+    return put(
+        "messages",
+        DatagramDescriber.describe(
+                datagram.channel(), payload.getBuffer(), payload.getPosition(), datagram.size())
+            .messages());
+  }
+
+  private EventFields putCondition(Records.Condition condition) {
+    List<Map<String, Object>> impairments = new ArrayList<>();
+    for (Impairment impairment : condition.impairments()) {
+      EventFields entry = new EventFields().put("kind", impairment.kind());
+      entry.put("from", NodeRanges.format(impairment.sources()));
+      entry.put("to", NodeRanges.format(impairment.destinations()));
+      entry.put("magnitude", toDecimal(impairment.magnitude()));
+      entry.put("burst", toDecimal(impairment.burstLength())).put("min_size", impairment.minSize());
+      impairments.add(entry.fields);
+    }
+    return put("id", condition.id()).put("impairments", impairments);
+  }
+
+  private EventFields putProbe(Records.Probe probe) {
+    return put("peer", probe.peer()).put("round_trip_ns", probe.roundTripNanos());
+  }
+
+  private EventFields putRoute(Records.Route route) {
+    return put("name", route.name().format()).put("host", route.host());
+  }
+
+  private EventFields putGap(Records.Gap gap) {
+    return put("end_ns", gap.endNanos() == Long.MAX_VALUE ? null : gap.endNanos())
+        .put("cause", gap.cause());
+  }
+
+  private EventFields putActivation(int host, long fencingToken) {
+    return put("activation", Records.formatActivation(host, fencingToken));
+  }
+
+  private EventFields putNode(String key, int node) {
+    return node == NodeAddresses.NO_NODE ? this : put(key, node);
+  }
+
+  private EventFields put(String key, @Nullable Object value) {
+    if (value != null) {
+      fields.put(key, value instanceof Enum<?> constant ? Records.formatConstant(constant) : value);
+    }
+    return this;
+  }
+
+  /** Rounds to a decimal, whose text, unlike a double's, is the same on every JDK. */
+  private static BigDecimal toDecimal(double value) {
+    return new BigDecimal(value).setScale(6, RoundingMode.HALF_EVEN);
+  }
+
+  private static int[] selectAlternate(IntArrayList values, int firstIndex) {
+    return IntStream.range(0, values.size() / 2)
+        .map(i -> values.getInt(2 * i + firstIndex))
+        .toArray();
+  }
+}
