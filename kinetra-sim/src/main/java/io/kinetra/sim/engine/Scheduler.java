@@ -22,8 +22,14 @@ public final class Scheduler implements AutoCloseable {
 
   private Scheduler(int partitionCount, long lookaheadNanos, int threadCount, long stepNanos) {
     if (partitionCount < 1 || lookaheadNanos < 1 || threadCount < 1) {
-      throw new IllegalArgumentException("partitionCount=" + partitionCount + ", lookaheadNanos="
-          + lookaheadNanos + " and threadCount=" + threadCount + " must be >= 1");
+      throw new IllegalArgumentException(
+          "partitionCount="
+              + partitionCount
+              + ", lookaheadNanos="
+              + lookaheadNanos
+              + " and threadCount="
+              + threadCount
+              + " must be >= 1");
     }
     // Threads that would not shorten the longest range of partitions only add synchronization.
     int rangeLength = (partitionCount + threadCount - 1) / threadCount;
@@ -39,7 +45,9 @@ public final class Scheduler implements AutoCloseable {
     }
   }
 
-  /** Creates a scheduler on up to {@code threadCount} threads, for partitions that share nothing. */
+  /**
+   * Creates a scheduler on up to {@code threadCount} threads, for partitions that share nothing.
+   */
   public static Scheduler createParallel(int partitionCount, long lookaheadNanos, int threadCount) {
     // Half steps let a worker begin its next step while a slower one is still in the previous step.
     long stepNanos = threadCount == 1 ? lookaheadNanos : (lookaheadNanos + 1) / 2;
@@ -60,9 +68,15 @@ public final class Scheduler implements AutoCloseable {
     return partitions[index];
   }
 
-  /** Returns the time that the last run reached. */
+  /**
+   * Returns the time that the last run reached, or in a sequential run the present event's time.
+   */
   public long getNowNanos() {
-    return nowNanos;
+    long latestNanos = nowNanos;
+    for (Partition partition : partitions) {
+      latestNanos = Math.max(latestNanos, partition.getNowNanos());
+    }
+    return latestNanos;
   }
 
   /** Returns the number of events fired so far. */

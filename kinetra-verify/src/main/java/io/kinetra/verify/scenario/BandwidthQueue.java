@@ -14,6 +14,11 @@ public final class BandwidthQueue {
     this.capacityBytes = capacityBytes;
   }
 
+  /** Returns the time at which the queue is empty unless another datagram arrives. */
+  public long getIdleAtNanos() {
+    return idleAtNanos;
+  }
+
   /** Returns the time at which the datagram has been transmitted, or {@link #DROPPED}. */
   public long enqueue(long nowNanos, int sizeBytes, long bitsPerSecond) {
     long departureNanos =

@@ -1,0 +1,34 @@
+package io.kinetra.sim;
+
+import io.kinetra.api.Application;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run a scenario. Only {@code applications} can change the trace.
+ *
+ * @param threadCount the limit on the threads that run machines
+ * @param outputDirectory where the trace is stored, or null to hash and check it only
+ * @param applications what every node runs beside the workload; with more than one thread, they
+ *     must share no mutable state between nodes
+ * @param progress receives a line of text every few seconds of wall time
+ */
+public record SimulationOptions(
+    int threadCount,
+    @Nullable Path outputDirectory,
+    List<Application> applications,
+    Consumer<String> progress) {
+  /** One thread, no stored trace, the workload alone and no progress. */
+  public static final SimulationOptions DEFAULT =
+      new SimulationOptions(1, null, List.of(), line -> {});
+
+  public SimulationOptions withThreadCount(int count) {
+    return new SimulationOptions(count, outputDirectory, applications, progress);
+  }
+
+  public SimulationOptions withOutputDirectory(Path directory) {
+    return new SimulationOptions(threadCount, directory, applications, progress);
+  }
+}

@@ -1,0 +1,94 @@
+package io.kinetra.sim;
+
+import io.kinetra.api.Application;
+import io.kinetra.core.event.CompositeEventSink;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.sim.fabric.NodeSoftware;
+import io.kinetra.sim.fabric.SimulatedNode;
+import io.kinetra.sim.fabric.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a test's applications on each process, and fails the test at the moment of a fault in them.
+ */
+final class TestSoftware implements NodeSoftware {
+  private record Invariant(String description, BooleanSupplier condition) {}
+
+  private final long seed;
+  private final EventLog events;
+  private final List<IntFunction<Application>> applications;
+  private final List<IntFunction<EventSink>> sinks;
+  private final @Nullable ClusterListener listener;
+  private final List<Invariant> invariants = new ArrayList<>();
+  private int inspectedFailureCount;
+
+  TestSoftware(long seed, ClusterBuilder builder, EventLog events) {
+    this.seed = seed;
+    this.events = events;
+    applications = List.copyOf(builder.applications);
+    sinks = List.copyOf(builder.sinks);
+    listener = builder.listener;
+  }
+
+  void addInvariant(String description, BooleanSupplier condition) {
+    invariants.add(new Invariant(description, condition));
+  }
+
+  @Override
+  public List<Application> createApplications(SimulatedProcess process) {
+    int node = process.getNode().getIndex();
+    return applications.stream()
+        .map(factory -> factory.apply(node))
+        .map(
+            application ->
+                listener == null ? application : listener.decorateApplication(node, application))
+        .toList();
+  }
+
+  @Override
+  public EventSink decorateEvents(int node, EventSink trace) {
+    List<EventSink> all = new ArrayList<>(List.of(trace, events.createSink(node)));
+    sinks.forEach(factory -> all.add(factory.apply(node)));
+    return new CompositeEventSink(all);
+  }
+
+  @Override
+  public void onLoopFailure(SimulatedNode node, RuntimeException failure) {
+    throw createFailure(node, "a loop threw " + failure, failure);
+  }
+
+  @Override
+  public void afterApplicationCode(SimulatedNode node) {
+    // The data loop contains what a callback throws, which must not hide a test's own assertion.
+    List<EventLog.ApplicationFailure> failures = events.getApplicationFailures();
+    while (inspectedFailureCount < failures.size()) {
+      EventLog.ApplicationFailure failure = failures.get(inspectedFailureCount++);
+      if (failure.failure() instanceof AssertionError cause) {
+        throw createFailure(
+            node, failure.subject() + " failed an assertion: " + cause.getMessage(), cause);
+      }
+    }
+    for (Invariant invariant : invariants) {
+      if (!invariant.condition().getAsBoolean()) {
+        throw createFailure(node, "violated invariant '" + invariant.description() + "'", null);
+      }
+    }
+  }
+
+  private AssertionError createFailure(
+      SimulatedNode node, String problem, @Nullable Throwable cause) {
+    return new AssertionError(
+        problem
+            + "; node="
+            + node.getIndex()
+            + ", time_ns="
+            + node.getNowNanos()
+            + ", seed="
+            + seed,
+        cause);
+  }
+}

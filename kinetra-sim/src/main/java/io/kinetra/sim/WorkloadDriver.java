@@ -1,0 +1,102 @@
+package io.kinetra.sim;
+
+import io.kinetra.api.Application;
+import io.kinetra.sim.fabric.NodeSoftware;
+import io.kinetra.sim.fabric.SimulatedNode;
+import io.kinetra.sim.fabric.SimulatedProcess;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.workload.Workload;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each process its workload, and takes all of them through the phases of a scenario. */
+final class WorkloadDriver implements NodeSoftware {
+  private static final long NOT_STARTED = -1;
+  private static final int MAX_PRINTED_FAILURE_COUNT = 3;
+
+  private final Scenario scenario;
+  private final SimulationOptions options;
+
+  /** The workload of each node's latest process; only that node's thread writes an element. */
+  private final @Nullable Workload[] workloads;
+
+  private final AtomicInteger registeringCount = new AtomicInteger();
+  private final AtomicInteger failureCount = new AtomicInteger();
+  private long loadStartNanos = NOT_STARTED;
+
+  WorkloadDriver(Scenario scenario, SimulationOptions options) {
+    this.scenario = scenario;
+    this.options = options;
+    workloads = new Workload[scenario.cluster().nodeCount()];
+  }
+
+  @Override
+  public List<Application> createApplications(SimulatedProcess process) {
+    int node = process.getNode().getIndex();
+    Workload workload =
+        new Workload(scenario, node, process.getNode().getStartCount() - 1, process.getDataTrace());
+    workloads[node] = workload;
+    if (loadStartNanos != NOT_STARTED) {
+      startLoad(process);
+    }
+    List<Application> all = new ArrayList<>(options.applications());
+    all.add(workload);
+    return all;
+  }
+
+  @Override
+  public void onLoopFailure(SimulatedNode node, RuntimeException failure) {
+    if (failureCount.incrementAndGet() <= MAX_PRINTED_FAILURE_COUNT) {
+      StringWriter stackTrace = new StringWriter();
+      failure.printStackTrace(new PrintWriter(stackTrace));
+      options
+          .progress()
+          .accept(
+              "node="
+                  + node.getIndex()
+                  + " failed at time_ns="
+                  + node.getNowNanos()
+                  + ": "
+                  + stackTrace);
+    }
+  }
+
+  void registerNames(List<SimulatedProcess> processes) {
+    registeringCount.set(processes.size());
+    for (SimulatedProcess process : processes) {
+      process.execute(
+          system -> getWorkload(process).registerNames(system, registeringCount::decrementAndGet));
+    }
+  }
+
+  /** Returns the number of nodes that have not registered all their names. */
+  int getRegisteringCount() {
+    return registeringCount.get();
+  }
+
+  /** Starts the load on {@code processes}, and on every process that starts later. */
+  void startLoad(List<SimulatedProcess> processes, long startNanos) {
+    loadStartNanos = startNanos;
+    processes.forEach(this::startLoad);
+  }
+
+  /** Returns whether no running process waits for the end of a request. */
+  boolean isDrained(List<SimulatedProcess> processes) {
+    return processes.stream()
+        .allMatch(process -> process.isPaused() || getWorkload(process).getPendingCount() == 0);
+  }
+
+  private void startLoad(SimulatedProcess process) {
+    long originNanos = process.getClock().toLocalNanos(loadStartNanos);
+    process.execute(system -> getWorkload(process).start(system, originNanos));
+  }
+
+  private Workload getWorkload(SimulatedProcess process) {
+    return Objects.requireNonNull(workloads[process.getNode().getIndex()]);
+  }
+}

@@ -1,0 +1,36 @@
+package io.kinetra.sim.fabric;
+
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.verify.scenario.DiskState;
+
+/** A node's data directory: its latest hint, and one earlier hint chosen uniformly. */
+final class Disk {
+  private static final byte[] NO_HINT = new byte[0];
+
+  private final SeededRandom random;
+  private byte[] hint = NO_HINT;
+  private byte[] staleHint = NO_HINT;
+  private int replacedCount;
+
+  Disk(SeededRandom random) {
+    this.random = random;
+  }
+
+  void storeHint(byte[] newHint) {
+    if (hint.length > 0 && random.nextInt(++replacedCount) == 0) {
+      staleHint = hint;
+    }
+    hint = newHint;
+  }
+
+  /** Puts the directory into {@code state} and returns the hint that a new process reads. */
+  byte[] restore(DiskState state) {
+    hint =
+        switch (state) {
+          case INTACT -> hint;
+          case EMPTY -> NO_HINT;
+          case STALE -> staleHint.length > 0 ? staleHint : hint;
+        };
+    return hint;
+  }
+}

@@ -1,0 +1,69 @@
+package io.kinetra.sim.fabric;
+
+import io.kinetra.core.DataLoop;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.random.SeededRandom;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The effect threads of one process. A handler runs after a random delay, and its result returns
+ * after another. A pause holds the handler back, so a write can reach a store long after its actor
+ * was replaced; a crash does not, because the request may already be on its way.
+ */
+final class EffectExecutor {
+  private static final long MIN_DELAY_NANOS = 250_000;
+  private static final long MEAN_EXTRA_DELAY_NANOS = 750_000;
+
+  private final SimulatedNode node;
+  private final ApplicationCatalog catalog;
+  private final LoopDriver<DataLoop> dataLoop;
+  private final SeededRandom random;
+  private final List<Runnable> heldHandlers = new ArrayList<>();
+  private boolean isPaused;
+
+  EffectExecutor(
+      SimulatedNode node,
+      ApplicationCatalog catalog,
+      LoopDriver<DataLoop> dataLoop,
+      SeededRandom random) {
+    this.node = node;
+    this.catalog = catalog;
+    this.dataLoop = dataLoop;
+    this.random = random;
+  }
+
+  void startEffect(long effectId, String effectName, byte[] input) {
+    runAfterDelay(() -> runHandler(effectId, effectName, input));
+  }
+
+  void pause() {
+    isPaused = true;
+  }
+
+  void resume() {
+    isPaused = false;
+    heldHandlers.forEach(this::runAfterDelay);
+    heldHandlers.clear();
+  }
+
+  private void runHandler(long effectId, String effectName, byte[] input) {
+    if (isPaused) {
+      heldHandlers.add(() -> runHandler(effectId, effectName, input));
+      return;
+    }
+    EffectResult result = catalog.executeEffect(effectName, input);
+    node.afterApplicationCode();
+    runAfterDelay(
+        () ->
+            dataLoop.submit(
+                node.getNowNanos(),
+                (loop, localNanos) -> loop.handleEffectResult(localNanos, effectId, result)));
+  }
+
+  private void runAfterDelay(Runnable task) {
+    long delayNanos = MIN_DELAY_NANOS + (long) (random.nextExponential() * MEAN_EXTRA_DELAY_NANOS);
+    node.schedule(node.getNowNanos() + delayNanos, task);
+  }
+}

@@ -1,0 +1,211 @@
+package io.kinetra.sim.fabric;
+
+import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.sim.engine.Scheduler;
+import io.kinetra.verify.scenario.BandwidthQueue;
+import io.kinetra.verify.scenario.DiskState;
+import io.kinetra.verify.scenario.FaultTimeline;
+import io.kinetra.verify.scenario.NetworkSpec;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.TraceWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The machines and nodes of one run. Its public methods are called between scheduler runs. */
+public final class Fabric {
+  private static final long MIN_LATENCY_NANOS = 1_000;
+
+  /** Processes start within this period, so that their timers are not in phase. */
+  private static final long START_SPREAD_NANOS = 100_000_000;
+
+  private static final int MAX_DESCRIBED_COUNT = 8;
+
+  private final Scenario scenario;
+  private final NodeSoftware software;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Socket[] controlSockets;
+  private final Socket[] dataSockets;
+  private final int[] machinesByNode;
+  private final List<Long> seeds;
+  private final NodeAddresses addresses;
+
+  /**
+   * Creates the machines of {@code scenario}, with no process running.
+   *
+   * @param scheduler has one partition for each machine
+   * @param traces returns the trace stream of a machine
+   */
+  public Fabric(
+      Scenario scenario,
+      Scheduler scheduler,
+      IntFunction<TraceWriter> traces,
+      NodeSoftware software) {
+    this.scenario = scenario;
+    this.software = software;
+    int nodeCount = scenario.cluster().nodeCount();
+    machinesByNode = IntStream.range(0, nodeCount).map(scenario.cluster()::getMachine).toArray();
+    seeds = IntStream.range(0, nodeCount).mapToObj(FabricAddresses::getAddress).toList();
+    addresses = new NodeAddresses(seeds.stream().mapToLong(Long::longValue).toArray());
+    controlSockets = new Socket[nodeCount];
+    dataSockets = new Socket[nodeCount];
+    long queueBytes = scenario.network().queueBytes();
+    List<Machine> machines =
+        IntStream.range(0, scenario.cluster().machineCount())
+            .mapToObj(
+                index ->
+                    new Machine(
+                        index,
+                        scheduler.getPartition(index),
+                        traces.apply(index),
+                        new BandwidthQueue(queueBytes),
+                        new BandwidthQueue(queueBytes)))
+            .toList();
+    for (int index = 0; index < nodeCount; index++) {
+      Machine machine = machines.get(machinesByNode[index]);
+      SimulatedNode node = new SimulatedNode(this, machine, index);
+      nodes.add(node);
+      controlSockets[index] = new Socket(this, node, machine, index, Channel.CONTROL);
+      dataSockets[index] = new Socket(this, node, machine, index, Channel.DATA);
+    }
+  }
+
+  /** Returns the least time that any datagram takes, which is the scheduler's lookahead. */
+  public static long getLookaheadNanos(NetworkSpec network) {
+    return Math.max(MIN_LATENCY_NANOS, network.latencyNanos());
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public NodeAddresses getAddresses() {
+    return addresses;
+  }
+
+  /** Schedules the first process of each of the first {@code count} nodes; returns when all run. */
+  public long scheduleStarts(int count) {
+    for (SimulatedNode node : nodes.subList(0, count)) {
+      long startNanos =
+          RandomStream.START_TIME
+              .createRandom(scenario.seed(), node.getIndex())
+              .nextLong(START_SPREAD_NANOS);
+      node.schedule(startNanos, () -> node.start(DiskState.EMPTY));
+    }
+    return START_SPREAD_NANOS;
+  }
+
+  /**
+   * Replaces the network faults by those of {@code timeline}, whose time 0 is {@code originNanos}.
+   */
+  public void setNetworkFaults(FaultTimeline timeline, long originNanos) {
+    for (int index = 0; index < nodes.size(); index++) {
+      controlSockets[index].setNetworkFaults(timeline, originNanos);
+      dataSockets[index].setNetworkFaults(timeline, originNanos);
+    }
+  }
+
+  /**
+   * Returns whether every process is leased in one settled view that holds exactly these processes,
+   * with no eviction's fence still ahead. Every name can then be served.
+   */
+  public boolean isConverged() {
+    List<SimulatedProcess> processes = getProcesses();
+    if (processes.isEmpty()) {
+      return false;
+    }
+    long viewId = processes.get(0).getClusterState().view().getId();
+    for (SimulatedProcess process : processes) {
+      ClusterState state = process.getClusterState();
+      if (!process.isLeased()
+          || state.view().getId() != viewId
+          || state.view().getMemberCount() != processes.size()
+          || state.settledViewNumber() != state.view().getNumber()
+          || process.getClock().toRunNanos(state.fenceNanos()) > process.getNode().getNowNanos()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Groups the processes by their view and lease, to explain why a cluster has not converged. */
+  public String describeProcesses() {
+    Map<String, List<Integer>> nodesByState = new TreeMap<>();
+    for (SimulatedProcess process : getProcesses()) {
+      ClusterState state = process.getClusterState();
+      String text =
+          "view="
+              + state.view().getNumber()
+              + " members="
+              + state.view().getMemberCount()
+              + " settled="
+              + state.settledViewNumber()
+              + " member="
+              + state.isMember()
+              + " leased="
+              + process.isLeased()
+              + (process.isPaused() ? " paused" : "");
+      nodesByState
+          .computeIfAbsent(text, unused -> new ArrayList<>())
+          .add(process.getNode().getIndex());
+    }
+    return nodesByState.entrySet().stream()
+        .limit(MAX_DESCRIBED_COUNT)
+        .map(
+            entry ->
+                entry.getValue().size()
+                    + " nodes "
+                    + entry.getValue().stream().limit(MAX_DESCRIBED_COUNT).toList()
+                    + " have "
+                    + entry.getKey())
+        .collect(Collectors.joining("; "));
+  }
+
+  /** Returns the running and paused processes in node order. */
+  public List<SimulatedProcess> getProcesses() {
+    List<SimulatedProcess> processes = new ArrayList<>();
+    for (SimulatedNode node : nodes) {
+      SimulatedProcess process = node.getProcess();
+      if (process != null) {
+        processes.add(process);
+      }
+    }
+    return processes;
+  }
+
+  /** Returns the virtual CPU time that all processes have spent. */
+  public long getCpuNanos() {
+    return nodes.stream().mapToLong(SimulatedNode::getCpuNanos).sum();
+  }
+
+  Scenario getScenario() {
+    return scenario;
+  }
+
+  NodeSoftware getSoftware() {
+    return software;
+  }
+
+  List<Long> getSeeds() {
+    return seeds;
+  }
+
+  int getNodeCount() {
+    return machinesByNode.length;
+  }
+
+  int getMachineIndex(int node) {
+    return machinesByNode[node];
+  }
+
+  Socket getSocket(int node, Channel channel) {
+    return channel == Channel.CONTROL ? controlSockets[node] : dataSockets[node];
+  }
+}

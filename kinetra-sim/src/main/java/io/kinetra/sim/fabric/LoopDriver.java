@@ -1,0 +1,226 @@
+package io.kinetra.sim.fabric;
+
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.Transport;
+import io.kinetra.sim.engine.Partition;
+import io.kinetra.verify.trace.DropReason;
+import io.kinetra.verify.trace.TraceWriter;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread of one loop. A pass handles the queued inputs, then the waiting datagrams, then polls.
+ * All of it happens at one instant, after which the loop is busy for the CPU time that the pass
+ * cost. Whatever arrives meanwhile waits, so batches grow with the load, as on a real node.
+ */
+final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
+  /** A call into the loop. */
+  @FunctionalInterface
+  interface Input<L> {
+    void deliver(L loop, long localNanos);
+  }
+
+  private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
+
+  /** What the kernel charges a buffer for each datagram beyond its payload. */
+  private static final int BUFFER_OVERHEAD_BYTES = 768;
+
+  /** The datagrams that a data loop handles between two polls, except after a pause. */
+  private static final int DATA_BATCH_SIZE = 256;
+
+  private final SimulatedNode node;
+  private final Socket socket;
+  private final Channel channel;
+  private final Partition partition;
+  private final TraceWriter trace;
+  private final ProcessClock clock;
+  private final ArrayDeque<Input<L>> priorityInputs = new ArrayDeque<>(4);
+  private final ArrayDeque<Input<L>> inputs = new ArrayDeque<>(4);
+  private final ArrayDeque<Datagram> receiveBuffer = new ArrayDeque<>(4);
+  private @Nullable L loop;
+  private int bufferedBytes;
+  private long busyUntilNanos;
+  private long totalCpuNanos;
+  private boolean isRunnable = true;
+  private boolean isResuming;
+
+  LoopDriver(SimulatedNode node, Socket socket, ProcessClock clock) {
+    super(node);
+    this.node = node;
+    this.socket = socket;
+    this.clock = clock;
+    channel = socket.getChannel();
+    partition = node.getMachine().partition();
+    trace = node.getMachine().trace();
+  }
+
+  void start(L newLoop) {
+    loop = newLoop;
+    socket.bind(this);
+    wakeAt(partition.getNowNanos());
+  }
+
+  L getLoop() {
+    return Objects.requireNonNull(loop);
+  }
+
+  long getTotalCpuNanos() {
+    return totalCpuNanos;
+  }
+
+  /** Returns the time that the present pass has reached. */
+  long getProgressNanos() {
+    return Math.max(busyUntilNanos, partition.getNowNanos());
+  }
+
+  /** Queues {@code input} and wakes the loop no later than {@code timeNanos}. */
+  void submit(long timeNanos, Input<L> input) {
+    inputs.add(input);
+    wakeAt(timeNanos);
+  }
+
+  /** Queues {@code input} ahead of all that {@link #submit} has queued. */
+  void submitWithPriority(long timeNanos, Input<L> input) {
+    priorityInputs.add(input);
+    wakeAt(timeNanos);
+  }
+
+  /** Returns false if the receive buffer is full. */
+  boolean offerDatagram(long nowNanos, Datagram datagram) {
+    if (isRunnable && nowNanos >= busyUntilNanos && receiveBuffer.isEmpty()) {
+      runPass(nowNanos, datagram);
+      return true;
+    }
+    if (bufferedBytes + getBufferSize(datagram) > RECEIVE_BUFFER_BYTES) {
+      return false;
+    }
+    bufferedBytes += getBufferSize(datagram);
+    receiveBuffer.add(datagram);
+    wakeAt(nowNanos);
+    return true;
+  }
+
+  void pause() {
+    isRunnable = false;
+    partition.cancel(this);
+  }
+
+  void resume() {
+    isRunnable = true;
+    isResuming = true;
+    wakeAt(partition.getNowNanos());
+  }
+
+  void stop() {
+    pause();
+    socket.bind(null);
+    for (Datagram datagram : receiveBuffer) {
+      socket.recordDrop(partition.getNowNanos(), datagram, DropReason.NO_PROCESS);
+    }
+    receiveBuffer.clear();
+  }
+
+  /** Makes the loop run a pass at {@code timeNanos}, or when it is next idle. */
+  void wakeAt(long timeNanos) {
+    long wakeNanos = Math.max(timeNanos, busyUntilNanos);
+    if (isRunnable && wakeNanos < getScheduledNanos()) {
+      partition.schedule(this, wakeNanos);
+    }
+  }
+
+  void block(long durationNanos) {
+    busyUntilNanos = getProgressNanos() + durationNanos;
+    partition.cancel(this);
+    wakeAt(busyUntilNanos);
+  }
+
+  void chargeCpu(long costNanos) {
+    long scaledNanos = Math.max(1, (long) (costNanos * node.getCpuFactor()));
+    busyUntilNanos = getProgressNanos() + scaledNanos;
+    totalCpuNanos += scaledNanos;
+  }
+
+  @Override
+  public void send(long destination, byte[] buffer, int offset, int length) {
+    chargeCpu(CpuCosts.SEND_NANOS + length * CpuCosts.BYTE_NANOS);
+    socket.send(partition.getNowNanos(), busyUntilNanos, destination, buffer, offset, length);
+  }
+
+  @Override
+  protected void fire(long nowNanos) {
+    runPass(nowNanos, null);
+  }
+
+  private void runPass(long nowNanos, @Nullable Datagram arrival) {
+    L target = getLoop();
+    long localNanos = clock.read(nowNanos);
+    chargeCpu(CpuCosts.PASS_NANOS);
+    try {
+      deliverInputs(target, localNanos, priorityInputs);
+      deliverInputs(target, localNanos, inputs);
+      if (arrival != null) {
+        deliver(target, nowNanos, localNanos, arrival);
+      } else {
+        deliverBuffered(target, nowNanos, localNanos);
+      }
+      target.poll(localNanos);
+      boolean hasBacklog = !inputs.isEmpty() || !receiveBuffer.isEmpty();
+      scheduleNextPass(hasBacklog ? nowNanos : clock.toRunNanos(target.getNextDeadlineNanos()));
+    } catch (RuntimeException e) {
+      node.failProcess(e);
+    }
+    if (channel == Channel.DATA) {
+      node.afterApplicationCode();
+    }
+  }
+
+  private void deliverInputs(L target, long localNanos, ArrayDeque<Input<L>> queue) {
+    for (int count = queue.size(); count > 0; count--) {
+      chargeCpu(CpuCosts.INPUT_NANOS);
+      queue.remove().deliver(target, localNanos);
+    }
+  }
+
+  private void deliverBuffered(L target, long nowNanos, long localNanos) {
+    int count = receiveBuffer.size();
+    if (channel == Channel.DATA && !isResuming) {
+      count = Math.min(count, DATA_BATCH_SIZE);
+    }
+    isResuming = false;
+    for (; count > 0; count--) {
+      Datagram datagram = receiveBuffer.remove();
+      bufferedBytes -= getBufferSize(datagram);
+      deliver(target, nowNanos, localNanos, datagram);
+    }
+  }
+
+  private void deliver(L target, long nowNanos, long localNanos, Datagram datagram) {
+    byte[] bytes = datagram.bytes;
+    int from = datagram.sourceNode;
+    int to = node.getIndex();
+    chargeCpu(CpuCosts.RECEIVE_NANOS + bytes.length * CpuCosts.BYTE_NANOS);
+    if (datagram.isCorrupted) {
+      trace.recordRejected(
+          nowNanos, RejectReason.UNAUTHENTICATED, channel, from, to, bytes, 0, bytes.length);
+    } else {
+      trace.recordDelivered(nowNanos, channel, from, to, bytes, 0, bytes.length);
+      target.handleDatagram(localNanos, FabricAddresses.getAddress(from), bytes, 0, bytes.length);
+    }
+  }
+
+  private void scheduleNextPass(long deadlineNanos) {
+    long wakeNanos = Math.max(deadlineNanos, busyUntilNanos);
+    if (wakeNanos == Long.MAX_VALUE) {
+      partition.cancel(this);
+    } else if (wakeNanos != getScheduledNanos()) {
+      partition.schedule(this, wakeNanos);
+    }
+  }
+
+  private static int getBufferSize(Datagram datagram) {
+    return datagram.bytes.length + BUFFER_OVERHEAD_BYTES;
+  }
+}

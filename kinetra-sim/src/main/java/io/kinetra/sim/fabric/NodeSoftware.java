@@ -1,0 +1,26 @@
+package io.kinetra.sim.fabric;
+
+import io.kinetra.api.Application;
+import io.kinetra.core.event.EventSink;
+import java.util.List;
+
+/**
+ * What the fabric runs on each new process. It is called on the thread of the process's machine.
+ */
+public interface NodeSoftware {
+  /** Returns the applications of {@code process}, whose loops do not exist yet. */
+  List<Application> createApplications(SimulatedProcess process);
+
+  /** Receives the exception that has ended the process of {@code node}. */
+  void onLoopFailure(SimulatedNode node, RuntimeException failure);
+
+  /**
+   * Runs after each pass of the data loop of {@code node}, and after each of its effect handlers.
+   */
+  default void afterApplicationCode(SimulatedNode node) {}
+
+  /** Returns the sink of one loop of {@code node}; it must pass all events on to {@code trace}. */
+  default EventSink decorateEvents(int node, EventSink trace) {
+    return trace;
+  }
+}

@@ -1,0 +1,199 @@
+package io.kinetra.sim.fabric;
+
+import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.verify.scenario.DiskState;
+import io.kinetra.verify.scenario.TimelineEvent;
+import io.kinetra.verify.trace.ProcessEvent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One address with its disk and oscillator, on which processes run one after another. A step that
+ * does not apply, such as the pause of a crashed node, is ignored.
+ */
+public final class SimulatedNode {
+  /** The error of a healthy oscillator. */
+  private static final int MAX_NATURAL_DRIFT_PPM = 50;
+
+  /** Clock origins lie up to 13 days apart, so a node that compares two clocks fails at once. */
+  private static final long MAX_CLOCK_ORIGIN_NANOS = 1L << 50;
+
+  private final Fabric fabric;
+  private final Machine machine;
+  private final int index;
+  private final Disk disk;
+  private final SeededRandom clockRandom;
+  private final SeededRandom processRandom;
+  private final int naturalDriftPpm;
+  private @Nullable SimulatedProcess process;
+  private @Nullable DiskState pendingRestart;
+  private int driftPpm;
+  private double cpuFactor = 1;
+  private long eventCounter;
+  private long endedCpuNanos;
+  private int startCount;
+
+  SimulatedNode(Fabric fabric, Machine machine, int index) {
+    this.fabric = fabric;
+    this.machine = machine;
+    this.index = index;
+    long runSeed = fabric.getScenario().seed();
+    disk = new Disk(RandomStream.DISK.createRandom(runSeed, index));
+    clockRandom = RandomStream.CLOCK.createRandom(runSeed, index);
+    processRandom = RandomStream.PROCESS.createRandom(runSeed, index);
+    naturalDriftPpm = clockRandom.nextInt(2 * MAX_NATURAL_DRIFT_PPM + 1) - MAX_NATURAL_DRIFT_PPM;
+    driftPpm = naturalDriftPpm;
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  /** Returns the running or paused process, or null. */
+  public @Nullable SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Returns the number of processes started here, the present one included. */
+  public int getStartCount() {
+    return startCount;
+  }
+
+  public long getNowNanos() {
+    return machine.partition().getNowNanos();
+  }
+
+  /** Runs {@code task} at run time {@code timeNanos}, whatever the state of the process. */
+  public void schedule(long timeNanos, Runnable task) {
+    LocalEvent event =
+        new LocalEvent(this) {
+          @Override
+          protected void fire(long nowNanos) {
+            task.run();
+          }
+        };
+    machine.partition().schedule(event, timeNanos);
+  }
+
+  /** Performs one step of a fault timeline now. No loop reads a wall clock, so none is modelled. */
+  public void perform(TimelineEvent.OnNode step) {
+    if (step instanceof TimelineEvent.Pause) {
+      pause();
+    } else if (step instanceof TimelineEvent.Resume) {
+      resume();
+    } else if (step instanceof TimelineEvent.Crash) {
+      pendingRestart = null;
+      endProcess(ProcessEvent.CRASH);
+    } else if (step instanceof TimelineEvent.Leave && process != null) {
+      process.sendCommand(new ControlCommand.Drain());
+    } else if (step instanceof TimelineEvent.Restart restart) {
+      start(restart.disk());
+    } else if (step instanceof TimelineEvent.SetCpuFactor slow) {
+      cpuFactor = slow.factor();
+    } else if (step instanceof TimelineEvent.SetClockDrift drift) {
+      setClockDrift(drift.driftPpm());
+    }
+  }
+
+  /** Starts a process now, or as soon as the present one has left. */
+  void start(DiskState diskState) {
+    if (process != null) {
+      pendingRestart = diskState;
+      return;
+    }
+    pendingRestart = null;
+    startCount++;
+    recordProcess(ProcessEvent.START);
+    long originNanos = 1 + clockRandom.nextLong(MAX_CLOCK_ORIGIN_NANOS);
+    NodeIdentity identity =
+        new NodeIdentity(
+            FabricAddresses.getAddress(index),
+            machine.index() + 1,
+            fabric.getSeeds(),
+            true,
+            processRandom.nextLong());
+    process =
+        new SimulatedProcess(fabric, this, new ProcessClock(getNowNanos(), originNanos, driftPpm));
+    process.start(
+        identity, fabric.getScenario().config(), disk.restore(diskState), fabric.getSoftware());
+  }
+
+  void completeLeave(SimulatedProcess leaver) {
+    if (process == leaver) {
+      endProcess(ProcessEvent.STOP);
+      if (pendingRestart != null) {
+        start(pendingRestart);
+      }
+    }
+  }
+
+  /** Ends the process as an exception from a loop would end a real one, and reports it. */
+  void failProcess(RuntimeException failure) {
+    // An exception's message can differ between JDKs, so only its class enters the trace.
+    machine
+        .trace()
+        .recordFailure(getNowNanos(), index, "a loop threw " + failure.getClass().getName());
+    endProcess(ProcessEvent.CRASH);
+    fabric.getSoftware().onLoopFailure(this, failure);
+  }
+
+  void afterApplicationCode() {
+    fabric.getSoftware().afterApplicationCode(this);
+  }
+
+  Machine getMachine() {
+    return machine;
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  double getCpuFactor() {
+    return cpuFactor;
+  }
+
+  long getCpuNanos() {
+    return endedCpuNanos + (process == null ? 0 : process.getCpuNanos());
+  }
+
+  long takeEventCounter() {
+    return eventCounter++;
+  }
+
+  private void pause() {
+    if (process != null && !process.isPaused()) {
+      recordProcess(ProcessEvent.PAUSE);
+      process.pause();
+    }
+  }
+
+  private void resume() {
+    if (process != null && process.isPaused()) {
+      recordProcess(ProcessEvent.RESUME);
+      process.resume();
+    }
+  }
+
+  private void endProcess(ProcessEvent event) {
+    if (process != null) {
+      process.stop();
+      endedCpuNanos += process.getCpuNanos();
+      process = null;
+      recordProcess(event);
+    }
+  }
+
+  /** An injected drift is the clock's whole error, so a scenario can test a bound exactly. */
+  private void setClockDrift(int injectedPpm) {
+    driftPpm = injectedPpm == 0 ? naturalDriftPpm : injectedPpm;
+    if (process != null) {
+      process.setClockDrift(driftPpm);
+    }
+  }
+
+  private void recordProcess(ProcessEvent event) {
+    machine.trace().recordProcess(getNowNanos(), index, event);
+  }
+}

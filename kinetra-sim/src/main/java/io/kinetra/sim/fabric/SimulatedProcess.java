@@ -1,0 +1,201 @@
+package io.kinetra.sim.fabric;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.core.ControlLoop;
+import io.kinetra.core.DataLoop;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.cluster.ControlOutput;
+import io.kinetra.core.cluster.ControlStatus;
+import io.kinetra.core.cluster.DataOutput;
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.verify.trace.NodeTrace;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a node's program, from its start to its crash or stop: two loops and one clock. */
+public final class SimulatedProcess {
+  private final SimulatedNode node;
+  private final ProcessClock clock;
+  private final LoopDriver<ControlLoop> control;
+  private final LoopDriver<DataLoop> data;
+  private final NodeTrace controlTrace;
+  private final NodeTrace dataTrace;
+  private @Nullable EffectExecutor effects;
+  private ClusterState state = ClusterState.INITIAL;
+  private boolean isPaused;
+
+  SimulatedProcess(Fabric fabric, SimulatedNode node, ProcessClock clock) {
+    this.node = node;
+    this.clock = clock;
+    int index = node.getIndex();
+    control = new LoopDriver<>(node, fabric.getSocket(index, Channel.CONTROL), clock);
+    data = new LoopDriver<>(node, fabric.getSocket(index, Channel.DATA), clock);
+    controlTrace =
+        new NodeTrace(
+            node.getMachine().trace(),
+            index,
+            Channel.CONTROL,
+            fabric.getAddresses(),
+            clock::toRunNanos);
+    dataTrace =
+        new NodeTrace(
+            node.getMachine().trace(),
+            index,
+            Channel.DATA,
+            fabric.getAddresses(),
+            clock::toRunNanos);
+  }
+
+  public SimulatedNode getNode() {
+    return node;
+  }
+
+  public ProcessClock getClock() {
+    return clock;
+  }
+
+  /** Returns the data loop's trace, to which a workload adds its events. */
+  public NodeTrace getDataTrace() {
+    return dataTrace;
+  }
+
+  /** Returns the data loop, for inspection only. */
+  public DataLoop getDataLoop() {
+    return data.getLoop();
+  }
+
+  /** Returns the snapshot that the control loop published last. */
+  public ClusterState getClusterState() {
+    return state;
+  }
+
+  public ControlStatus getControlStatus() {
+    return control.getLoop().getStatus(clock.toLocalNanos(node.getNowNanos()));
+  }
+
+  public boolean isLeased() {
+    return state.isLeased(clock.toLocalNanos(node.getNowNanos()));
+  }
+
+  public boolean isPaused() {
+    return isPaused;
+  }
+
+  /** Runs {@code task} in the data loop's next pass. */
+  public void execute(Consumer<ActorSystem> task) {
+    data.submit(node.getNowNanos(), (loop, localNanos) -> loop.execute(localNanos, task));
+  }
+
+  /** Passes {@code command} to the control loop's next pass. */
+  public void sendCommand(ControlCommand command) {
+    submitCommand(node.getNowNanos(), command);
+  }
+
+  /** Blocks only the data loop, as an actor that does not return would. */
+  public void blockDataLoop(long durationNanos) {
+    data.block(durationNanos);
+  }
+
+  void start(NodeIdentity identity, Config config, byte[] hint, NodeSoftware software) {
+    long localNanos = clock.read(node.getNowNanos());
+    ApplicationCatalog catalog = ApplicationCatalog.of(software.createApplications(this));
+    EffectExecutor executor =
+        new EffectExecutor(
+            node, catalog, data, RandomStream.EFFECT.createRandom(identity.randomSeed(), 0));
+    effects = executor;
+    Outputs outputs = new Outputs(executor);
+    EventSink controlEvents = software.decorateEvents(node.getIndex(), controlTrace);
+    EventSink dataEvents = software.decorateEvents(node.getIndex(), dataTrace);
+    control.start(
+        new ControlLoop(identity, config, hint, control, outputs, controlEvents, localNanos));
+    data.start(new DataLoop(identity, config, catalog, data, outputs, dataEvents, localNanos));
+  }
+
+  void pause() {
+    isPaused = true;
+    control.pause();
+    data.pause();
+    if (effects != null) {
+      effects.pause();
+    }
+  }
+
+  void resume() {
+    isPaused = false;
+    control.resume();
+    data.resume();
+    if (effects != null) {
+      effects.resume();
+    }
+  }
+
+  void stop() {
+    control.stop();
+    data.stop();
+  }
+
+  void setClockDrift(int driftPpm) {
+    long nowNanos = node.getNowNanos();
+    clock.setDrift(nowNanos, driftPpm);
+    // The pending deadlines were converted at the old rate.
+    control.wakeAt(nowNanos);
+    data.wakeAt(nowNanos);
+  }
+
+  long getCpuNanos() {
+    return control.getTotalCpuNanos() + data.getTotalCpuNanos();
+  }
+
+  private void submitCommand(long timeNanos, ControlCommand command) {
+    control.submit(timeNanos, (loop, localNanos) -> loop.handleCommand(localNanos, command));
+  }
+
+  /** Carries each loop's effects to the other loop, the disk and the effect threads. */
+  private final class Outputs implements ControlOutput, DataOutput {
+    private final EffectExecutor executor;
+
+    Outputs(EffectExecutor executor) {
+      this.executor = executor;
+    }
+
+    @Override
+    public void publish(ClusterState next) {
+      boolean isNewView = next.view().getId() != state.view().getId();
+      long viewCostNanos =
+          isNewView ? next.view().getMemberCount() * CpuCosts.VIEW_MEMBER_NANOS : 0;
+      state = next;
+      control.chargeCpu(viewCostNanos);
+      data.submitWithPriority(
+          control.getProgressNanos(),
+          (loop, localNanos) -> {
+            data.chargeCpu(viewCostNanos);
+            loop.handleClusterState(localNanos, next);
+          });
+    }
+
+    @Override
+    public void storeHint(byte[] hint) {
+      node.getDisk().storeHint(hint);
+    }
+
+    @Override
+    public void onLeft() {
+      node.schedule(control.getProgressNanos(), () -> node.completeLeave(SimulatedProcess.this));
+    }
+
+    @Override
+    public void sendCommand(ControlCommand command) {
+      submitCommand(data.getProgressNanos(), command);
+    }
+
+    @Override
+    public void startEffect(long effectId, String effectName, byte[] input) {
+      executor.startEffect(effectId, effectName, input);
+    }
+  }
+}
