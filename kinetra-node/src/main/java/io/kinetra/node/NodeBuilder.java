@@ -9,6 +9,9 @@ import io.kinetra.core.transport.Transport;
 import io.kinetra.node.admin.AdminHandler;
 import io.kinetra.node.loop.ChannelHooks;
 import io.kinetra.node.loop.LoopObserver;
+import io.kinetra.node.loop.ObserverPair;
+import io.kinetra.node.recording.Recorder;
+import io.kinetra.node.recording.RecordingConfig;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
 import java.io.IOException;
@@ -32,6 +35,8 @@ public final class NodeBuilder {
   KeyRing keyRing = KeyRing.LOOPBACK;
   @Nullable Path keyFile;
   @Nullable Path dataDirectory;
+  @Nullable Path recordingDirectory;
+  LongSupplier wallClock = System::currentTimeMillis;
   String machine = "";
   String zone = "";
   Config config = Config.DEFAULT;
@@ -102,6 +107,21 @@ public final class NodeBuilder {
   }
 
   /**
+   * Sets where the node keeps its recordings. The default is {@code recordings} in the data
+   * directory, and a node with neither directory records nothing.
+   */
+  public NodeBuilder recordingDirectory(Path directory) {
+    recordingDirectory = directory;
+    return this;
+  }
+
+  /** Replaces the source of Unix milliseconds, which only labels the recordings. */
+  public NodeBuilder wallClock(LongSupplier epochMillis) {
+    wallClock = epochMillis;
+    return this;
+  }
+
+  /**
    * Sets the label shared by nodes that fail together; the default is the advertised IP address.
    */
   public NodeBuilder machine(String label) {
@@ -139,9 +159,9 @@ public final class NodeBuilder {
     return this;
   }
 
-  /** Sets the observer of one loop's inputs and outputs. */
-  public NodeBuilder observer(Channel channel, LoopObserver observer) {
-    observers.put(channel, observer);
+  /** Adds an observer of one loop's inputs and outputs. */
+  public NodeBuilder addObserver(Channel channel, LoopObserver observer) {
+    observers.merge(channel, observer, ObserverPair::new);
     return this;
   }
 
@@ -172,6 +192,17 @@ public final class NodeBuilder {
    */
   public KinetraNode start() throws IOException {
     return new KinetraNode(NodeRuntime.start(this, NodeSettings.resolve(this)));
+  }
+
+  /** Returns the node's recorder, or null if it has nowhere to write or is switched off. */
+  @Nullable Recorder createRecorder() {
+    Path directory =
+        recordingDirectory != null || dataDirectory == null
+            ? recordingDirectory
+            : dataDirectory.resolve("recordings");
+    return directory == null || !config.get(RecordingConfig.ENABLED)
+        ? null
+        : new Recorder(directory, config, wallClock);
   }
 
   ChannelHooks createHooks(Channel channel, EventSink log) {

@@ -2,6 +2,7 @@ package io.kinetra.node;
 
 import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.node.recording.RecordingConfig;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -69,7 +70,7 @@ public final class NodeConfig {
 
   /** Every key that a real node reads. */
   public static final List<ConfigKey<?>> ALL_KEYS =
-      Stream.of(CoreConfigKeys.ALL, KEYS).flatMap(List::stream).toList();
+      Stream.of(CoreConfigKeys.ALL, KEYS, RecordingConfig.KEYS).flatMap(List::stream).toList();
 
   private NodeConfig() {}
 }

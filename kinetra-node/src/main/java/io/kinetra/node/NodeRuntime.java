@@ -8,20 +8,26 @@ import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.node.admin.AdminHandler;
 import io.kinetra.node.admin.AdminServer;
 import io.kinetra.node.log.LogQueue;
 import io.kinetra.node.log.LoggingEventSink;
+import io.kinetra.node.loop.ChannelHooks;
 import io.kinetra.node.loop.ChannelStack;
 import io.kinetra.node.loop.ControlDriver;
 import io.kinetra.node.loop.DataDriver;
 import io.kinetra.node.loop.LoopWatchdog;
+import io.kinetra.node.recording.Recorder;
 import io.kinetra.node.security.KeyFileWatcher;
 import io.kinetra.node.socket.UdpSocket;
 import io.kinetra.node.storage.DataDirectory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -62,6 +68,7 @@ final class NodeRuntime {
   private final Deque<Closeable> resources;
   private final LogQueue logQueue;
   private final @Nullable DataDirectory dataDirectory;
+  private final @Nullable Recorder recorder;
   private final Thread controlThread;
   private final Thread dataThread;
 
@@ -70,7 +77,9 @@ final class NodeRuntime {
     try {
       NodeRuntime runtime = new NodeRuntime(builder, settings, resources);
       runtime.startThreads();
-      runtime.adminServer.start(AdminCommands.create(runtime, builder.adminHandlers));
+      Map<String, AdminHandler> handlers = new TreeMap<>(builder.adminHandlers);
+      handlers.put(Recorder.ADMIN_COMMAND, runtime::sendRecordings);
+      runtime.adminServer.start(AdminCommands.create(runtime, handlers));
       return runtime;
     } catch (IOException | RuntimeException e) {
       closeAll(resources);
@@ -88,6 +97,10 @@ final class NodeRuntime {
     logQueue = register(new LogQueue());
     dataDirectory =
         builder.dataDirectory == null ? null : register(new DataDirectory(builder.dataDirectory));
+    recorder = builder.createRecorder();
+    if (recorder != null) {
+      resources.push(recorder);
+    }
     adminServer = register(new AdminServer(settings.bindAddress(), settings.keyRing()));
     controlStack = createStack(builder, Channel.CONTROL);
     dataStack = createStack(builder, Channel.DATA);
@@ -130,6 +143,7 @@ final class NodeRuntime {
           bufferSize);
     }
     long address = settings.identity().address();
+    ChannelHooks hooks = builder.createHooks(channel, new LoggingEventSink(address, logQueue));
     return new ChannelStack(
         address,
         channel,
@@ -137,7 +151,7 @@ final class NodeRuntime {
         settings.keyRing(),
         clock,
         config.get(NodeConfig.TASK_QUEUE_CAPACITY),
-        builder.createHooks(channel, new LoggingEventSink(address, logQueue)));
+        recorder == null ? hooks : recorder.attach(channel, hooks));
   }
 
   private ExecutorService createEffectExecutor() {
@@ -218,6 +232,14 @@ final class NodeRuntime {
       ScheduledExecutorService scheduler, Runnable task, long intervalNanos) {
     var unused =
         scheduler.scheduleWithFixedDelay(task, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void sendRecordings(String argument, OutputStream response) throws IOException {
+    if (recorder == null) {
+      throw new IOException(
+          "the node does not record: it needs a data directory and recording.enabled=true");
+    }
+    recorder.sendSegments(Long.parseLong(argument), response);
   }
 
   private void refreshSeeds() {

@@ -4,6 +4,7 @@ import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,15 @@ public final class PrivateFiles {
     } else {
       Files.createDirectories(directory);
     }
+  }
+
+  /** Creates {@code file}, which must not exist, with mode 0600 and opens it for writing. */
+  public static OutputStream createFile(Path file) throws IOException {
+    if (file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Files.createFile(
+          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+    return Files.newOutputStream(file);
   }
 
   /** Replaces {@code file} so that a crash leaves either its old content or {@code content}. */

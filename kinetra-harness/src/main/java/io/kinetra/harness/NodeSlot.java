@@ -1,0 +1,203 @@
+package io.kinetra.harness;
+
+import io.kinetra.harness.child.ChildCommand;
+import io.kinetra.harness.child.NodeReport;
+import io.kinetra.harness.child.RunFiles;
+import io.kinetra.node.storage.FileTrees;
+import io.kinetra.verify.scenario.DiskState;
+import io.kinetra.verify.trace.ProcessEvent;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The successive processes of one local node. The JVM for a restart is spawned ahead of time and
+ * waits unbound, so that a restart can follow a crash by less than a JVM takes to start.
+ */
+final class NodeSlot {
+  /** Spawns a process of a node. */
+  @FunctionalInterface
+  interface Spawner {
+    NodeProcess spawn(int node, int processIndex) throws IOException;
+  }
+
+  private final int node;
+  private final RunFiles files;
+  private final Spawner spawner;
+  private final RunJournal journal;
+  private final Deque<NodeProcess> standbys = new ArrayDeque<>();
+  private @Nullable NodeProcess current;
+  private @Nullable DiskState deferredRestart;
+  private int nextProcessIndex;
+  private boolean isLeaving;
+  private boolean isPaused;
+  private long endedCpuNanos;
+
+  NodeSlot(int node, int firstProcessIndex, RunFiles files, Spawner spawner, RunJournal journal) {
+    this.node = node;
+    this.nextProcessIndex = firstProcessIndex;
+    this.files = files;
+    this.spawner = spawner;
+    this.journal = journal;
+  }
+
+  int getNode() {
+    return node;
+  }
+
+  /** Returns the started process, or null between processes. */
+  @Nullable NodeProcess getCurrent() {
+    return current;
+  }
+
+  /** Returns the report of the started process, or else of the one that starts next. */
+  NodeReport getReport() {
+    NodeProcess process = current != null ? current : standbys.peek();
+    return process == null ? NodeReport.INITIAL : process.getReport();
+  }
+
+  void spawnStandby() throws IOException {
+    standbys.add(spawner.spawn(node, nextProcessIndex++));
+  }
+
+  void start() throws IOException {
+    if (standbys.isEmpty()) {
+      spawnStandby();
+    }
+    NodeProcess process = standbys.remove();
+    current = process;
+    journal.recordProcess(node, ProcessEvent.START);
+    if (journal.isScheduled()) {
+      process.send(ChildCommand.SCHEDULE, journal.getStartNanos());
+    }
+    process.send(ChildCommand.START);
+  }
+
+  void send(ChildCommand command, long argument) {
+    if (current != null) {
+      current.send(command, argument);
+    }
+  }
+
+  /** Keeps the present data directory for a later restart with a stale disk. */
+  void copyDisk() throws IOException {
+    FileTrees.copy(files.getDataDirectory(node), files.getStaleCopy(node));
+  }
+
+  /** Sends SIGKILL; {@link #completeCrash} follows, so that a machine's nodes die together. */
+  void beginCrash() {
+    if (current != null) {
+      current.kill();
+    }
+  }
+
+  void completeCrash() throws InterruptedException {
+    deferredRestart = null;
+    if (current != null) {
+      retire(current, ProcessEvent.CRASH);
+    }
+  }
+
+  /**
+   * The trace's pause lies within the real one, so that no node is excused for longer than it
+   * stood.
+   */
+  void pause() throws IOException, InterruptedException {
+    if (current != null && !isPaused) {
+      current.sendSignal("STOP");
+      journal.recordProcess(node, ProcessEvent.PAUSE);
+      isPaused = true;
+    }
+  }
+
+  void resume() throws IOException, InterruptedException {
+    if (current != null && isPaused) {
+      journal.recordProcess(node, ProcessEvent.RESUME);
+      current.sendSignal("CONT");
+      isPaused = false;
+    }
+  }
+
+  void leave() {
+    isLeaving = current != null;
+    send(ChildCommand.DRAIN, 0);
+  }
+
+  /** Starts a new process now, or as soon as the present one has ended. */
+  void restart(DiskState disk) throws IOException {
+    if (current != null) {
+      deferredRestart = disk;
+      return;
+    }
+    deferredRestart = null;
+    if (disk != DiskState.INTACT) {
+      FileTrees.delete(files.getDataDirectory(node));
+    }
+    if (disk == DiskState.STALE) {
+      FileTrees.copy(files.getStaleCopy(node), files.getDataDirectory(node));
+    }
+    start();
+  }
+
+  /**
+   * Notices a process that has left or exited.
+   *
+   * @param isExitExpected whether an external fault may have ended the process
+   */
+  void poll(boolean isExitExpected) throws IOException, InterruptedException {
+    if (current == null) {
+      return;
+    }
+    if (isLeaving && current.getReport().hasReached(NodeReport.Stage.STOPPED)) {
+      current.kill();
+      retire(current, ProcessEvent.STOP);
+    } else if (!current.isAlive()) {
+      int status = retire(current, ProcessEvent.CRASH);
+      if (!isExitExpected) {
+        journal.recordFailure(
+            node, "exited with status " + status + "; see " + files.getLogFile(node));
+      }
+    }
+    if (current == null && deferredRestart != null) {
+      restart(deferredRestart);
+    }
+  }
+
+  /** Returns whether the JVM that starts next has exited. */
+  boolean hasFailedStandby() {
+    return standbys.stream().anyMatch(process -> !process.isAlive());
+  }
+
+  /** Returns the CPU time of all this node's processes so far. */
+  long readCpuNanos() {
+    return endedCpuNanos
+        + (current == null ? 0 : current.readCpuNanos())
+        + standbys.stream().mapToLong(NodeProcess::readCpuNanos).sum();
+  }
+
+  /** Asks the process to close its trace and recording; a paused one keeps what is on disk. */
+  void beginFinish() {
+    if (isPaused) {
+      beginCrash();
+    } else {
+      send(ChildCommand.FINISH, 0);
+    }
+  }
+
+  boolean isFinished() {
+    return current == null
+        || !current.isAlive()
+        || current.getReport().hasReached(NodeReport.Stage.STOPPED);
+  }
+
+  private int retire(NodeProcess process, ProcessEvent event) throws InterruptedException {
+    int status = process.waitForExit();
+    journal.recordProcess(node, event);
+    endedCpuNanos += process.readCpuNanos();
+    current = null;
+    isLeaving = false;
+    isPaused = false;
+    return status;
+  }
+}

@@ -1,0 +1,141 @@
+package io.kinetra.harness;
+
+import io.kinetra.config.BadInputException;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.harness.child.InjectedFaults;
+import io.kinetra.harness.child.RunFiles;
+import io.kinetra.harness.hosts.HostList;
+import io.kinetra.harness.hosts.OutputGatherer;
+import io.kinetra.node.process.FreePorts;
+import io.kinetra.node.security.KeyRing;
+import io.kinetra.node.storage.FileTrees;
+import io.kinetra.node.storage.PrivateFiles;
+import io.kinetra.verify.scenario.ClusterSpec;
+import io.kinetra.verify.scenario.Fault;
+import io.kinetra.verify.scenario.FaultEffect;
+import io.kinetra.verify.scenario.FaultTimeline;
+import io.kinetra.verify.scenario.Scenario;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a scenario can run on sockets, and chooses its addresses and files. */
+final class RunPlanner {
+  private static final int LOOPBACK_IPV4 = 0x7F00_0001;
+
+  /** A node process needs about this much memory, so more of them would only start to swap. */
+  private static final long MIN_PROCESS_BYTES = 100L << 20;
+
+  private RunPlanner() {}
+
+  /** Throws {@link BadInputException} for any fault that could only be skipped. */
+  static void validate(Scenario scenario, FaultTimeline timeline, SocketSettings settings) {
+    for (int index = 0; index < scenario.faults().size(); index++) {
+      Fault fault = scenario.faults().get(index);
+      FaultEffect effect = fault.effect();
+      if (fault.isExternal()
+          && (effect instanceof FaultEffect.Leave
+              || effect instanceof FaultEffect.Slow
+              || effect instanceof FaultEffect.ClockDrift)) {
+        throw new BadInputException(
+            "faults["
+                + index
+                + "]: on sockets, type "
+                + effect.getType()
+                + " cannot be external; accepted: crash, pause, a clock's wall_step and network faults");
+      }
+    }
+    HostList hosts = settings.hosts();
+    if (hosts != null
+        && hosts.getHostCount() > 1
+        && InjectedFaults.hasBandwidthLimit(InjectedFaults.select(scenario, timeline))) {
+      throw new BadInputException(
+          "bandwidth cannot be injected across several --hosts, because the hosts share no queue;"
+              + " remove network.bandwidth, and limit it outside Kinetra with a bandwidth fault that has external: true");
+    }
+    if (hosts != null && hosts.getHostCount() > 1 && settings.keyFile() == null) {
+      throw new BadInputException("--hosts needs --key-file, with the same key on every host");
+    }
+    int hostCount = hosts == null ? 0 : hosts.getHostCount();
+    if (settings.gatherHost() < SocketSettings.NO_GATHERING || settings.gatherHost() >= hostCount) {
+      throw new BadInputException(
+          "--gather-to " + settings.gatherHost() + " must be an index into --hosts");
+    }
+    requireMemory(scenario.cluster().nodeCount() / Math.max(1, hostCount));
+  }
+
+  private static void requireMemory(int processCount) {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
+            .getTotalMemorySize();
+    if (processCount > memoryBytes / MIN_PROCESS_BYTES) {
+      throw new BadInputException(
+          "cluster.nodes: "
+              + processCount
+              + " processes on this machine exceed the limit of "
+              + memoryBytes / MIN_PROCESS_BYTES
+              + " for its memory; add --hosts, or use --transport sim");
+    }
+  }
+
+  /** Returns the nodes' addresses, which increase with the index on each host. */
+  static List<Long> assignAddresses(ClusterSpec cluster, @Nullable HostList hosts)
+      throws IOException {
+    return hosts != null
+        ? hosts.assignAddresses(cluster)
+        : FreePorts.findNodePorts(cluster.nodeCount()).stream()
+            .sorted()
+            .map(port -> Addresses.of(LOOPBACK_IPV4, port))
+            .toList();
+  }
+
+  /** Removes an earlier run's files and generates a key unless one is given. */
+  static RunFiles prepareFiles(SocketSettings settings) throws IOException {
+    Path output = settings.outputDirectory().toAbsolutePath();
+    Path dataRoot = Objects.requireNonNullElse(settings.dataRoot(), output).toAbsolutePath();
+    RunFiles files =
+        new RunFiles(
+            output,
+            dataRoot,
+            Objects.requireNonNullElse(settings.keyFile(), output.resolve("cluster.key"))
+                .toAbsolutePath());
+    for (Path directory :
+        List.of(
+            output.resolve(RunFiles.LOGS),
+            output.resolve(OutputGatherer.HOSTS),
+            output.resolve(RunFiles.RECORDINGS),
+            dataRoot.resolve(RunFiles.RECORDINGS),
+            dataRoot.resolve(RunFiles.NODES))) {
+      resetDirectory(directory);
+    }
+    Files.deleteIfExists(files.getBandwidthFile());
+    if (settings.keyFile() == null) {
+      KeyRing.generate().write(files.keyFile());
+    }
+    return files;
+  }
+
+  /** Empties a directory of an earlier run, and refuses one that holds anything else. */
+  private static void resetDirectory(Path directory) throws IOException {
+    if (Files.isDirectory(directory)) {
+      try (Stream<Path> entries = Files.list(directory)) {
+        if (!entries.allMatch(
+            entry ->
+                entry
+                    .getFileName()
+                    .toString()
+                    .matches("node-\\d{4,}(\\.log|\\.stale)?|host-\\d+"))) {
+          throw new BadInputException(
+              directory + " holds files that no run wrote; choose another directory");
+        }
+      }
+      FileTrees.delete(directory);
+    }
+    PrivateFiles.createDirectories(directory);
+  }
+}

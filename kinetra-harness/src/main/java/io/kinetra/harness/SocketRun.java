@@ -1,0 +1,224 @@
+package io.kinetra.harness;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.kinetra.config.BadInputException;
+import io.kinetra.harness.child.ChildCommand;
+import io.kinetra.harness.child.InjectedFaults;
+import io.kinetra.harness.child.NodeExtension;
+import io.kinetra.harness.child.NodePlan;
+import io.kinetra.harness.child.RunFiles;
+import io.kinetra.harness.hosts.Coordination;
+import io.kinetra.harness.hosts.HostExchange;
+import io.kinetra.harness.hosts.HostList;
+import io.kinetra.harness.hosts.OutputGatherer;
+import io.kinetra.harness.hosts.Phase;
+import io.kinetra.harness.hosts.SingleHost;
+import io.kinetra.node.process.JvmLauncher;
+import io.kinetra.node.security.KeyRing;
+import io.kinetra.node.storage.FileTrees;
+import io.kinetra.verify.scenario.FaultTimeline;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.ScenarioWriter;
+import io.kinetra.verify.trace.RunDirectory;
+import io.kinetra.verify.trace.RunManifest;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** This host's part of one run of a scenario on real processes. */
+public final class SocketRun {
+  private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * What a run leaves behind.
+   *
+   * @param directories the output to check: this host's, and that of the hosts it gathered from
+   * @param failures node processes that ended although the scenario did not end them
+   */
+  public record Result(List<Path> directories, List<String> failures) {}
+
+  private final Scenario scenario;
+  private final FaultTimeline timeline;
+  private final SocketSettings settings;
+  private final RunListener listener;
+  private final String scenarioText;
+  private final List<Long> addresses;
+  private final RunFiles files;
+  private final int hostIndex;
+  private final long createdNanos = System.nanoTime();
+
+  /** Prepares the output directory; throws {@link BadInputException} if the run is impossible. */
+  public SocketRun(Scenario scenario, SocketSettings settings, RunListener listener)
+      throws IOException {
+    this.scenario = scenario;
+    this.timeline = FaultTimeline.resolve(scenario);
+    this.settings = settings;
+    this.listener = listener;
+    RunPlanner.validate(scenario, timeline, settings);
+    scenarioText = ScenarioWriter.write(scenario);
+    addresses = RunPlanner.assignAddresses(scenario.cluster(), settings.hosts());
+    files = RunPlanner.prepareFiles(settings);
+    hostIndex = settings.hosts() == null ? 0 : settings.hosts().ownIndex();
+  }
+
+  /** Runs the scenario to its end. No process outlives this call. */
+  public Result execute() throws IOException, InterruptedException {
+    KeyRing keys = KeyRing.read(files.keyFile());
+    List<String> failures;
+    try (Coordination coordination = connect(keys)) {
+      try {
+        failures = runNodes(coordination);
+      } catch (IOException | RuntimeException e) {
+        coordination.report(Phase.FAILED);
+        throw e;
+      }
+    }
+    Files.deleteIfExists(files.getBandwidthFile());
+    if (!files.dataRoot().equals(files.outputDirectory())) {
+      FileTrees.copy(
+          files.dataRoot().resolve(RunFiles.RECORDINGS),
+          files.outputDirectory().resolve(RunFiles.RECORDINGS));
+    }
+    return new Result(
+        Stream.concat(Stream.of(files.outputDirectory()), gatherOutput(keys).stream()).toList(),
+        failures);
+  }
+
+  private Coordination connect(KeyRing keys) throws IOException, InterruptedException {
+    HostList hosts = settings.hosts();
+    if (hosts == null || hosts.getHostCount() == 1) {
+      return new SingleHost();
+    }
+    listener.onProgress("host " + hostIndex + " of " + hosts.getHostCount() + " is connecting");
+    long fingerprint = Hashing.komihash5_0().hashCharsToLong(scenarioText + addresses);
+    return HostExchange.connect(hosts, keys, fingerprint, settings.startupTimeout());
+  }
+
+  private List<String> runNodes(Coordination coordination)
+      throws IOException, InterruptedException {
+    RunDirectory directory =
+        RunDirectory.create(files.outputDirectory(), createManifest(coordination));
+    Files.writeString(files.outputDirectory().resolve("scenario.yaml"), scenarioText);
+    long cpuNanos;
+    List<String> failures;
+    try (RunJournal journal = new RunJournal(directory, hostIndex, coordination, listener);
+        JvmLauncher launcher = new JvmLauncher()) {
+      boolean isInProgress = coordination.getStartNanos() != Coordination.UNDECIDED;
+      List<NodeSlot> slots = createSlots(coordination, launcher, journal, isInProgress);
+      Startup startup = new Startup(scenario, settings, files, coordination, slots, listener);
+      startup.loadProcesses();
+      if (!isInProgress) {
+        startup.prepareCluster();
+      }
+      journal.schedule(scenario, timeline);
+      announceStart(journal);
+      long fromNanos = isInProgress ? journal.getScenarioNanos() : 0;
+      for (NodeSlot slot : slots) {
+        if (isInProgress) {
+          slot.start();
+        } else {
+          slot.send(ChildCommand.SCHEDULE, journal.getStartNanos());
+          slot.copyDisk();
+        }
+      }
+      cpuNanos = new TimelinePlayer(scenario, timeline, fromNanos, slots, journal, listener).play();
+      finishNodes(slots, journal);
+      failures = journal.getFailures();
+    }
+    directory.writeManifest(
+        createManifest(coordination)
+            .withUsage((System.nanoTime() - createdNanos) / 1e9, cpuNanos / 1e9));
+    return failures;
+  }
+
+  private List<NodeSlot> createSlots(
+      Coordination coordination, JvmLauncher launcher, RunJournal journal, boolean isInProgress) {
+    Class<? extends NodeExtension> extension = settings.extension();
+    NodeSlot.Spawner spawner =
+        (node, processIndex) ->
+            new NodeProcess(
+                launcher,
+                settings.jvmOptions(),
+                new NodePlan(
+                    scenarioText,
+                    addresses,
+                    node,
+                    processIndex,
+                    coordination.getOriginNanos(),
+                    files,
+                    settings.datagramDetail(),
+                    settings.applicationJars(),
+                    extension == null ? "" : extension.getName()));
+    // A host that joins late cannot know how many processes its predecessor started, but no host
+    // starts one every 10 ms.
+    int firstProcessIndex = isInProgress ? (int) (coordination.getRunNanos() / 10_000_000) : 0;
+    HostList hosts = settings.hosts();
+    return IntStream.range(0, addresses.size())
+        .filter(node -> hosts == null || hosts.getHost(scenario.cluster(), node) == hostIndex)
+        .mapToObj(node -> new NodeSlot(node, firstProcessIndex, files, spawner, journal))
+        .toList();
+  }
+
+  private void announceStart(RunJournal journal) throws IOException {
+    Instant startTime =
+        Instant.now().minusNanos(journal.getScenarioNanos()).truncatedTo(ChronoUnit.MILLIS);
+    String unixTime = BigDecimal.valueOf(startTime.toEpochMilli(), 3).toPlainString();
+    Files.writeString(files.outputDirectory().resolve("start-time"), unixTime + "\n");
+    listener.onProgress("scenario time 0 is " + startTime + " (Unix time " + unixTime + ")");
+  }
+
+  private static void finishNodes(List<NodeSlot> slots, RunJournal journal)
+      throws InterruptedException {
+    slots.forEach(NodeSlot::beginFinish);
+    long startNanos = System.nanoTime();
+    for (NodeSlot slot : slots) {
+      while (!slot.isFinished() && System.nanoTime() - startNanos < FINISH_TIMEOUT.toNanos()) {
+        Thread.sleep(10);
+      }
+      if (!slot.isFinished()) {
+        journal.recordFailure(
+            slot.getNode(), "did not stop within " + FINISH_TIMEOUT.toSeconds() + " s");
+      }
+    }
+  }
+
+  private RunManifest createManifest(Coordination coordination) {
+    boolean isExclusive =
+        !"available"
+            .equalsIgnoreCase(
+                scenario.config().getOverrides().getOrDefault("ownership.policy", "").strip());
+    return RunManifest.of(
+            scenario.name(),
+            RunManifest.SOCKETS,
+            scenario.seed(),
+            addresses.size(),
+            scenario.cluster().machineCount(),
+            isExclusive)
+        .withNetwork(
+            scenario.network().lossRate(), InjectedFaults.getBaseDelayNanos(scenario.network()))
+        .withHost(hostIndex, 0, coordination.getClockErrorNanos());
+  }
+
+  private List<Path> gatherOutput(KeyRing keys) throws IOException, InterruptedException {
+    HostList hosts = settings.hosts();
+    if (hosts == null || settings.gatherHost() == SocketSettings.NO_GATHERING) {
+      return List.of();
+    }
+    OutputGatherer gatherer = new OutputGatherer(hosts, keys, listener::onProgress);
+    if (settings.gatherHost() == hostIndex) {
+      listener.onProgress("gathering the output of the other hosts");
+      return gatherer.gather(files.outputDirectory());
+    }
+    gatherer.serve(
+        files.outputDirectory(),
+        List.of("manifest.json", "trace", RunFiles.LOGS, RunFiles.RECORDINGS));
+    return List.of();
+  }
+}

@@ -1,0 +1,11 @@
+package io.kinetra.harness.child;
+
+/** How much of the traffic a socket run keeps in its trace. */
+public enum DatagramDetail {
+  /** No datagram, which gives the smallest output. */
+  NONE,
+  /** Control datagrams in full, and the header of each delivered data datagram. */
+  CONTROL,
+  /** Every datagram in full. */
+  ALL
+}

@@ -1,0 +1,229 @@
+package io.kinetra.harness.child;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.node.ApplicationLoader;
+import io.kinetra.node.DaemonThreads;
+import io.kinetra.node.KinetraNode;
+import io.kinetra.node.NodeBuilder;
+import io.kinetra.node.NodeConfig;
+import io.kinetra.verify.scenario.FaultTimeline;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.ScenarioReader;
+import io.kinetra.verify.scenario.TimelineEvent;
+import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.workload.Workload;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node process of a socket run. It reads a {@link NodePlan} and then {@link ChildCommand}s from
+ * its standard input, and exits when that closes.
+ */
+public final class NodeMain {
+  private static final long REPORT_INTERVAL_MILLIS = 100;
+
+  private final NodePlan plan;
+  private final NodeClock clock;
+  private final StateReporter reporter;
+  private final NodeBuilder builder = KinetraNode.builder();
+  private final List<LoopTrace> traces = new ArrayList<>();
+  private final Workload workload;
+  private final Consumer<ActorSystem> extensionTask;
+  private @Nullable KinetraNode node;
+  private @Nullable Long scenarioStartNanos;
+  private volatile boolean isStopRequested;
+
+  private NodeMain(NodePlan plan, PrintStream output)
+      throws IOException, ReflectiveOperationException {
+    this.plan = plan;
+    Scenario scenario = ScenarioReader.readText(plan.scenarioText(), NodeConfig.ALL_KEYS);
+    FaultTimeline timeline = InjectedFaults.select(scenario, FaultTimeline.resolve(scenario));
+    NodeAddresses addresses =
+        new NodeAddresses(plan.addresses().stream().mapToLong(Long::longValue).toArray());
+    clock =
+        new NodeClock(
+            timeline,
+            plan.node(),
+            plan.originNanos(),
+            SeededRandom.deriveSeed(plan.node(), plan.processIndex()));
+    reporter = new StateReporter(output, clock);
+    for (Channel channel : Channel.values()) {
+      LoopTrace trace = new LoopTrace(plan, channel, addresses, clock);
+      traces.add(trace);
+      builder.addObserver(channel, trace).addEventSink(channel, trace.getEvents());
+    }
+    builder.addEventSink(Channel.CONTROL, reporter).addObserver(Channel.DATA, reporter);
+    workload =
+        new Workload(
+            scenario,
+            plan.node(),
+            plan.processIndex(),
+            traces.get(Channel.DATA.ordinal()).getEvents());
+    configureNode(scenario);
+    installFaults(scenario, timeline, addresses);
+    extensionTask =
+        plan.extensionClassName().isEmpty()
+            ? system -> {}
+            : Class.forName(plan.extensionClassName())
+                .asSubclass(NodeExtension.class)
+                .getConstructor()
+                .newInstance()
+                .install(builder, plan.node(), addresses, reporter::printNote);
+  }
+
+  public static void main(String[] arguments) {
+    // Applications may print, and must not disturb the reports.
+    PrintStream output = System.out;
+    System.setOut(System.err);
+    try (BufferedReader input =
+        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {
+      NodeMain process = new NodeMain(NodePlan.decode(input.readLine()), output);
+      process.startReporting();
+      for (String line = input.readLine(); line != null; line = input.readLine()) {
+        String[] fields = line.split(" ", -1);
+        process.execute(ChildCommand.valueOf(fields[0]), Long.parseLong(fields[1]));
+      }
+    } catch (IOException | ReflectiveOperationException | RuntimeException e) {
+      haltAfterFailure(e);
+    }
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static void haltAfterFailure(@Nullable Throwable failure) {
+    LoggerFactory.getLogger(NodeMain.class).error("The node process failed", failure);
+    Runtime.getRuntime().halt(1);
+  }
+
+  private void configureNode(Scenario scenario) throws IOException {
+    List<String> seeds = plan.addresses().stream().map(Addresses::format).toList();
+    builder
+        .bind(seeds.get(plan.node()))
+        .seeds(seeds)
+        .completeSeedList(true)
+        .machine("machine-" + scenario.cluster().getMachine(plan.node()))
+        .keyFile(plan.files().keyFile())
+        .config(scenario.config())
+        .dataDirectory(plan.files().getDataDirectory(plan.node()))
+        .recordingDirectory(plan.files().getRecordingDirectory(plan.node()))
+        .clock(clock)
+        .wallClock(clock::getWallClockMillis)
+        .addApplication(workload);
+    ApplicationLoader.loadApplications(plan.applicationJars()).forEach(builder::addApplication);
+  }
+
+  private void installFaults(Scenario scenario, FaultTimeline timeline, NodeAddresses addresses)
+      throws IOException {
+    boolean isEverSlow =
+        timeline.events().stream()
+            .anyMatch(
+                event ->
+                    event instanceof TimelineEvent.SetCpuFactor slow && slow.node() == plan.node());
+    if (isEverSlow || !timeline.networkFaults().isEmpty()) {
+      SharedBandwidth bandwidth =
+          InjectedFaults.hasBandwidthLimit(timeline)
+              ? new SharedBandwidth(
+                  plan.files().getBandwidthFile(),
+                  scenario.cluster(),
+                  scenario.network().queueBytes())
+              : null;
+      FaultInjector.Environment environment =
+          new FaultInjector.Environment(timeline, plan.node(), addresses, clock, bandwidth);
+      builder.inboundDecorator(
+          (channel, next) ->
+              new FaultInjector(environment, channel, traces.get(channel.ordinal()), next));
+    }
+  }
+
+  private void startReporting() {
+    reporter.advanceTo(NodeReport.Stage.LOADED);
+    var unused =
+        Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("reporter"))
+            .scheduleWithFixedDelay(
+                reporter::printIfChanged, 0, REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void execute(ChildCommand command, long argument) throws IOException {
+    switch (command) {
+      case START -> startNode();
+      case INITIALIZE -> getNode().initialize();
+      case REGISTER ->
+          runOnDataLoop(
+              system ->
+                  workload.registerNames(
+                      system, () -> reporter.advanceTo(NodeReport.Stage.REGISTERED)));
+      case SCHEDULE -> {
+        clock.schedule(argument);
+        scenarioStartNanos = argument;
+        startLoadIfScheduled();
+      }
+      case DRAIN -> {
+        isStopRequested = true;
+        var unused = getNode().drain();
+      }
+      case FINISH -> {
+        isStopRequested = true;
+        getNode().close();
+      }
+    }
+  }
+
+  private void startNode() throws IOException {
+    node = builder.start();
+    reporter.advanceTo(NodeReport.Stage.STARTED);
+    var unused =
+        node.getTermination().whenComplete((result, failure) -> handleTermination(failure));
+    startLoadIfScheduled();
+  }
+
+  private void startLoadIfScheduled() {
+    if (node != null && scenarioStartNanos != null) {
+      long originNanos = clock.toNodeTime(scenarioStartNanos);
+      runOnDataLoop(
+          system -> {
+            workload.start(system, originNanos);
+            extensionTask.accept(system);
+          });
+    }
+  }
+
+  private void handleTermination(@Nullable Throwable failure) {
+    if (!isStopRequested) {
+      haltAfterFailure(failure);
+    }
+    try {
+      for (LoopTrace trace : traces) {
+        trace.close();
+      }
+    } catch (IOException e) {
+      haltAfterFailure(e);
+    }
+    if (failure != null) {
+      haltAfterFailure(failure);
+    }
+    reporter.advanceTo(NodeReport.Stage.STOPPED);
+  }
+
+  private void runOnDataLoop(Consumer<ActorSystem> task) {
+    if (!getNode().execute(task)) {
+      throw new IllegalStateException("the data loop refused a task of the run");
+    }
+  }
+
+  private KinetraNode getNode() {
+    return Objects.requireNonNull(node, "the node has not started");
+  }
+}

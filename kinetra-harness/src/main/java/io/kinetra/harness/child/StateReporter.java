@@ -1,0 +1,77 @@
+package io.kinetra.harness.child;
+
+import io.kinetra.core.DataLoop;
+import io.kinetra.core.DataStatus;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.core.view.View;
+import io.kinetra.node.loop.LoopObserver;
+import java.io.PrintStream;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the control loop's events and the data loop's counters, and prints {@link NodeReport}s to
+ * the run.
+ */
+final class StateReporter implements EventSink, LoopObserver {
+  private static final long SAMPLE_INTERVAL_NANOS = 250_000_000;
+
+  private final PrintStream output;
+  private final LongSupplier clock;
+  private volatile @Nullable DataStatus dataStatus;
+  private long nextSampleNanos;
+  private volatile View view = View.EMPTY;
+  private volatile long leaseExpiryNanos;
+  private NodeReport.Stage stage = NodeReport.Stage.SPAWNED;
+  private NodeReport lastReport = NodeReport.INITIAL;
+
+  StateReporter(PrintStream output, LongSupplier clock) {
+    this.output = output;
+    this.clock = clock;
+  }
+
+  @Override
+  public void onView(long nowNanos, View previous, View next) {
+    view = next;
+  }
+
+  @Override
+  public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
+    leaseExpiryNanos = expiryNanos;
+  }
+
+  @Override
+  public void onPollComplete(long nowNanos, Loop loop) {
+    if (nowNanos >= nextSampleNanos && loop instanceof DataLoop dataLoop) {
+      nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+      dataStatus = dataLoop.getStatus();
+    }
+  }
+
+  synchronized void advanceTo(NodeReport.Stage next) {
+    stage = next;
+    printIfChanged();
+  }
+
+  synchronized void printIfChanged() {
+    View current = view;
+    DataStatus data = dataStatus;
+    NodeReport report =
+        new NodeReport(
+            stage,
+            current.getNumber(),
+            current.getMemberCount(),
+            clock.getAsLong() < leaseExpiryNanos,
+            data == null ? 0 : data.actorCount(),
+            data == null ? 0 : data.handledCount());
+    if (!report.equals(lastReport)) {
+      lastReport = report;
+      output.println(report.format());
+    }
+  }
+
+  void printNote(String text) {
+    output.println(NodeReport.NOTE_PREFIX + text);
+  }
+}

@@ -1,0 +1,47 @@
+package io.kinetra.harness.demo;
+
+import io.kinetra.harness.SocketRun;
+import io.kinetra.harness.SocketSettings;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.ScenarioReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Runs the demo's scenario on this machine and shows it as it happens. */
+public final class Demo {
+  /** The featured matches; each starts on the node with its index. */
+  static final List<String> MATCH_NAMES = List.of("alpha", "bravo", "charlie", "delta", "echo");
+
+  static final Scenario SCENARIO =
+      ScenarioReader.readText(
+          """
+      name: demo
+      duration: 38s
+      cluster: {nodes: 5, machines: 5}
+      workload: {actors: 10000, lifetime: 5m, rate: 2000, lookup_rate: 20, zipf: 0.8, payload: 100B}
+      faults:
+        - {at: 4s, type: crash, nodes: [3], restart_after: 13s}
+        - {at: 19s, type: pause, nodes: [1], length: 14s}
+      """);
+
+  /** Five optimizing compilers would take most of two cores for much of the demo. */
+  private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+
+  private Demo() {}
+
+  /**
+   * Runs the demo and leaves its trace and recordings in {@code outputDirectory}.
+   *
+   * @param isTerminal whether {@code out} understands ANSI colours and cursor movement
+   */
+  public static SocketRun.Result run(Path outputDirectory, PrintWriter out, boolean isTerminal)
+      throws IOException, InterruptedException {
+    DemoScreen screen = new DemoScreen(out, isTerminal);
+    screen.printIntroduction();
+    SocketSettings settings =
+        SocketSettings.forLocalRun(outputDirectory, JVM_OPTIONS, DemoExtension.class);
+    return new SocketRun(SCENARIO, settings, new DemoNarrator(screen)).execute();
+  }
+}

@@ -1,0 +1,225 @@
+package io.kinetra.harness.demo;
+
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.harness.RunListener;
+import io.kinetra.harness.child.NodeReport;
+import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.ProcessEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Turns the run's events and the nodes' notes into the demo's story and its live state. */
+final class DemoNarrator implements RunListener {
+  private static final long RATE_INTERVAL_NANOS = 1_000_000_000;
+
+  private static final class NodeState {
+    ProcessEvent process = ProcessEvent.START;
+    MemberStatus status = MemberStatus.ALIVE;
+    boolean isMember = true;
+    long lastHandledCount;
+    long messageRate;
+  }
+
+  private static final class MatchState {
+    int host = NodeAddresses.NO_NODE;
+    long fencingToken;
+    long tick;
+    long lastAnswerNanos;
+    boolean isAnswering;
+  }
+
+  private final DemoScreen screen;
+  private final List<NodeState> nodes =
+      Stream.generate(NodeState::new).limit(Demo.MATCH_NAMES.size()).toList();
+  private final List<MatchState> matches =
+      Stream.generate(MatchState::new).limit(Demo.MATCH_NAMES.size()).toList();
+  private boolean hasFaultStarted;
+  private long lastRateNanos;
+
+  DemoNarrator(DemoScreen screen) {
+    this.screen = screen;
+  }
+
+  @Override
+  public void onProgress(String message) {
+    if (lastRateNanos == 0 && !message.startsWith("scenario time")) {
+      screen.printSetupStep(message);
+    }
+  }
+
+  @Override
+  public void onProcess(long scenarioNanos, int node, ProcessEvent event) {
+    nodes.get(node).process = event;
+    hasFaultStarted = true;
+    screen.printEvent(
+        scenarioNanos,
+        event == ProcessEvent.START || event == ProcessEvent.RESUME ? Tone.ACTION : Tone.FAULT,
+        switch (event) {
+          case CRASH, STOP -> "kill -9 node " + node;
+          case PAUSE -> "kill -STOP node " + node + ": frozen, with all its matches in memory";
+          case RESUME -> "kill -CONT node " + node + ": it wakes up, unaware of what it missed";
+          case START -> "start a new process for node " + node;
+        });
+  }
+
+  @Override
+  public void onNote(long scenarioNanos, int node, String text) {
+    String[] fields = text.split(" ", -1);
+    switch (DemoNote.valueOf(fields[0])) {
+      case ANSWERED ->
+          handleAnswer(
+              scenarioNanos,
+              fields[1],
+              Integer.parseInt(fields[2]),
+              Long.parseLong(fields[3]),
+              Long.parseLong(fields[4]));
+      case UNANSWERED -> handleSilence(scenarioNanos, fields[1]);
+      case MEMBER ->
+          handleMember(scenarioNanos, Integer.parseInt(fields[1]), MemberStatus.valueOf(fields[2]));
+      case VIEW ->
+          handleView(
+              scenarioNanos, fields[1], Integer.parseInt(fields[2]), Integer.parseInt(fields[3]));
+      case SUSPENDED ->
+          screen.printEvent(
+              scenarioNanos,
+              Tone.WARNING,
+              "node "
+                  + node
+                  + " has no lease, so it suspends match "
+                  + fields[1]
+                  + " at tick "
+                  + fields[2]);
+      case LOST ->
+          screen.printEvent(
+              scenarioNanos,
+              Tone.SUCCESS,
+              "the old match "
+                  + fields[1]
+                  + " on node "
+                  + node
+                  + " is told that it lost, and stops at tick "
+                  + fields[2]);
+    }
+  }
+
+  private void handleAnswer(
+      long scenarioNanos, String name, int host, long fencingToken, long tick) {
+    MatchState match = matches.get(Demo.MATCH_NAMES.indexOf(name));
+    if (match.host != NodeAddresses.NO_NODE
+        && (fencingToken != match.fencingToken || host != match.host)) {
+      screen.printEvent(
+          scenarioNanos,
+          Tone.SUCCESS,
+          String.format(
+              Locale.ROOT,
+              "match %s starts anew on node %d, %.1f s after its last answer",
+              name,
+              host,
+              (scenarioNanos - match.lastAnswerNanos) / 1e9));
+    }
+    match.host = host;
+    match.fencingToken = fencingToken;
+    match.tick = tick;
+    match.lastAnswerNanos = scenarioNanos;
+    match.isAnswering = true;
+  }
+
+  private void handleSilence(long scenarioNanos, String name) {
+    MatchState match = matches.get(Demo.MATCH_NAMES.indexOf(name));
+    // A request that timed out may be older than the latest answer.
+    if (match.isAnswering && scenarioNanos - match.lastAnswerNanos > RATE_INTERVAL_NANOS) {
+      match.isAnswering = false;
+      screen.printEvent(
+          scenarioNanos,
+          Tone.WARNING,
+          "match " + name + " is unavailable; its callers are told so");
+    }
+  }
+
+  private void handleMember(long scenarioNanos, int node, MemberStatus status) {
+    NodeState state = nodes.get(node);
+    if (status != state.status && (status == MemberStatus.SUSPECT || status == MemberStatus.DEAD)) {
+      screen.printEvent(
+          scenarioNanos,
+          Tone.WARNING,
+          "node "
+              + node
+              + (status == MemberStatus.SUSPECT
+                  ? " misses its probes and is suspected"
+                  : " is marked dead"));
+    }
+    state.status = status;
+  }
+
+  private void handleView(long scenarioNanos, String viewNumber, int node, int generation) {
+    nodes.get(node).isMember = generation != 0;
+    if (hasFaultStarted) {
+      screen.printEvent(
+          scenarioNanos,
+          generation == 0 ? Tone.WARNING : Tone.SUCCESS,
+          "view "
+              + viewNumber
+              + (generation == 0
+                  ? " evicts node " + node + "; its names are free when its lease has expired"
+                  : " admits node " + node + " as a new generation"));
+    }
+  }
+
+  @Override
+  public void onTick(long scenarioNanos, SortedMap<Integer, NodeReport> reportsByNode) {
+    if (scenarioNanos > Demo.SCENARIO.durationNanos()) {
+      return;
+    }
+    boolean isRateDue = scenarioNanos - lastRateNanos >= RATE_INTERVAL_NANOS;
+    List<DemoScreen.NodeRow> rows = new ArrayList<>();
+    for (int node = 0; node < nodes.size(); node++) {
+      NodeState state = nodes.get(node);
+      NodeReport report = reportsByNode.getOrDefault(node, NodeReport.INITIAL);
+      if (isRateDue) {
+        state.messageRate =
+            Math.max(0, report.handledCount() - state.lastHandledCount)
+                * RATE_INTERVAL_NANOS
+                / (scenarioNanos - lastRateNanos);
+        state.lastHandledCount = report.handledCount();
+      }
+      rows.add(describeNode(node, state, report));
+    }
+    lastRateNanos = isRateDue ? scenarioNanos : lastRateNanos;
+    screen.showState(scenarioNanos, rows);
+  }
+
+  private DemoScreen.NodeRow describeNode(int node, NodeState state, NodeReport report) {
+    String process =
+        switch (state.process) {
+          case CRASH, STOP -> "killed";
+          case PAUSE -> "frozen";
+          case START, RESUME -> "running";
+        };
+    String membership = state.isMember ? state.status.name().toLowerCase(Locale.ROOT) : "evicted";
+    boolean isRunning = state.process == ProcessEvent.START || state.process == ProcessEvent.RESUME;
+    Tone tone =
+        !isRunning
+            ? Tone.FAULT
+            : state.isMember && state.status == MemberStatus.ALIVE && report.isLeased()
+                ? Tone.SUCCESS
+                : Tone.WARNING;
+    String featured =
+        IntStream.range(0, matches.size())
+            .filter(index -> matches.get(index).host == node)
+            .mapToObj(
+                index ->
+                    Demo.MATCH_NAMES.get(index)
+                        + ":"
+                        + (matches.get(index).isAnswering
+                            ? String.valueOf(matches.get(index).tick)
+                            : "?"))
+            .collect(Collectors.joining(" "));
+    return new DemoScreen.NodeRow(
+        tone, process, membership, report.actorCount(), state.messageRate, featured);
+  }
+}

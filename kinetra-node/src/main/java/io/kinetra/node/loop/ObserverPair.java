@@ -1,0 +1,102 @@
+package io.kinetra.node.loop;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.transport.Loop;
+import java.util.function.Consumer;
+
+/** Passes every call to two observers in turn. */
+public record ObserverPair(LoopObserver first, LoopObserver second) implements LoopObserver {
+  @Override
+  public void onStart(long nowNanos, NodeIdentity identity, Config config, byte[] hint) {
+    first.onStart(nowNanos, identity, config, hint);
+    second.onStart(nowNanos, identity, config, hint);
+  }
+
+  @Override
+  public void onDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+    first.onDatagram(nowNanos, source, buffer, offset, length);
+    second.onDatagram(nowNanos, source, buffer, offset, length);
+  }
+
+  @Override
+  public void onPoll(long nowNanos) {
+    first.onPoll(nowNanos);
+    second.onPoll(nowNanos);
+  }
+
+  @Override
+  public void onPollComplete(long nowNanos, Loop loop) {
+    first.onPollComplete(nowNanos, loop);
+    second.onPollComplete(nowNanos, loop);
+  }
+
+  @Override
+  public void onCommand(long nowNanos, ControlCommand command) {
+    first.onCommand(nowNanos, command);
+    second.onCommand(nowNanos, command);
+  }
+
+  @Override
+  public void onClusterState(long nowNanos, ClusterState state) {
+    first.onClusterState(nowNanos, state);
+    second.onClusterState(nowNanos, state);
+  }
+
+  @Override
+  public void onEffectResult(long nowNanos, long effectId, EffectResult result) {
+    first.onEffectResult(nowNanos, effectId, result);
+    second.onEffectResult(nowNanos, effectId, result);
+  }
+
+  @Override
+  public Consumer<ActorSystem> onTask(long nowNanos, Consumer<ActorSystem> task) {
+    return second.onTask(nowNanos, first.onTask(nowNanos, task));
+  }
+
+  @Override
+  public void onSend(long destination, byte[] buffer, int offset, int length) {
+    first.onSend(destination, buffer, offset, length);
+    second.onSend(destination, buffer, offset, length);
+  }
+
+  @Override
+  public void onPublish(ClusterState state) {
+    first.onPublish(state);
+    second.onPublish(state);
+  }
+
+  @Override
+  public void onStoreHint(byte[] hint) {
+    first.onStoreHint(hint);
+    second.onStoreHint(hint);
+  }
+
+  @Override
+  public void onLeft() {
+    first.onLeft();
+    second.onLeft();
+  }
+
+  @Override
+  public void onSendCommand(ControlCommand command) {
+    first.onSendCommand(command);
+    second.onSendCommand(command);
+  }
+
+  @Override
+  public void onStartEffect(long effectId, String effectName, byte[] input) {
+    first.onStartEffect(effectId, effectName, input);
+    second.onStartEffect(effectId, effectName, input);
+  }
+
+  @Override
+  public void onStop(long nowNanos) {
+    first.onStop(nowNanos);
+    second.onStop(nowNanos);
+  }
+}

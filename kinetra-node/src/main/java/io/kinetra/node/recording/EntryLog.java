@@ -1,0 +1,130 @@
+package io.kinetra.node.recording;
+
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.transport.Channel;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one loop's entries into blocks and segments, on that loop's thread. */
+final class EntryLog implements EntrySink {
+  /** The longest time that an entry stays in memory, and so the most that a crash loses. */
+  private static final long FLUSH_INTERVAL_NANOS = 200_000_000;
+
+  private static final int BLOCK_LENGTH = 64 << 10;
+
+  /** Limits the rate of snapshots while the disk fails. */
+  private static final long MIN_SEGMENT_NANOS = 1_000_000_000;
+
+  private final Channel channel;
+  private final boolean hasInputs;
+  private final BlockQueue queue;
+  private final LongSupplier wallClockMillis;
+  private final WireWriter block = new WireWriter();
+  private @Nullable SegmentHeader header;
+  private boolean isHeaderQueued;
+  private long segmentDurationNanos;
+  private long segmentStartNanos;
+  private long blockStartNanos;
+  private long nowNanos;
+  private long lastEntryNanos;
+  private long entryCount;
+
+  EntryLog(Channel channel, boolean hasInputs, BlockQueue queue, LongSupplier wallClockMillis) {
+    this.channel = channel;
+    this.hasInputs = hasInputs;
+    this.queue = queue;
+    this.wallClockMillis = wallClockMillis;
+  }
+
+  void start(long startNanos, NodeIdentity identity, Config config, byte[] hint) {
+    advanceTo(startNanos);
+    segmentDurationNanos = config.get(RecordingConfig.SEGMENT_DURATION);
+    beginSegment(
+        new SegmentHeader(
+            identity,
+            config.getOverrides(),
+            channel,
+            hasInputs,
+            0,
+            nowNanos,
+            wallClockMillis.getAsLong()));
+    append(EntryType.START, new WireWriter().writeBytes(hint));
+    flush();
+  }
+
+  /** Sets the time of the following entries. */
+  void advanceTo(long timeNanos) {
+    nowNanos = timeNanos;
+  }
+
+  @Override
+  public void append(EntryType type, WireWriter payload) {
+    if (block.getLength() == 0) {
+      blockStartNanos = nowNanos;
+    }
+    Entry.write(block, type, nowNanos - lastEntryNanos, payload);
+    lastEntryNanos = nowNanos;
+    entryCount++;
+    if (block.getLength() >= BLOCK_LENGTH) {
+      flush();
+    }
+  }
+
+  boolean hasUnflushedEntries() {
+    return block.getLength() > 0;
+  }
+
+  /** Flushes unless the loop's next poll, at {@code deadlineNanos}, is early enough to do it. */
+  void flushIfDue(long deadlineNanos) {
+    if (hasUnflushedEntries()
+        && Math.max(nowNanos, deadlineNanos) >= blockStartNanos + FLUSH_INTERVAL_NANOS) {
+      flush();
+    }
+  }
+
+  /** Begins a new segment if the current one is old, full or broken; returns whether it did. */
+  boolean rotateIfDue() {
+    long ageNanos = nowNanos - segmentStartNanos;
+    if (ageNanos < segmentDurationNanos
+        && (ageNanos < MIN_SEGMENT_NANOS || !queue.isSegmentFinished())) {
+      return false;
+    }
+    flush();
+    SegmentHeader last = Objects.requireNonNull(header);
+    beginSegment(
+        new SegmentHeader(
+            last.identity(),
+            last.settings(),
+            channel,
+            hasInputs,
+            entryCount,
+            nowNanos,
+            wallClockMillis.getAsLong()));
+    return true;
+  }
+
+  void stop(long stopNanos) {
+    advanceTo(stopNanos);
+    append(EntryType.STOP, new WireWriter(0));
+    flush();
+    queue.close();
+  }
+
+  private void beginSegment(SegmentHeader next) {
+    header = next;
+    isHeaderQueued = false;
+    segmentStartNanos = nowNanos;
+    lastEntryNanos = nowNanos;
+  }
+
+  private void flush() {
+    if (hasUnflushedEntries()) {
+      queue.offer(isHeaderQueued ? null : header, block.toByteArray());
+      isHeaderQueued = true;
+      block.clear();
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.kinetra.node.recording;
+
+import java.util.List;
+
+/** The kinds of entry. The file stores a type's index, so new types are only ever appended. */
+public enum EntryType {
+  /** The loop's construction; the payload is the stored hint. */
+  START,
+  /** The control loop's object graph, which only the recording build can read. */
+  SNAPSHOT,
+  /** The view and membership table at the beginning of a segment, which any build can read. */
+  BASELINE,
+  /** The orderly end of the loop. */
+  STOP,
+  DATAGRAM,
+  POLL,
+  COMMAND,
+  CLUSTER_STATE,
+  EFFECT_RESULT,
+  /** Code from outside the loop starts to run; its calls follow, and then {@link #RETURN}. */
+  TASK,
+  /** An operation that outside code performs on the actor system. */
+  CALL,
+  /** The end of a task or callback. */
+  RETURN,
+  /** The loop calls outside code; its calls follow, and then {@link #RETURN}. */
+  CALLBACK,
+  SEND,
+  /** The deadline that a poll left. */
+  DEADLINE,
+  PUBLISH,
+  STORE_HINT,
+  LEFT,
+  SEND_COMMAND,
+  START_EFFECT,
+  MEMBER,
+  VIEW,
+  LEASE,
+  ACTOR,
+  ROUTE,
+  APPLICATION_FAILURE,
+  DATAGRAM_REJECTED;
+
+  static final List<EntryType> ALL = List.of(values());
+}

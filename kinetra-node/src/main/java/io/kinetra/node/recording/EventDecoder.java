@@ -1,0 +1,106 @@
+package io.kinetra.node.recording;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.view.View;
+
+/** Turns the event entries of one loop back into calls of a sink, without running the loop. */
+public final class EventDecoder {
+  private final EventSink events;
+  private View view = View.EMPTY;
+
+  public EventDecoder(EventSink events) {
+    this.events = events;
+  }
+
+  /** Emits the event in {@code entry}, if any. */
+  public void decode(Entry entry) {
+    long nowNanos = entry.getTimeNanos();
+    WireReader reader = entry.openPayload();
+    switch (entry.getType()) {
+      case MEMBER ->
+          events.onMember(
+              nowNanos,
+              reader.readVarLong(),
+              reader.readVarInt(),
+              reader.readVarInt(),
+              readConstant(reader, MemberStatus.class),
+              readConstant(reader, MemberCause.class),
+              reader.readVarLong());
+      case VIEW -> {
+        View previous = reader.readBoolean() ? View.EMPTY : view;
+        view = StateCodec.readView(reader, previous);
+        events.onView(nowNanos, previous, view);
+      }
+      case LEASE ->
+          events.onLease(nowNanos, reader.readVarInt(), nowNanos + reader.readSignedVarLong());
+      case ACTOR -> decodeActor(nowNanos, reader);
+      case ROUTE -> events.onRoute(nowNanos, ActorKey.read(reader), reader.readVarLong());
+      case DATAGRAM_REJECTED ->
+          events.onDatagramRejected(
+              nowNanos, reader.readVarLong(), readConstant(reader, RejectReason.class));
+      default -> {}
+    }
+  }
+
+  /** Emits the view, lease and membership table in a baseline, for a reader that lacks the past. */
+  public void decodeBaseline(Entry entry) {
+    long nowNanos = entry.getTimeNanos();
+    WireReader reader = entry.openPayload();
+    View previous = view;
+    view = StateCodec.readView(reader, View.EMPTY);
+    if (view.getId() != previous.getId()) {
+      events.onView(nowNanos, previous, view);
+    }
+    long remainingNanos = reader.readSignedVarLong();
+    if (remainingNanos > 0) {
+      events.onLease(nowNanos, view.getNumber(), nowNanos + remainingNanos);
+    }
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      events.onMember(
+          nowNanos,
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.readVarInt(),
+          readConstant(reader, MemberStatus.class),
+          MemberCause.VIEW,
+          0);
+    }
+  }
+
+  private void decodeActor(long nowNanos, WireReader reader) {
+    String kindName = reader.readString();
+    ActorKey key = ActorKey.read(reader);
+    long fencingToken = reader.readVarLong();
+    int generation = reader.readVarInt();
+    ActorEvent event = readConstant(reader, ActorEvent.class);
+    String reason = reader.readString();
+    events.onActor(
+        nowNanos,
+        kindName,
+        key,
+        fencingToken,
+        generation,
+        event,
+        reason.isEmpty() ? null : parseConstant(reason, StopReason.class));
+  }
+
+  static <E extends Enum<E>> E readConstant(WireReader reader, Class<E> type) {
+    return parseConstant(reader.readString(), type);
+  }
+
+  private static <E extends Enum<E>> E parseConstant(String name, Class<E> type) {
+    try {
+      return Enum.valueOf(type, name);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedMessageException("unknown " + type.getSimpleName() + " name=" + name);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.kinetra.node.recording;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.cluster.ControlStatus;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.view.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a loop's events as entries. Constants are stored by name, which compresses as well as an
+ * index and stays valid when another build reorders them. {@link EventDecoder} is the inverse.
+ */
+public class EventEncoder implements EventSink {
+  private final EntrySink sink;
+  private final WireWriter payload = new WireWriter();
+
+  public EventEncoder(EntrySink sink) {
+    this.sink = sink;
+  }
+
+  @Override
+  public void onMember(
+      long nowNanos,
+      long member,
+      int generation,
+      int refutation,
+      MemberStatus status,
+      MemberCause cause,
+      long reporter) {
+    sink.append(
+        EntryType.MEMBER,
+        payload
+            .clear()
+            .writeVarLong(member)
+            .writeVarLong(generation)
+            .writeVarLong(refutation)
+            .writeString(status.name())
+            .writeString(cause.name())
+            .writeVarLong(reporter));
+  }
+
+  @Override
+  public void onView(long nowNanos, View previous, View view) {
+    payload.clear().writeBoolean(previous.getNumber() == 0);
+    sink.append(EntryType.VIEW, StateCodec.writeView(payload, previous, view));
+  }
+
+  @Override
+  public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
+    sink.append(
+        EntryType.LEASE,
+        payload.clear().writeVarLong(viewNumber).writeSignedVarLong(expiryNanos - nowNanos));
+  }
+
+  @Override
+  public void onActor(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {
+    key.write(payload.clear().writeString(kindName));
+    sink.append(
+        EntryType.ACTOR,
+        payload
+            .writeVarLong(fencingToken)
+            .writeVarLong(generation)
+            .writeString(event.name())
+            .writeString(stopReason == null ? "" : stopReason.name()));
+  }
+
+  @Override
+  public void onRoute(long nowNanos, ActorKey key, long host) {
+    key.write(payload.clear());
+    sink.append(EntryType.ROUTE, payload.writeVarLong(host));
+  }
+
+  @Override
+  public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
+    sink.append(EntryType.APPLICATION_FAILURE, payload.clear().writeString(subject));
+  }
+
+  @Override
+  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+    // The transport rejects these before the loop sees them. Anyone can send them, so recording
+    // them would let a stranger overwrite the ring.
+    if (reason != RejectReason.UNAUTHENTICATED && reason != RejectReason.REPLAYED) {
+      sink.append(
+          EntryType.DATAGRAM_REJECTED,
+          payload.clear().writeVarLong(source).writeString(reason.name()));
+    }
+  }
+
+  /** Encodes the state that a reader needs if this segment is the first one that it has. */
+  void writeBaseline(long nowNanos, ControlStatus status) {
+    StateCodec.writeView(payload.clear(), View.EMPTY, status.state().view());
+    payload
+        .writeSignedVarLong(status.state().leaseExpiryNanos() - nowNanos)
+        .writeVarLong(status.members().size());
+    for (ControlStatus.MemberEntry entry : status.members()) {
+      payload
+          .writeVarLong(entry.member().address())
+          .writeVarLong(entry.member().generation())
+          .writeVarLong(entry.refutation())
+          .writeString(entry.status().name());
+    }
+    sink.append(EntryType.BASELINE, payload);
+  }
+}

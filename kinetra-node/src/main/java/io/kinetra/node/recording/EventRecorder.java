@@ -1,0 +1,66 @@
+package io.kinetra.node.recording;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.node.loop.LoopObserver;
+import org.jspecify.annotations.Nullable;
+
+/** Records the data loop's activations, routes and failures, and nothing for each message. */
+final class EventRecorder implements LoopObserver, EventSink {
+  private final EntryLog log;
+  private final EventEncoder encoder;
+
+  EventRecorder(EntryLog log) {
+    this.log = log;
+    this.encoder = new EventEncoder(log);
+  }
+
+  @Override
+  public void onStart(long nowNanos, NodeIdentity identity, Config config, byte[] hint) {
+    log.start(nowNanos, identity, config, hint);
+  }
+
+  @Override
+  public void onPollComplete(long nowNanos, Loop loop) {
+    log.advanceTo(nowNanos);
+    log.rotateIfDue();
+    if (log.hasUnflushedEntries()) {
+      log.flushIfDue(loop.getNextDeadlineNanos());
+    }
+  }
+
+  @Override
+  public void onStop(long nowNanos) {
+    log.stop(nowNanos);
+  }
+
+  @Override
+  public void onActor(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {
+    log.advanceTo(nowNanos);
+    encoder.onActor(nowNanos, kindName, key, fencingToken, generation, event, stopReason);
+  }
+
+  @Override
+  public void onRoute(long nowNanos, ActorKey key, long host) {
+    log.advanceTo(nowNanos);
+    encoder.onRoute(nowNanos, key, host);
+  }
+
+  @Override
+  public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
+    log.advanceTo(nowNanos);
+    encoder.onApplicationFailure(nowNanos, subject, failure);
+  }
+}

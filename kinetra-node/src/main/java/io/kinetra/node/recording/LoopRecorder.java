@@ -1,0 +1,149 @@
+package io.kinetra.node.recording;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.core.ControlLoop;
+import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.node.loop.LoopObserver;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Encodes the inputs and outputs of one loop, on that loop's thread. */
+final class LoopRecorder implements LoopObserver {
+  private static final Logger LOG = LoggerFactory.getLogger(LoopRecorder.class);
+
+  private final EntryLog log;
+  private final OutputEncoder outputs;
+  private final CallRecorder calls;
+  private final WireWriter payload = new WireWriter();
+  private ClusterState lastState = ClusterState.INITIAL;
+
+  LoopRecorder(EntryLog log) {
+    this.log = log;
+    this.outputs = new OutputEncoder(log);
+    this.calls = new CallRecorder(log);
+  }
+
+  EventSink getEventSink() {
+    return outputs;
+  }
+
+  @Override
+  public void onStart(long nowNanos, NodeIdentity identity, Config config, byte[] hint) {
+    log.start(nowNanos, identity, config, hint);
+  }
+
+  @Override
+  public void onDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+    appendInput(
+        nowNanos,
+        EntryType.DATAGRAM,
+        payload.clear().writeVarLong(source).writeRawBytes(buffer, offset, length));
+  }
+
+  @Override
+  public void onPoll(long nowNanos) {
+    appendInput(nowNanos, EntryType.POLL, payload.clear());
+  }
+
+  @Override
+  public void onPollComplete(long nowNanos, Loop loop) {
+    long deadlineNanos = loop.getNextDeadlineNanos();
+    outputs.writeDeadline(nowNanos, deadlineNanos);
+    if (log.rotateIfDue() && loop instanceof ControlLoop control) {
+      outputs.writeBaseline(nowNanos, control.getStatus(nowNanos));
+      appendSnapshot(control);
+    }
+    log.flushIfDue(deadlineNanos);
+  }
+
+  @Override
+  public void onCommand(long nowNanos, ControlCommand command) {
+    appendInput(nowNanos, EntryType.COMMAND, StateCodec.writeCommand(payload.clear(), command));
+  }
+
+  @Override
+  public void onClusterState(long nowNanos, ClusterState state) {
+    appendInput(
+        nowNanos,
+        EntryType.CLUSTER_STATE,
+        StateCodec.writeState(payload.clear(), lastState, state));
+    lastState = state;
+  }
+
+  @Override
+  public void onEffectResult(long nowNanos, long effectId, EffectResult result) {
+    appendInput(
+        nowNanos,
+        EntryType.EFFECT_RESULT,
+        payload
+            .clear()
+            .writeVarLong(effectId)
+            .writeBoolean(result.isSuccess())
+            .writeBytes(result.bytes()));
+  }
+
+  @Override
+  public Consumer<ActorSystem> onTask(long nowNanos, Consumer<ActorSystem> task) {
+    appendInput(nowNanos, EntryType.TASK, payload.clear());
+    return calls.wrapTask(task);
+  }
+
+  @Override
+  public void onSend(long destination, byte[] buffer, int offset, int length) {
+    outputs.send(destination, buffer, offset, length);
+  }
+
+  @Override
+  public void onPublish(ClusterState state) {
+    outputs.publish(state);
+  }
+
+  @Override
+  public void onStoreHint(byte[] hint) {
+    outputs.storeHint(hint);
+  }
+
+  @Override
+  public void onLeft() {
+    outputs.onLeft();
+  }
+
+  @Override
+  public void onSendCommand(ControlCommand command) {
+    outputs.sendCommand(command);
+  }
+
+  @Override
+  public void onStartEffect(long effectId, String effectName, byte[] input) {
+    outputs.startEffect(effectId, effectName, input);
+  }
+
+  @Override
+  public void onStop(long nowNanos) {
+    log.stop(nowNanos);
+  }
+
+  private void appendInput(long nowNanos, EntryType type, WireWriter input) {
+    log.advanceTo(nowNanos);
+    log.append(type, input);
+  }
+
+  private void appendSnapshot(ControlLoop loop) {
+    try {
+      byte[] snapshot = SnapshotCodec.write(loop);
+      log.append(
+          EntryType.SNAPSHOT,
+          new WireWriter(snapshot.length).writeRawBytes(snapshot, 0, snapshot.length));
+    } catch (RuntimeException e) {
+      LOG.warn("This segment has no snapshot, so it replays only after its predecessor", e);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.kinetra.node.recording;
+
+import io.kinetra.core.codec.WireWriter;
+import java.io.Closeable;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.zip.CRC32C;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * Writes one segment file: a gzip stream of the magic number, the format version and blocks. A
+ * block is its length, its CRC-32C and its bytes, and is flushed by itself, so a torn file keeps
+ * every complete block. The first block is the build id and the header; the others hold whole
+ * entries.
+ */
+public final class SegmentWriter implements Closeable {
+  /** The extension of segment files. */
+  public static final String EXTENSION = ".krec";
+
+  static final int MAGIC = 0x4B524543;
+  static final int FORMAT_VERSION = 1;
+  static final int MAX_BLOCK_LENGTH = 256 << 20;
+
+  private final DataOutputStream output;
+
+  /** Writes the beginning of a segment to {@code file}, which {@link #close} closes. */
+  public SegmentWriter(OutputStream file, String buildId, SegmentHeader header) throws IOException {
+    output =
+        new DataOutputStream(
+            new GZIPOutputStream(file, 16 << 10, /* syncFlush= */ true) {
+              {
+                // The data loop's inputs arrive at tens of MB/s, which only the fastest level
+                // sustains.
+                def.setLevel(1);
+              }
+            });
+    output.writeInt(MAGIC);
+    output.writeInt(FORMAT_VERSION);
+    WireWriter block = new WireWriter().writeString(buildId);
+    header.write(block);
+    writeBlock(block.toByteArray());
+  }
+
+  /** Appends one block and passes it to the operating system. */
+  public void writeBlock(byte[] block) throws IOException {
+    output.writeLong(
+        (long) block.length << Integer.SIZE | Integer.toUnsignedLong(computeChecksum(block)));
+    output.write(block);
+    output.flush();
+  }
+
+  @Override
+  public void close() throws IOException {
+    output.close();
+  }
+
+  static int computeChecksum(byte[] block) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(block);
+    return (int) checksum.getValue();
+  }
+}
