@@ -21,7 +21,7 @@ public final class ScenarioReader {
   /** The version of the format, which a file may state as {@code version}. */
   public static final int FORMAT_VERSION = 1;
 
-  private static final int MAX_NODE_COUNT = 16_384;
+  public static final int MAX_NODE_COUNT = 8_192;
   private static final int MAX_ACTOR_COUNT = 100_000_000;
   private static final int MAX_FAN_OUT = 1_000;
   private static final int MAX_ZIPF_EXPONENT = 10;

@@ -7,6 +7,7 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
 import io.kinetra.verify.trace.NodeTrace;
+import io.kinetra.verify.trace.WorkloadNames;
 
 /**
  * The load that one process generates, and the session actors that it hosts. Instances share no
@@ -89,6 +90,14 @@ public final class Workload implements Application {
               scheduledNanos -> sessions.sendLookup(system, lookupRandom))
           .start();
     }
+  }
+
+  /** Returns the name that is the {@code rank}-th most popular, from 0, at a scenario time. */
+  public static String getPopularName(Scenario scenario, int rank, long timeNanos) {
+    WorkloadSpec spec = scenario.workload();
+    return WorkloadNames.format(
+        new NameSchedule(scenario.seed(), spec.actorCount(), spec.lifetimeNanos())
+            .getNameId(rank, timeNanos));
   }
 
   /** Returns the number of requests and lookups that have not ended. */
