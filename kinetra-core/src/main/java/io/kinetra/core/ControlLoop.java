@@ -1,19 +1,33 @@
 package io.kinetra.core;
 
-import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.core.cluster.ControlOutput;
+import io.kinetra.core.cluster.ControlPlane;
 import io.kinetra.core.cluster.ControlStatus;
 import io.kinetra.core.cluster.NodeIdentity;
-import io.kinetra.core.cluster.NodePhase;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Messenger;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.membership.Membership;
+import io.kinetra.core.membership.MembershipListener;
+import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
-import java.util.List;
 
-/** The control plane of one node. Only its signatures exist so far: it never joins a cluster. */
+/** The loop that runs one node's membership, views and leases. */
 public final class ControlLoop implements Loop {
+  private static final long RANDOM_STREAM_LABEL = 0x56494557;
+
+  /** The control plane compares the membership table's snapshots after each poll instead. */
+  private static final class IgnoringListener implements MembershipListener {
+    @Override
+    public void onMemberChanged(long nowNanos, int slot) {}
+  }
+
+  private final ControlPlane plane;
+
   /**
    * Creates the loop of a process that has not joined.
    *
@@ -26,24 +40,44 @@ public final class ControlLoop implements Loop {
       Transport transport,
       ControlOutput output,
       EventSink events,
-      long nowNanos) {}
+      long nowNanos) {
+    ControlConfig controlConfig = ControlConfig.from(config);
+    Membership membership =
+        new Membership(identity, config, transport, new IgnoringListener(), events);
+    ControlContext context =
+        new ControlContext(
+            identity.address(),
+            identity.machineId(),
+            controlConfig,
+            new Messenger(transport, membership, controlConfig),
+            membership,
+            new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL)),
+            events);
+    plane = new ControlPlane(nowNanos, context, identity, hint, output);
+  }
 
   /** Handles one command; the driver polls afterwards. */
-  public void handleCommand(long nowNanos, ControlCommand command) {}
+  public void handleCommand(long nowNanos, ControlCommand command) {
+    plane.handleCommand(nowNanos, command);
+  }
 
+  /** Returns a report whose cost is proportional to the number of members. */
   public ControlStatus getStatus(long nowNanos) {
-    return new ControlStatus(
-        NodePhase.JOINING, ClusterState.INITIAL, false, List.of(), 0, List.of(), 0);
+    return plane.getStatus(nowNanos);
   }
 
   @Override
-  public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {}
+  public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+    plane.handleDatagram(nowNanos, source, buffer, offset, length);
+  }
 
   @Override
-  public void poll(long nowNanos) {}
+  public void poll(long nowNanos) {
+    plane.poll(nowNanos);
+  }
 
   @Override
   public long getNextDeadlineNanos() {
-    return Long.MAX_VALUE;
+    return plane.getNextDeadlineNanos();
   }
 }

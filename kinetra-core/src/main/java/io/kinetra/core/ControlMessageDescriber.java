@@ -1,22 +1,69 @@
 package io.kinetra.core;
 
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.control.ControlMessage;
+import io.kinetra.core.control.MessageType;
+import io.kinetra.core.membership.Membership;
+import io.kinetra.core.transport.Addresses;
+import java.lang.reflect.RecordComponent;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 
-/** Decodes control datagrams for traces. */
+/** Decodes control datagrams for traces. A message's fields are its record's components. */
 public final class ControlMessageDescriber {
   private ControlMessageDescriber() {}
 
   /**
-   * Appends one map of fields for each message that follows the datagram header.
+   * Appends the fields of the message that follows the datagram header.
    *
-   * @throws io.kinetra.core.codec.MalformedMessageException if a message is malformed
+   * @throws io.kinetra.core.codec.MalformedMessageException if the message is malformed
    */
   public static void describeMessages(WireReader reader, List<Map<String, Object>> messages) {
-    Map<String, Object> fields = new TreeMap<>();
-    fields.put("type", reader.readUnsignedByte());
+    int type = reader.readUnsignedByte();
+    Map<String, Object> fields = new LinkedHashMap<>();
+    if (Membership.isMembershipMessage(type)) {
+      Membership.describeMessage(type, reader, fields);
+    } else {
+      ControlMessage message = MessageType.readMessage(type, reader);
+      fields.put("type", describeValue("type", message.getType()));
+      fields.putAll(describeRecord(message));
+    }
     messages.add(fields);
+  }
+
+  private static Map<String, Object> describeRecord(Object record) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    for (RecordComponent component : record.getClass().getRecordComponents()) {
+      String name = component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);
+      try {
+        Object value = component.getAccessor().invoke(record);
+        if (value != null) {
+          fields.put(name, describeValue(name, value));
+        }
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("component=" + component + " is not accessible", e);
+      }
+    }
+    return fields;
+  }
+
+  private static Object describeValue(String name, Object value) {
+    if (value instanceof Record) {
+      return describeRecord(value);
+    } else if (value instanceof Enum<?> constant) {
+      return constant.name().toLowerCase(Locale.ROOT);
+    } else if (value instanceof byte[] bytes) {
+      return bytes.length + " bytes";
+    } else if (value instanceof List<?> list) {
+      return list.stream().map(element -> describeValue(name, element)).toList();
+    } else if (value instanceof Long number
+        && (name.endsWith("address") || name.equals("origin"))) {
+      return Addresses.format(number);
+    } else if (value instanceof Long number && name.matches("(.*_)?(id|hash|nonce)")) {
+      return Long.toHexString(number);
+    }
+    return value;
   }
 }

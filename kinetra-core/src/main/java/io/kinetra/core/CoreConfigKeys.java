@@ -1,6 +1,7 @@
 package io.kinetra.core;
 
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.link.LinkConfig;
 import io.kinetra.core.membership.MembershipConfig;
@@ -17,6 +18,7 @@ public final class CoreConfigKeys {
   private static List<ConfigKey<?>> collectKeys() {
     List<ConfigKey<?>> keys = new ArrayList<>();
     keys.addAll(MembershipConfig.KEYS);
+    keys.addAll(ControlConfig.KEYS);
     keys.addAll(LinkConfig.KEYS);
     keys.addAll(DataConfig.KEYS);
     return List.copyOf(keys);

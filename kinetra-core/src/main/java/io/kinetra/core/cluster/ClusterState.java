@@ -3,6 +3,8 @@ package io.kinetra.core.cluster;
 import io.kinetra.core.view.View;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 
 /**
  * The immutable snapshot that the control loop publishes to the data loop on every change.
@@ -19,7 +21,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntMaps;
  *     up to {@code view}, before this node's admission too; {@link #NO_FENCE} if none was evicted
  * @param evictionViewNumber the number of the view that evicted this process's previous generation,
  *     or a lower bound on it; 0 if unknown or there is none
- * @param deadRefutations for each slot that is marked dead, the highest dead refutation number
+ * @param deadRefutations for each slot that has been marked dead, the highest dead refutation
+ * @param deadSlots the slots whose latest incarnation is marked dead
  */
 public record ClusterState(
     long clusterId,
@@ -31,13 +34,15 @@ public record ClusterState(
     int settledViewNumber,
     long fenceNanos,
     int evictionViewNumber,
-    Int2IntMap deadRefutations) {
+    Int2IntMap deadRefutations,
+    IntSet deadSlots) {
   /** A fence so far in the past that adding any configured duration leaves it negative. */
   public static final long NO_FENCE = Long.MIN_VALUE / 2;
 
   /** The state of a process that has not joined. */
   public static final ClusterState INITIAL =
-      new ClusterState(0, View.EMPTY, -1, 0, 0, 0, 0, NO_FENCE, 0, Int2IntMaps.EMPTY_MAP);
+      new ClusterState(
+          0, View.EMPTY, -1, 0, 0, 0, 0, NO_FENCE, 0, Int2IntMaps.EMPTY_MAP, IntSets.EMPTY_SET);
 
   public boolean isMember() {
     return generation != 0;

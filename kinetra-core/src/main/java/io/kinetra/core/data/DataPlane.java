@@ -87,7 +87,7 @@ public final class DataPlane {
   }
 
   public boolean isMarkedDead(int slot) {
-    return !state.deadRefutations().isEmpty() && state.deadRefutations().containsKey(slot);
+    return !state.deadSlots().isEmpty() && state.deadSlots().contains(slot);
   }
 
   /** Returns whether the member in {@code slot} is marked dead or does not acknowledge. */

@@ -1,9 +1,15 @@
 package io.kinetra.core.view;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.Addresses;
 import java.util.List;
 
-/** An immutable, numbered set of members, indexed by slot. */
+/**
+ * An immutable, numbered set of members, indexed by slot. A vacant slot remembers its last occupant
+ * and that member's removal, until another address takes it. A view occupies 24 to 28 bytes a slot.
+ */
 public final class View {
   /** The limit on the number of slots. */
   public static final int MAX_SLOT_COUNT = 8_192;
@@ -14,13 +20,14 @@ public final class View {
   /** The view of a node that has never been a member. */
   public static final View EMPTY = new View(0, 0, 0, List.of());
 
-  private final int number;
-  private final long id;
-  private final long[] addresses;
-  private final int[] generations;
-  private final int[] machineIds;
-  private final boolean[] drainingFlags;
-  private final Long2IntOpenHashMap slotsByAddress = new Long2IntOpenHashMap();
+  private final ViewRef ref;
+  private final SlotTable slots;
+
+  /** Open addressing from an address to its slot plus one; vacant slots are included. */
+  private final short[] addressIndex;
+
+  private final int memberCount;
+  private final int oldestSlot;
 
   /**
    * Creates a view.
@@ -29,60 +36,158 @@ public final class View {
    * @param slotCount the number of slots ever used; it never decreases from view to view
    */
   public View(int number, long id, int slotCount, List<Member> members) {
-    this.number = number;
-    this.id = id;
-    addresses = new long[slotCount];
-    generations = new int[slotCount];
-    machineIds = new int[slotCount];
-    drainingFlags = new boolean[slotCount];
-    for (Member member : members) {
-      addresses[member.slot()] = member.address();
-      generations[member.slot()] = member.generation();
-      machineIds[member.slot()] = member.machineId();
-      drainingFlags[member.slot()] = member.isDraining();
-      slotsByAddress.put(member.address(), member.slot());
+    this(new ViewRef(number, id), SlotTable.of(slotCount, members));
+  }
+
+  View(ViewRef ref, SlotTable slots) {
+    this.ref = ref;
+    this.slots = slots;
+    addressIndex = new short[Integer.highestOneBit(Math.max(1, slots.size() * 3 / 2)) * 2];
+    int count = 0;
+    int oldest = -1;
+    for (int slot = 0; slot < slots.size(); slot++) {
+      indexSlot(slot);
+      int generation = slots.getGeneration(slot);
+      if (generation != 0) {
+        count++;
+        oldest = oldest < 0 || generation < slots.getGeneration(oldest) ? slot : oldest;
+      }
     }
+    memberCount = count;
+    oldestSlot = oldest;
+  }
+
+  /** Returns the first view of a cluster or of its recovery, which has one member. */
+  public static View ofFounder(ViewRef ref, long address, int machineId, int joinId) {
+    SlotTable slots = new SlotTable(1);
+    slots.admit(new ViewDelta.Admission(0, address, machineId, joinId), ref.number());
+    return new View(ref, slots);
+  }
+
+  public ViewRef getRef() {
+    return ref;
   }
 
   public int getNumber() {
-    return number;
+    return ref.number();
   }
 
   public long getId() {
-    return id;
+    return ref.id();
   }
 
   public int getSlotCount() {
-    return addresses.length;
+    return slots.size();
   }
 
   public int getMemberCount() {
-    return slotsByAddress.size();
+    return memberCount;
+  }
+
+  /** Returns the slot with the lowest generation, the lowest such slot on a tie, or -1. */
+  public int getOldestSlot() {
+    return oldestSlot;
   }
 
   /** Returns the slot of the member at {@code address}, or -1. */
   public int findSlot(long address) {
-    return slotsByAddress.getOrDefault(address, -1);
+    int slot = findLastSlot(address);
+    return isOccupied(slot) ? slot : -1;
+  }
+
+  /** Returns the slot that {@code address} occupies or was the last to occupy, or -1. */
+  public int findLastSlot(long address) {
+    return addressIndex[findIndexPosition(address)] - 1;
   }
 
   /** Returns the generation in {@code slot}, or 0 if the slot is vacant or out of range. */
   public int getGeneration(int slot) {
-    return slot >= 0 && slot < generations.length ? generations[slot] : 0;
+    return slot >= 0 && slot < slots.size() ? slots.getGeneration(slot) : 0;
   }
 
   public boolean isOccupied(int slot) {
     return getGeneration(slot) != 0;
   }
 
+  /** Returns the address in {@code slot}, or {@link Addresses#NONE} if the slot is vacant. */
   public long getAddress(int slot) {
-    return addresses[slot];
+    return slots.getGeneration(slot) == 0 ? Addresses.NONE : slots.getLastAddress(slot);
   }
 
   public int getMachineId(int slot) {
-    return machineIds[slot];
+    return slots.getMachineId(slot);
   }
 
   public boolean isDraining(int slot) {
-    return drainingFlags[slot];
+    return slots.isDraining(slot);
+  }
+
+  /** Returns the random number of the join request that admitted the occupant of {@code slot}. */
+  public int getJoinId(int slot) {
+    return slots.getJoinId(slot);
+  }
+
+  /** Returns the occupant of {@code slot}, which must be occupied. */
+  public Member getMember(int slot) {
+    return new Member(
+        slot, getAddress(slot), getGeneration(slot), getMachineId(slot), isDraining(slot));
+  }
+
+  /** Returns the generation that occupies {@code slot} or was the last to occupy it. */
+  public int getLastGeneration(int slot) {
+    return slots.getLastGeneration(slot);
+  }
+
+  /** Returns the number of the view that vacated {@code slot}, or 0 if it is occupied. */
+  public int getRemovalViewNumber(int slot) {
+    return slots.getRemovalViewNumber(slot);
+  }
+
+  /** Returns the address that was evicted from the vacant {@code slot}, or {@code NONE}. */
+  public long getEvictedAddress(int slot) {
+    return isOccupied(slot) || slots.hasLeft(slot) ? Addresses.NONE : slots.getLastAddress(slot);
+  }
+
+  /** Returns this view as a node that has lost its membership in {@code slot} sees it. */
+  public View withoutMember(int slot) {
+    SlotTable copy = new SlotTable(slots, slots.size());
+    copy.vacate(slot, getNumber(), /* hasLeft= */ false);
+    return new View(ref, copy);
+  }
+
+  /** Encodes up to {@code maxCount} slots from {@code firstSlot} for {@link SnapshotAssembler}. */
+  public byte[] encodeSlots(int firstSlot, int maxCount) {
+    WireWriter writer = new WireWriter();
+    for (int slot = firstSlot; slot < slots.size() && slot - firstSlot < maxCount; slot++) {
+      slots.writeSlot(slot, writer);
+    }
+    return writer.toByteArray();
+  }
+
+  SlotTable getSlots() {
+    return slots;
+  }
+
+  private void indexSlot(int slot) {
+    long address = slots.getLastAddress(slot);
+    if (address == Addresses.NONE) {
+      return;
+    }
+    int position = findIndexPosition(address);
+    if (addressIndex[position] != 0) {
+      throw new MalformedMessageException(
+          "address=" + Addresses.format(address) + " occurs in two slots of view=" + ref);
+    }
+    addressIndex[position] = (short) (slot + 1);
+  }
+
+  private int findIndexPosition(long address) {
+    int mask = addressIndex.length - 1;
+    int position = (int) SeededRandom.mix(address) & mask;
+    while (addressIndex[position] != 0
+        && slots.getLastAddress(addressIndex[position] - 1) != address) {
+      position = (position + 1) & mask;
+    }
+    return position;
   }
 }

@@ -137,7 +137,8 @@ final class LinkNetwork {
               0,
               ClusterState.NO_FENCE,
               0,
-              deadRefutations));
+              deadRefutations,
+              deadRefutations.keySet()));
       schedulePoll(nowNanos);
     }
 

@@ -1,0 +1,198 @@
+package io.kinetra.core.cluster;
+
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.JoinMessages.JoinRequest;
+import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewDelta;
+import io.kinetra.core.view.ViewDelta.Admission;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Batches the joins, drains and leaves that the leader has been asked for. It is soft state: the
+ * requesters repeat themselves until a view grants their request.
+ */
+final class ChangeQueue {
+  private static final long QUIET_NANOS = 100 * Durations.MILLISECOND;
+  private static final long MAX_BATCH_NANOS = Durations.SECOND;
+  private static final long JOIN_EXPIRY_NANOS = 1_600 * Durations.MILLISECOND;
+  private static final int ADMISSION_LENGTH = 18;
+  private static final int MIN_ADMISSION_LIMIT = 64;
+  private static final int MAX_ADMISSION_LIMIT = 1_024;
+
+  private record PendingJoin(JoinRequest request, long receivedNanos) {}
+
+  private final ControlConfig config;
+  private final int selfSlot;
+  private final Long2ObjectLinkedOpenHashMap<PendingJoin> joins =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final IntSortedSet drainingSlots = new IntRBTreeSet();
+  private final IntSortedSet leavingSlots = new IntRBTreeSet();
+  private View view;
+  private long firstChangeNanos = Durations.NEVER;
+  private long lastChangeNanos;
+
+  ChangeQueue(ControlConfig config, View view, int selfSlot) {
+    this.config = config;
+    this.view = view;
+    this.selfSlot = selfSlot;
+  }
+
+  /**
+   * Returns whether {@code request} may change {@code view}. Its sender must have been alive after
+   * the latest change at its address. A delayed request of an earlier process fails that test, and
+   * a duplicate from the admitted process is recognized by its join id.
+   */
+  static boolean isAdmissible(View view, JoinRequest request) {
+    int slot = view.findLastSlot(request.address());
+    if (slot < 0) {
+      return request.seenViewNumber() > 0;
+    }
+    return view.isOccupied(slot)
+        ? request.seenViewNumber() >= view.getGeneration(slot)
+            && request.joinId() != view.getJoinId(slot)
+        : request.seenViewNumber() >= view.getRemovalViewNumber(slot);
+  }
+
+  /** Drops the requests that {@code newView} has granted, and those that are not being repeated. */
+  void enterView(long nowNanos, View newView) {
+    view = newView;
+    drainingSlots.clear();
+    leavingSlots.clear();
+    joins
+        .values()
+        .removeIf(
+            join ->
+                nowNanos - join.receivedNanos() > JOIN_EXPIRY_NANOS
+                    || !isAdmissible(view, join.request()));
+    firstChangeNanos = joins.isEmpty() ? Durations.NEVER : firstChangeNanos;
+  }
+
+  /** Queues an admissible request. */
+  void addJoin(long nowNanos, JoinRequest request) {
+    PendingJoin previous = joins.get(request.address());
+    if (previous == null
+        ? joins.size() < View.MAX_SLOT_COUNT
+        : previous.request().seenViewNumber() <= request.seenViewNumber()) {
+      joins.put(request.address(), new PendingJoin(request, nowNanos));
+      noteChange(nowNanos, previous == null);
+    }
+  }
+
+  /** The leader never removes itself: it drains, which passes the role to a member that stays. */
+  void addIntent(long nowNanos, int slot, Intent intent) {
+    if (intent == Intent.LEAVE && slot != selfSlot) {
+      noteChange(nowNanos, leavingSlots.add(slot));
+    } else if (intent != Intent.STAY && !view.isDraining(slot)) {
+      noteChange(nowNanos, drainingSlots.add(slot));
+    }
+  }
+
+  /** Returns when the batch is complete, or {@code NEVER} if it is empty. */
+  long getDueNanos() {
+    if (firstChangeNanos == Durations.NEVER || joins.size() >= getAdmissionLimit()) {
+      return firstChangeNanos;
+    }
+    return Math.min(lastChangeNanos + QUIET_NANOS, firstChangeNanos + MAX_BATCH_NANOS);
+  }
+
+  /**
+   * Combines the batch with the eviction of {@code silentSlots}.
+   *
+   * @param quietCount the number of members that do not answer, {@code silentSlots} included
+   */
+  ViewDelta createDelta(long nowNanos, IntList silentSlots, int quietCount) {
+    IntSortedSet evictedSlots = new IntRBTreeSet(silentSlots);
+    IntSortedSet leftSlots = selectLeavers(evictedSlots, quietCount);
+    List<JoinRequest> requests = selectJoins(nowNanos, evictedSlots, leftSlots);
+    int floorNumber = view.getNumber();
+    for (JoinRequest request : requests) {
+      floorNumber = Math.max(floorNumber, request.floorViewNumber());
+    }
+    return new ViewDelta(
+        floorNumber + 1,
+        new IntArrayList(evictedSlots),
+        new IntArrayList(leftSlots),
+        new IntArrayList(drainingSlots),
+        assignSlots(requests));
+  }
+
+  private void noteChange(long nowNanos, boolean isNew) {
+    if (isNew) {
+      firstChangeNanos = Math.min(firstChangeNanos, nowNanos);
+      lastChangeNanos = nowNanos;
+    }
+  }
+
+  /** A leave waits if it would leave the answering members without a majority. */
+  private IntSortedSet selectLeavers(IntSet evictedSlots, int quietCount) {
+    int remainingQuietCount = Math.max(0, quietCount - evictedSlots.size());
+    int maxCount = view.getMemberCount() - evictedSlots.size() - 2 * remainingQuietCount - 1;
+    IntSortedSet leftSlots = new IntRBTreeSet();
+    for (int slot : leavingSlots) {
+      if (leftSlots.size() < maxCount && !evictedSlots.contains(slot)) {
+        leftSlots.add(slot);
+      }
+    }
+    return leftSlots;
+  }
+
+  /**
+   * Selects joins, and adds the predecessors of restarted processes to {@code evictedSlots}. The
+   * continuing members stay a quorum, so joiners that never arrive cannot block the cluster.
+   */
+  private List<JoinRequest> selectJoins(long nowNanos, IntSet evictedSlots, IntSet leftSlots) {
+    List<JoinRequest> requests = new ArrayList<>();
+    for (PendingJoin join : joins.values()) {
+      int slot = view.findSlot(join.request().address());
+      boolean replacesMember =
+          slot >= 0 && !evictedSlots.contains(slot) && !leftSlots.contains(slot);
+      int continuingCount =
+          view.getMemberCount() - evictedSlots.size() - leftSlots.size() - (replacesMember ? 1 : 0);
+      if (nowNanos - join.receivedNanos() <= JOIN_EXPIRY_NANOS
+          && requests.size() < Math.min(continuingCount, getAdmissionLimit())) {
+        requests.add(join.request());
+        if (replacesMember) {
+          evictedSlots.add(slot);
+        }
+      }
+    }
+    return requests;
+  }
+
+  /** Limits a delta to what the leader can send to all members within a second. */
+  private int getAdmissionLimit() {
+    long affordableCount = config.sendBytesPerSecond() / ADMISSION_LENGTH / view.getMemberCount();
+    long limit = Math.max(MIN_ADMISSION_LIMIT, Math.min(MAX_ADMISSION_LIMIT, affordableCount));
+    return (int) Math.min(limit, view.getMemberCount());
+  }
+
+  /** Gives a returning address its previous slot, and a new address the lowest unclaimed one. */
+  private List<Admission> assignSlots(List<JoinRequest> requests) {
+    IntSet claimedSlots = new IntOpenHashSet();
+    joins.keySet().forEach(address -> claimedSlots.add(view.findLastSlot(address)));
+    List<Admission> admissions = new ArrayList<>();
+    int freeSlot = 0;
+    for (JoinRequest request : requests) {
+      int slot = view.findLastSlot(request.address());
+      while (slot < 0) {
+        slot = view.isOccupied(freeSlot) || claimedSlots.contains(freeSlot) ? -1 : freeSlot;
+        freeSlot++;
+      }
+      if (slot < View.MAX_SLOT_COUNT) {
+        admissions.add(
+            new Admission(slot, request.address(), request.machineId(), request.joinId()));
+      }
+    }
+    return admissions;
+  }
+}

@@ -1,0 +1,120 @@
+package io.kinetra.core.cluster;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.lease.Voter;
+import io.kinetra.core.membership.Membership;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.core.view.View;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Connects the parts of this package to the inputs of the control loop. */
+public final class ControlPlane implements Loop {
+  private final Membership membership;
+  private final ClusterMemory memory;
+  private final Lifecycle lifecycle;
+  private final Surveyor surveyor;
+  private final InboundRouter router;
+  private final ProgressMonitor progress;
+
+  public ControlPlane(
+      long nowNanos,
+      ControlContext context,
+      NodeIdentity identity,
+      byte[] hint,
+      ControlOutput output) {
+    membership = context.membership();
+    memory = new ClusterMemory(identity, hint);
+    lifecycle = new Lifecycle(nowNanos, context, memory, output);
+    surveyor = new Surveyor(nowNanos, context, memory, lifecycle, identity.isSeedListComplete());
+    router = new InboundRouter(context, memory, lifecycle, surveyor);
+    progress = new ProgressMonitor(nowNanos, context.config().stuckTimeoutNanos());
+  }
+
+  public void handleCommand(long nowNanos, ControlCommand command) {
+    MemberSession session = lifecycle.getSession();
+    if (command instanceof ControlCommand.ReportProgress) {
+      progress.recordProgress(nowNanos);
+      if (lifecycle.getPhase() == NodePhase.STUCK) {
+        lifecycle.restartJoining(nowNanos);
+      }
+    } else if (command instanceof ControlCommand.UpdateSeeds update) {
+      memory.setSeeds(update.seeds());
+    } else if (command instanceof ControlCommand.Drain) {
+      lifecycle.requestStop(nowNanos, Intent.DRAIN);
+    } else if (command instanceof ControlCommand.Leave) {
+      lifecycle.requestStop(nowNanos, Intent.LEAVE);
+    } else if (command instanceof ControlCommand.Initialize && lifecycle.isActive()) {
+      surveyor.initialize(nowNanos);
+    } else if (command instanceof ControlCommand.Recover && lifecycle.isActive()) {
+      surveyor.recover(nowNanos);
+    } else if (command instanceof ControlCommand.ProbePeer probe && session != null) {
+      int slot = session.getView().findSlot(probe.address());
+      if (slot >= 0) {
+        membership.probePeer(nowNanos, slot);
+      }
+    } else if (command instanceof ControlCommand.CompleteView completion
+        && session != null
+        && completion.generation() == session.getGeneration()) {
+      session.getVoter().setCompletedViewNumber(nowNanos, completion.viewNumber());
+    }
+  }
+
+  @Override
+  public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+    router.handleDatagram(nowNanos, source, buffer, offset, length);
+  }
+
+  @Override
+  public void poll(long nowNanos) {
+    if (progress.checkStuck(nowNanos)) {
+      lifecycle.deactivate(nowNanos);
+    }
+    surveyor.poll(nowNanos);
+    membership.poll(nowNanos);
+    lifecycle.poll(nowNanos);
+  }
+
+  @Override
+  public long getNextDeadlineNanos() {
+    return Math.min(
+        membership.getNextDeadlineNanos(),
+        Math.min(lifecycle.getNextDeadlineNanos(), surveyor.getNextDeadlineNanos()));
+  }
+
+  public ControlStatus getStatus(long nowNanos) {
+    MemberSession session = lifecycle.getSession();
+    List<ControlStatus.MemberEntry> members = new ArrayList<>();
+    List<Long> relays = new ArrayList<>();
+    long proposer = Addresses.NONE;
+    if (session != null) {
+      View view = session.getView();
+      for (int slot = 0; slot < view.getSlotCount(); slot++) {
+        if (view.isOccupied(slot)) {
+          members.add(
+              new ControlStatus.MemberEntry(
+                  view.getMember(slot),
+                  membership.getRefutation(slot),
+                  membership.getStatus(slot)));
+        }
+      }
+      Voter voter = session.getVoter();
+      for (int rank = 0; rank < Math.min(voter.getRankCount(), voter.getRanks().size()); rank++) {
+        relays.add(view.getAddress(voter.getRanks().getSlot(rank)));
+      }
+      proposer = view.getAddress(voter.getRanks().findLeaderSlot(nowNanos));
+    }
+    boolean isRecovering = lifecycle.getJoiner() != null && surveyor.isSealed(nowNanos);
+    ClusterState state = lifecycle.getState();
+    return new ControlStatus(
+        isRecovering ? NodePhase.RECOVERING : lifecycle.getPhase(),
+        state,
+        state.isLeased(nowNanos),
+        List.copyOf(members),
+        proposer,
+        List.copyOf(relays),
+        router.getRejectedCount());
+  }
+}

@@ -1,0 +1,189 @@
+package io.kinetra.core.cluster;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.control.ConsensusMessages.Decision;
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.ControlMessage;
+import io.kinetra.core.control.Fragment;
+import io.kinetra.core.control.JoinMessages.JoinRequest;
+import io.kinetra.core.control.JoinMessages.SnapshotPage;
+import io.kinetra.core.control.JoinMessages.SnapshotRequest;
+import io.kinetra.core.control.JoinMessages.ViewNotice;
+import io.kinetra.core.control.JoinMessages.Welcome;
+import io.kinetra.core.control.MessageType;
+import io.kinetra.core.control.Reassembler;
+import io.kinetra.core.control.SurveyMessages.SurveyReply;
+import io.kinetra.core.control.SurveyMessages.SurveyRequest;
+import io.kinetra.core.control.ViewMessage;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.membership.Membership;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewHistory.FencedView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the version, cluster and sender of each control datagram, and passes it to its handler.
+ */
+final class InboundRouter {
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final Lifecycle lifecycle;
+  private final Surveyor surveyor;
+  private final WireReader reader = new WireReader();
+  private final DatagramHeader header = new DatagramHeader();
+  private final Reassembler reassembler = new Reassembler();
+  private long rejectedCount;
+
+  InboundRouter(
+      ControlContext context, ClusterMemory memory, Lifecycle lifecycle, Surveyor surveyor) {
+    this.context = context;
+    this.memory = memory;
+    this.lifecycle = lifecycle;
+    this.surveyor = surveyor;
+  }
+
+  long getRejectedCount() {
+    return rejectedCount;
+  }
+
+  void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+    RejectReason reason;
+    try {
+      reader.wrap(buffer, offset, length);
+      reason = header.tryRead(reader) ? route(nowNanos, source) : RejectReason.INCOMPATIBLE_VERSION;
+    } catch (MalformedMessageException e) {
+      reason = RejectReason.MALFORMED;
+    }
+    // The reader must not keep the driver's buffer reachable.
+    reader.wrap(NO_BYTES);
+    if (reason != null) {
+      rejectedCount++;
+      context.events().onDatagramRejected(nowNanos, source, reason);
+    }
+    lifecycle.checkSession(nowNanos);
+  }
+
+  private @Nullable RejectReason route(long nowNanos, long source) {
+    int type = reader.readUnsignedByte();
+    if (header.getGeneration() == 0) {
+      ControlMessage message = readMessage(source, type);
+      return message == null ? null : routeAnonymous(nowNanos, source, message);
+    }
+    MemberSession session = lifecycle.getSession();
+    if (memory.getClusterId() != 0 && header.getClusterId() != memory.getClusterId()) {
+      return RejectReason.FOREIGN_CLUSTER;
+    }
+    if (session == null) {
+      return RejectReason.WRONG_GENERATION;
+    }
+    View view = session.getView();
+    int slot = view.findSlot(source);
+    if (view.getGeneration(slot) != header.getGeneration() || source == context.selfAddress()) {
+      session.handleStranger(nowNanos, source, header.getGeneration());
+      return RejectReason.NOT_A_MEMBER;
+    }
+    Membership membership = context.membership();
+    if (Membership.isMembershipMessage(type)) {
+      membership.handleMessage(nowNanos, slot, header.getRefutation(), type, reader);
+    } else if (!membership.noteContact(nowNanos, slot, header.getRefutation())) {
+      rejectedCount++;
+    } else if (readMessage(source, type) instanceof ViewMessage message) {
+      session.handleViewMessage(nowNanos, slot, message);
+    }
+    return null;
+  }
+
+  /** Returns the message, or null if it is a fragment of one that is still incomplete. */
+  private @Nullable ControlMessage readMessage(long source, int type) {
+    ControlMessage message = MessageType.readMessage(type, reader);
+    if (message instanceof Fragment fragment) {
+      message = reassembler.add(source, header.getGeneration(), fragment);
+    }
+    if (message != null && (message instanceof ViewMessage) == (header.getGeneration() == 0)) {
+      throw new MalformedMessageException(
+          "type=" + message.getType() + " does not fit generation=" + header.getGeneration());
+    }
+    return message;
+  }
+
+  private @Nullable RejectReason routeAnonymous(
+      long nowNanos, long source, ControlMessage message) {
+    if (!lifecycle.isActive()) {
+      return RejectReason.WRONG_GENERATION;
+    }
+    if (!isCompatible(message)) {
+      // The notice lets the joiner report the mismatch too.
+      if (message instanceof JoinRequest && lifecycle.getSession() != null) {
+        lifecycle.getSession().getAdmissions().sendNotice(source, /* isPadded= */ false);
+      }
+      return RejectReason.INCOMPATIBLE_VERSION;
+    }
+    if (!acceptsCluster(nowNanos, source, message)) {
+      return RejectReason.FOREIGN_CLUSTER;
+    }
+    if (message instanceof SurveyRequest request) {
+      surveyor.handleRequest(nowNanos, source, request);
+    } else if (message instanceof SurveyReply reply) {
+      surveyor.handleReply(source, reply);
+    } else if (lifecycle.getSession() != null) {
+      routeToMember(nowNanos, source, message, lifecycle.getSession());
+    } else if (lifecycle.getJoiner() != null) {
+      routeToJoiner(nowNanos, source, message, lifecycle.getJoiner());
+    }
+    return null;
+  }
+
+  private boolean isCompatible(ControlMessage message) {
+    int fingerprint = context.config().getFingerprint();
+    return message instanceof JoinRequest request
+        ? request.configFingerprint() == fingerprint
+        : !(message instanceof ViewNotice notice) || notice.configFingerprint() == fingerprint;
+  }
+
+  /** A process that knows no cluster may survey and ask for a notice, and nothing else. */
+  private boolean acceptsCluster(long nowNanos, long source, ControlMessage message) {
+    long clusterId = header.getClusterId();
+    if (message instanceof SurveyRequest || message instanceof SurveyReply) {
+      return clusterId == 0 || !memory.isBound() || clusterId == memory.getClusterId();
+    }
+    Joiner joiner = lifecycle.getJoiner();
+    if (message instanceof JoinRequest request && (clusterId == 0 || memory.getClusterId() == 0)) {
+      return request.seenViewNumber() == 0 || joiner != null;
+    }
+    return clusterId != 0
+        && (clusterId == memory.getClusterId()
+            || (message instanceof ViewNotice
+                && joiner != null
+                && joiner.tryAdoptCluster(nowNanos, source, clusterId)));
+  }
+
+  private static void routeToMember(
+      long nowNanos, long source, ControlMessage message, MemberSession session) {
+    if (message instanceof Decision decision) {
+      session.handleDecision(nowNanos, source, decision);
+    } else if (message instanceof ViewNotice notice) {
+      session.handleNotice(nowNanos, source, notice);
+    } else if (message instanceof JoinRequest request) {
+      session.handleJoinRequest(nowNanos, source, request);
+    } else if (message instanceof SnapshotRequest request) {
+      session.getAdmissions().handleSnapshotRequest(nowNanos, source, request);
+    }
+  }
+
+  private void routeToJoiner(long nowNanos, long source, ControlMessage message, Joiner joiner) {
+    if (message instanceof ViewNotice notice) {
+      joiner.handleNotice(nowNanos, source, notice);
+    } else if (message instanceof Welcome welcome) {
+      joiner.handleWelcome(nowNanos, source, welcome);
+    } else if (message instanceof SnapshotPage page) {
+      FencedView admittingView = joiner.handlePage(nowNanos, page);
+      if (admittingView != null) {
+        lifecycle.becomeMember(nowNanos, admittingView);
+      }
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package io.kinetra.core.cluster;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.JoinMessages.JoinRequest;
+import io.kinetra.core.control.JoinMessages.SnapshotPage;
+import io.kinetra.core.control.JoinMessages.SnapshotRequest;
+import io.kinetra.core.control.JoinMessages.ViewNotice;
+import io.kinetra.core.control.JoinMessages.Welcome;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.view.SnapshotAssembler;
+import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewHistory.FencedView;
+import io.kinetra.core.view.ViewRef;
+import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to become a member. The process gets a notice from any member, repeats its request
+ * until a view admits it, and then pulls that view from the member that welcomes it.
+ */
+final class Joiner {
+  private static final long REQUEST_INTERVAL_NANOS = 400 * Durations.MILLISECOND;
+  private static final long SLOW_REQUEST_INTERVAL_NANOS = Durations.SECOND;
+  private static final long PAGE_TIMEOUT_NANOS = 80 * Durations.MILLISECOND;
+  private static final int PAGE_RETRIES_PER_SOURCE = 5;
+
+  /** After this long without a notice, the cluster in the hint may be gone. */
+  private static final long CLUSTER_TIMEOUT_NANOS = 10 * Durations.SECOND;
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final int joinId;
+  private long contact = Addresses.NONE;
+  private boolean hasContactAnswered;
+  private int requestCount;
+  private int seenViewNumber;
+  private long lastNoticeNanos;
+  private long deadlineNanos;
+  private @Nullable ViewRef admittingView;
+  private @Nullable SnapshotAssembler assembler;
+  private int pageRetryCount;
+
+  Joiner(long nowNanos, ControlContext context, ClusterMemory memory) {
+    this.context = context;
+    this.memory = memory;
+    joinId = (int) context.random().nextLong();
+    lastNoticeNanos = nowNanos;
+    deadlineNanos = nowNanos;
+  }
+
+  /** Returns whether no member has answered for ten seconds. */
+  boolean isClusterUnreachable(long nowNanos) {
+    return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS;
+  }
+
+  /** Switches to the cluster of a seed, unless this process has or expects another one. */
+  boolean tryAdoptCluster(long nowNanos, long source, long clusterId) {
+    boolean isFree =
+        !memory.isBound() && (memory.getClusterId() == 0 || isClusterUnreachable(nowNanos));
+    if (!isFree || !memory.getSeeds().contains(source)) {
+      return false;
+    }
+    memory.setClusterId(clusterId);
+    seenViewNumber = 0;
+    admittingView = null;
+    return true;
+  }
+
+  /** Directs the next request at {@code address}, which is about to found a view. */
+  void suggestContact(long address) {
+    contact = address;
+  }
+
+  void handleNotice(long nowNanos, long source, ViewNotice notice) {
+    lastNoticeNanos = nowNanos;
+    int viewNumber = notice.view().number();
+    boolean isRemoved = notice.removalViewNumber() != 0;
+    if (isRemoved || !context.config().isAvailable()) {
+      memory.recordRemoval(
+          notice.subjectGeneration(), isRemoved ? notice.removalViewNumber() : viewNumber + 1);
+    }
+    if (admittingView != null && isDownloading()) {
+      return;
+    }
+    int requiredViewNumber =
+        Math.max(1, isRemoved ? notice.removalViewNumber() : notice.subjectGeneration());
+    boolean wasRefused = seenViewNumber < requiredViewNumber;
+    // Only a full-size exchange qualifies, or a node behind a small MTU would join and be evicted.
+    if (notice.isPadded() || seenViewNumber > 0) {
+      seenViewNumber = Math.max(seenViewNumber, viewNumber);
+    }
+    if (wasRefused && (seenViewNumber > 0 || !hasContactAnswered || source != contact)) {
+      sendRequest(source);
+    }
+    contact = source;
+    hasContactAnswered = true;
+  }
+
+  void handleWelcome(long nowNanos, long source, Welcome welcome) {
+    boolean isNewer = admittingView == null || welcome.view().number() > admittingView.number();
+    if (welcome.joinId() != joinId || welcome.view().number() <= memory.getHighestViewNumber()) {
+      return;
+    }
+    lastNoticeNanos = nowNanos;
+    if (isNewer || (!isDownloading() && welcome.view().equals(admittingView))) {
+      assembler = isNewer ? null : assembler;
+      admittingView = welcome.view();
+      contact = source;
+      pageRetryCount = 0;
+      requestPage(nowNanos, admittingView);
+    }
+  }
+
+  /** Stores a page, and returns the admitting view once it is complete. */
+  @Nullable FencedView handlePage(long nowNanos, SnapshotPage page) {
+    if (!page.view().equals(admittingView)) {
+      return null;
+    }
+    if (assembler == null) {
+      assembler = new SnapshotAssembler(page.view(), page.slotCount());
+    }
+    if (page.firstSlot() != assembler.getNextSlot()) {
+      return null;
+    }
+    assembler.append(page.slots());
+    pageRetryCount = 0;
+    if (!assembler.isComplete()) {
+      requestPage(nowNanos, page.view());
+      return null;
+    }
+    SnapshotAssembler complete = assembler;
+    assembler = null;
+    admittingView = null;
+    View view = complete.build();
+    int slot = view.findSlot(context.selfAddress());
+    if (view.getGeneration(slot) != view.getNumber() || view.getJoinId(slot) != joinId) {
+      return null;
+    }
+    long fenceNanos = nowNanos + context.config().getUpperBound(page.fenceRemainingNanos());
+    return new FencedView(view, page.hasFence() ? fenceNanos : ClusterState.NO_FENCE);
+  }
+
+  void poll(long nowNanos) {
+    if (nowNanos < deadlineNanos) {
+      return;
+    }
+    if (admittingView != null && ++pageRetryCount < PAGE_RETRIES_PER_SOURCE) {
+      requestPage(nowNanos, admittingView);
+      return;
+    }
+    requestCount++;
+    if (contact != Addresses.NONE) {
+      sendRequest(contact);
+    }
+    // A member may answer and yet be unable to help, so other nodes are always tried in between.
+    if (!hasContactAnswered || requestCount % 4 == 0) {
+      askOtherNodes(nowNanos);
+    }
+    contact = hasContactAnswered || requestCount % 8 != 0 ? contact : Addresses.NONE;
+    hasContactAnswered = false;
+    long intervalNanos =
+        isClusterUnreachable(nowNanos) ? SLOW_REQUEST_INTERVAL_NANOS : REQUEST_INTERVAL_NANOS;
+    deadlineNanos = nowNanos + intervalNanos - context.random().nextLong(intervalNanos / 4);
+  }
+
+  long getNextDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  private boolean isDownloading() {
+    return pageRetryCount < PAGE_RETRIES_PER_SOURCE;
+  }
+
+  private void askOtherNodes(long nowNanos) {
+    LongList seeds = memory.getSeeds();
+    if (!seeds.isEmpty()) {
+      // The first seed is usually the founder, and at a cold start the only member.
+      long seed = seeds.getLong(requestCount % 3 == 1 ? 0 : context.random().nextInt(seeds.size()));
+      boolean acceptsAnyCluster =
+          !memory.isBound() && isClusterUnreachable(nowNanos) && requestCount % 2 == 0;
+      sendRequest(seed, acceptsAnyCluster ? 0 : memory.getClusterId());
+    }
+    LongList contacts = memory.getContacts();
+    if (!contacts.isEmpty()) {
+      sendRequest(contacts.getLong(context.random().nextInt(contacts.size())));
+    }
+  }
+
+  private void sendRequest(long destination) {
+    sendRequest(destination, memory.getClusterId());
+  }
+
+  private void sendRequest(long destination, long clusterId) {
+    int seenNumber = clusterId == 0 ? 0 : seenViewNumber;
+    context
+        .messenger()
+        .sendToCluster(
+            clusterId,
+            destination,
+            new JoinRequest(
+                context.selfAddress(),
+                context.machineId(),
+                joinId,
+                context.config().getFingerprint(),
+                seenNumber,
+                memory.getHighestViewNumber(),
+                /* isPadded= */ seenNumber == 0));
+  }
+
+  private void requestPage(long nowNanos, ViewRef view) {
+    int firstSlot = assembler == null ? 0 : assembler.getNextSlot();
+    context
+        .messenger()
+        .sendToCluster(memory.getClusterId(), contact, new SnapshotRequest(view, firstSlot));
+    deadlineNanos = nowNanos + PAGE_TIMEOUT_NANOS;
+  }
+}

@@ -1,0 +1,205 @@
+package io.kinetra.core.cluster;
+
+import io.kinetra.core.consensus.Acceptor;
+import io.kinetra.core.consensus.Proposer;
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.JoinMessages.JoinRequest;
+import io.kinetra.core.control.Report;
+import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewDelta;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when to propose the next view, and what. The role falls to the best ranked member that
+ * works. It needs no election: two leaders at once only delay each other.
+ */
+final class Leader {
+  /** How long another proposer's ballot may show no progress before this one competes. */
+  private static final long RIVAL_TIMEOUT_NANOS = 400 * Durations.MILLISECOND;
+
+  private static final long CONFIRMATION_STEP_NANOS = 70 * Durations.MILLISECOND;
+  private static final int CONFIRMATION_POLL_COUNT = 2;
+
+  /** How long a view may take to settle before changes that can wait follow it anyway. */
+  private static final long SETTLE_TIMEOUT_NANOS = 2_600 * Durations.MILLISECOND;
+
+  private static final long REPORTED_SETTLE_TIMEOUT_NANOS = 500 * Durations.MILLISECOND;
+
+  /** How far the current view has settled. */
+  enum Settlement {
+    PENDING,
+    ALL_REPORTED,
+    SETTLED
+  }
+
+  private final ControlContext context;
+  private final int selfSlot;
+  private final SilenceDetector detector;
+  private final ChangeQueue changes;
+  private View view;
+  private Acceptor acceptor;
+  private long viewStartNanos;
+  private @Nullable Proposer proposer;
+  private IntList absentSlots = new IntArrayList();
+  private long stalledAcceptorNanos = Durations.NEVER;
+  private long backoffUntilNanos;
+  private int confirmationPollCount;
+  private long deadlineNanos = Durations.NEVER;
+
+  Leader(long nowNanos, ControlContext context, View view, int selfSlot, Acceptor acceptor) {
+    this.context = context;
+    this.view = view;
+    this.selfSlot = selfSlot;
+    this.acceptor = acceptor;
+    detector = new SilenceDetector(nowNanos, context, view, selfSlot);
+    changes = new ChangeQueue(context.config(), view, selfSlot);
+    viewStartNanos = nowNanos;
+  }
+
+  void enterView(long nowNanos, View newView, Acceptor newAcceptor) {
+    view = newView;
+    acceptor = newAcceptor;
+    viewStartNanos = nowNanos;
+    proposer = null;
+    stalledAcceptorNanos = Durations.NEVER;
+    backoffUntilNanos = 0;
+    detector.enterView(nowNanos, newView);
+    changes.enterView(nowNanos, newView);
+  }
+
+  @Nullable Proposer getProposer() {
+    return proposer;
+  }
+
+  boolean isIsolated() {
+    return detector.isIsolated();
+  }
+
+  void recordContact(long nowNanos, int slot) {
+    detector.recordContact(nowNanos, slot);
+  }
+
+  /** Handles a report that {@code slot} made in the current view. */
+  void handleReport(long nowNanos, int slot, Report report) {
+    changes.addIntent(nowNanos, slot, report.intent());
+    if (report.hasAccepted()) {
+      stalledAcceptorNanos = Math.min(stalledAcceptorNanos, nowNanos);
+    }
+  }
+
+  void handleJoinRequest(long nowNanos, JoinRequest request) {
+    changes.addJoin(nowNanos, request);
+  }
+
+  /** Advances the ballot, and returns its value once that is decided. */
+  @Nullable ViewDelta poll(long nowNanos, Settlement settlement) {
+    detector.poll(nowNanos);
+    if (proposer != null && isObsolete(proposer)) {
+      abandonBallot(nowNanos);
+    }
+    if (proposer == null) {
+      deadlineNanos = getBallotDueNanos(nowNanos, settlement);
+      if (nowNanos >= deadlineNanos) {
+        startBallot(nowNanos);
+      }
+    }
+    if (proposer != null && proposer.getState() == Proposer.State.PREPARED) {
+      chooseValue(nowNanos, proposer);
+    }
+    if (proposer == null) {
+      return null;
+    }
+    proposer.poll(nowNanos);
+    return proposer.getState() == Proposer.State.DECIDED ? proposer.getValue() : null;
+  }
+
+  long getNextDeadlineNanos() {
+    long ballotNanos = proposer == null ? Durations.NEVER : proposer.getNextDeadlineNanos();
+    return Math.min(Math.min(deadlineNanos, ballotNanos), detector.getNextDeadlineNanos());
+  }
+
+  /** Under {@code available}, a ballot must be replaced when the quorum is lost or regained. */
+  private boolean isObsolete(Proposer ballot) {
+    return switch (ballot.getState()) {
+      case PREEMPTED -> true;
+      case DECIDED -> false;
+      default -> absentSlots.isEmpty() == isSeceding();
+    };
+  }
+
+  private boolean isSeceding() {
+    return context.config().isAvailable() && detector.isIsolated() && detector.isEvictionDue();
+  }
+
+  private long getBallotDueNanos(long nowNanos, Settlement settlement) {
+    if (!isSeceding() && !detector.hasRecentQuorum(nowNanos)) {
+      return Durations.NEVER;
+    }
+    long settledNanos =
+        viewStartNanos
+            + switch (settlement) {
+              case PENDING -> SETTLE_TIMEOUT_NANOS;
+              case ALL_REPORTED -> REPORTED_SETTLE_TIMEOUT_NANOS;
+              case SETTLED -> 0;
+            };
+    long dueNanos =
+        detector.isEvictionDue() ? nowNanos : Math.max(changes.getDueNanos(), settledNanos);
+    // A member that has accepted no longer vouches, so an unfinished round must be completed.
+    dueNanos = Math.min(dueNanos, stalledAcceptorNanos);
+    long rivalNanos = acceptor.getLastChangeNanos() + RIVAL_TIMEOUT_NANOS;
+    return Math.max(dueNanos, Math.max(backoffUntilNanos, rivalNanos));
+  }
+
+  private void startBallot(long nowNanos) {
+    absentSlots = isSeceding() ? detector.listSilentSlots() : new IntArrayList();
+    proposer = new Proposer(nowNanos, context.messenger(), view, selfSlot, acceptor, absentSlots);
+    confirmationPollCount = 0;
+    deadlineNanos = Durations.NEVER;
+  }
+
+  private void abandonBallot(long nowNanos) {
+    proposer = null;
+    backoffUntilNanos =
+        nowNanos + RIVAL_TIMEOUT_NANOS / 2 + context.random().nextLong(RIVAL_TIMEOUT_NANOS);
+    deadlineNanos = backoffUntilNanos;
+  }
+
+  private void chooseValue(long nowNanos, Proposer ballot) {
+    if (ballot.getValue() == null && !confirmSilence(nowNanos)) {
+      return;
+    }
+    deadlineNanos = Durations.NEVER;
+    ViewDelta delta =
+        changes.createDelta(nowNanos, detector.listSilentSlots(), detector.countQuietMembers());
+    boolean isNeeded = delta.countChanges() > 0 || stalledAcceptorNanos != Durations.NEVER;
+    if (ballot.getValue() != null || (isNeeded && delta.number() <= View.MAX_NUMBER)) {
+      ballot.propose(nowNanos, delta);
+    } else {
+      changes.enterView(nowNanos, view);
+      abandonBallot(nowNanos);
+    }
+  }
+
+  /**
+   * Polls the silent members again now that a quorum has just answered, in case this node was cut
+   * off during their last rounds. Returns whether that is done.
+   */
+  private boolean confirmSilence(long nowNanos) {
+    if (!detector.isEvictionDue()) {
+      return true;
+    }
+    if (confirmationPollCount > 0 && nowNanos < deadlineNanos) {
+      return false;
+    }
+    if (confirmationPollCount == CONFIRMATION_POLL_COUNT) {
+      return true;
+    }
+    confirmationPollCount++;
+    detector.repeatPolls(nowNanos);
+    deadlineNanos = nowNanos + CONFIRMATION_STEP_NANOS;
+    return false;
+  }
+}

@@ -1,0 +1,174 @@
+package io.kinetra.core.cluster;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewHistory.FencedView;
+import io.kinetra.core.view.ViewRef;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequence of memberships of one process. Transitions: JOINING to MEMBER on an admission or a
+ * founding; MEMBER to JOINING on a removal or a seal; either to STUCK and back to JOINING as the
+ * data loop stops and resumes; and any state to LEFT, finally, once a graceful stop needs no more
+ * views.
+ */
+final class Lifecycle {
+  /**
+   * How far a recovery jumps above every known view number. The lost members may have decided views
+   * that no survivor and no stale disk knows.
+   */
+  static final int RECOVERY_NUMBER_GAP = 4_096;
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final ControlOutput output;
+  private final StatePublisher publisher;
+  private @Nullable Joiner joiner;
+  private @Nullable MemberSession session;
+  private boolean isStopping;
+  private boolean hasLeft;
+
+  Lifecycle(long nowNanos, ControlContext context, ClusterMemory memory, ControlOutput output) {
+    this.context = context;
+    this.memory = memory;
+    this.output = output;
+    publisher = new StatePublisher(context, memory, output);
+    joiner = new Joiner(nowNanos, context, memory);
+  }
+
+  @Nullable Joiner getJoiner() {
+    return joiner;
+  }
+
+  @Nullable MemberSession getSession() {
+    return session;
+  }
+
+  ClusterState getState() {
+    return publisher.getState();
+  }
+
+  NodePhase getPhase() {
+    if (session != null) {
+      return isStopping ? NodePhase.DRAINING : NodePhase.MEMBER;
+    }
+    if (joiner != null) {
+      return NodePhase.JOINING;
+    }
+    return hasLeft ? NodePhase.LEFT : NodePhase.STUCK;
+  }
+
+  /** Returns whether this process takes part in the protocol: it is neither stuck nor gone. */
+  boolean isActive() {
+    return session != null || joiner != null;
+  }
+
+  void becomeMember(long nowNanos, FencedView admittingView) {
+    joiner = null;
+    session = new MemberSession(nowNanos, context, memory, publisher, admittingView);
+  }
+
+  /** Founds a view of one. Above number 1, members of earlier views may still hold leases. */
+  void foundView(long nowNanos, long clusterId, int viewNumber) {
+    memory.setClusterId(clusterId);
+    View view =
+        View.ofFounder(
+            new ViewRef(viewNumber, context.random().nextLong()),
+            context.selfAddress(),
+            context.machineId(),
+            (int) context.random().nextLong());
+    long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
+    becomeMember(
+        nowNanos, new FencedView(view, viewNumber == 1 ? ClusterState.NO_FENCE : fenceNanos));
+  }
+
+  /** Ends the present generation or join attempt for good, and begins a new attempt. */
+  void restartJoining(long nowNanos) {
+    deactivate(nowNanos);
+    if (!hasLeft) {
+      joiner = new Joiner(nowNanos, context, memory);
+    }
+  }
+
+  /** Ends the present generation or join attempt, and stays silent. */
+  void deactivate(long nowNanos) {
+    joiner = null;
+    if (session != null) {
+      endSession(nowNanos, session);
+    }
+    if (isStopping && !hasLeft) {
+      hasLeft = true;
+      output.onLeft();
+    }
+  }
+
+  /** Asks for a view that marks this node as draining, or that removes it. */
+  void requestStop(long nowNanos, Intent intent) {
+    isStopping = true;
+    if (session == null) {
+      deactivate(nowNanos);
+    } else if (session.getVoter().getIntent() != Intent.LEAVE) {
+      session.getVoter().setIntent(nowNanos, intent);
+    }
+  }
+
+  /** Starts to rejoin if the session has learned of its removal. */
+  void checkSession(long nowNanos) {
+    if (session != null && session.hasEnded()) {
+      restartJoining(nowNanos);
+    }
+  }
+
+  void poll(long nowNanos) {
+    if (session != null) {
+      session.poll(nowNanos);
+      checkSession(nowNanos);
+    }
+    if (joiner == null) {
+      return;
+    }
+    int viewNumber = memory.getHighestViewNumber() + RECOVERY_NUMBER_GAP;
+    if (context.config().isAvailable()
+        && memory.getHighestViewNumber() > 0
+        && viewNumber <= View.MAX_NUMBER
+        && joiner.isClusterUnreachable(nowNanos)) {
+      foundView(nowNanos, memory.getClusterId(), viewNumber);
+    } else {
+      joiner.poll(nowNanos);
+    }
+  }
+
+  long getNextDeadlineNanos() {
+    if (session != null) {
+      return session.getNextDeadlineNanos();
+    }
+    return joiner == null ? Durations.NEVER : joiner.getNextDeadlineNanos();
+  }
+
+  private void endSession(long nowNanos, MemberSession ended) {
+    session = null;
+    View view = ended.getView();
+    // Under `available`, this node's own view numbers say nothing about the side that it rejoins.
+    int lowerBound = context.config().isAvailable() ? 0 : view.getNumber() + 1;
+    memory.recordDeparture(
+        ended.getGeneration(), Math.max(lowerBound, ended.getRemovalViewNumber()));
+    LongSet leftAddresses = new LongOpenHashSet();
+    if (ended.getVoter().getIntent() == Intent.LEAVE) {
+      leftAddresses.add(context.selfAddress());
+    }
+    context
+        .membership()
+        .applyView(
+            nowNanos,
+            memory.getClusterId(),
+            view.withoutMember(view.findSlot(context.selfAddress())),
+            -1,
+            leftAddresses);
+    context.messenger().setIdentity(memory.getClusterId(), 0);
+    publisher.publishNonMember();
+  }
+}

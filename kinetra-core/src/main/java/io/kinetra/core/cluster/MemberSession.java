@@ -1,0 +1,377 @@
+package io.kinetra.core.cluster;
+
+import io.kinetra.core.consensus.Acceptor;
+import io.kinetra.core.consensus.Learner;
+import io.kinetra.core.consensus.Proposer;
+import io.kinetra.core.control.ConsensusMessages.Accept;
+import io.kinetra.core.control.ConsensusMessages.Accepted;
+import io.kinetra.core.control.ConsensusMessages.Decision;
+import io.kinetra.core.control.ConsensusMessages.Prepare;
+import io.kinetra.core.control.ConsensusMessages.Promise;
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.JoinMessages.JoinRequest;
+import io.kinetra.core.control.JoinMessages.ViewNotice;
+import io.kinetra.core.control.LeaseMessages.Grant;
+import io.kinetra.core.control.LeaseMessages.Poll;
+import io.kinetra.core.control.LeaseMessages.PollReply;
+import io.kinetra.core.control.LeaseMessages.PollRequest;
+import io.kinetra.core.control.LeaseMessages.Vote;
+import io.kinetra.core.control.MessageType;
+import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.control.ViewMessage;
+import io.kinetra.core.lease.Lease;
+import io.kinetra.core.lease.Relay;
+import io.kinetra.core.lease.Voter;
+import io.kinetra.core.view.Quorums;
+import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewDelta;
+import io.kinetra.core.view.ViewHistory;
+import io.kinetra.core.view.ViewHistory.FencedView;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One generation of this node, from the view that admits it until it learns of its removal. It
+ * routes messages to the roles that every member can have: acceptor, learner, voter, relay, leader.
+ */
+final class MemberSession {
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final StatePublisher publisher;
+  private final ViewHistory history;
+  private final int selfSlot;
+  private final Lease lease;
+  private final Voter voter;
+  private final Learner learner;
+  private final AdmissionService admissions;
+  private Acceptor acceptor;
+  private @Nullable Relay relay;
+  private @Nullable Leader leader;
+  private boolean isImpaired;
+  private boolean hasEnded;
+  private int removalViewNumber;
+
+  MemberSession(
+      long nowNanos,
+      ControlContext context,
+      ClusterMemory memory,
+      StatePublisher publisher,
+      FencedView first) {
+    this.context = context;
+    this.memory = memory;
+    this.publisher = publisher;
+    history = new ViewHistory(first);
+    selfSlot = first.view().findSlot(context.selfAddress());
+    acceptor = new Acceptor(first.view());
+    lease = new Lease(context.config());
+    learner = new Learner(context, history);
+    admissions = new AdmissionService(context, history, memory, selfSlot);
+    context.messenger().setIdentity(memory.getClusterId(), first.view().getNumber());
+    announceView(nowNanos, new LongOpenHashSet());
+    voter = new Voter(nowNanos, context, first.view(), selfSlot, acceptor, lease);
+  }
+
+  View getView() {
+    return history.getView();
+  }
+
+  int getGeneration() {
+    return getView().getGeneration(selfSlot);
+  }
+
+  Voter getVoter() {
+    return voter;
+  }
+
+  AdmissionService getAdmissions() {
+    return admissions;
+  }
+
+  /** Returns whether this generation is over; it must not be used any further. */
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  /** Returns the number of the view that removed this generation, or 0 if it is not known. */
+  int getRemovalViewNumber() {
+    return removalViewNumber;
+  }
+
+  /** Tells a sender whose generation is not in the view about its removal, or follows it. */
+  void handleStranger(long nowNanos, long source, int generation) {
+    if (generation > getView().getNumber()) {
+      learner.noteNewerView(nowNanos, source, generation);
+    }
+    if (generation <= getView().getNumber() || context.config().isAvailable()) {
+      admissions.sendNotice(source, /* isPadded= */ false);
+    }
+  }
+
+  void handleViewMessage(long nowNanos, int slot, ViewMessage message) {
+    if (isImpaired) {
+      return;
+    }
+    long source = getView().getAddress(slot);
+    boolean isCurrent = learner.compareViews(nowNanos, source, message);
+    if (leader != null && isProofOfContact(message) && history.contains(message.view())) {
+      leader.recordContact(nowNanos, slot);
+    }
+    switch (message.getType()) {
+      case POLL -> answerPoll(source, (Poll) message);
+      case POLL_REPLY -> handlePollReply(nowNanos, (PollReply) message);
+      default -> {
+        if (isCurrent) {
+          handleInCurrentView(nowNanos, slot, source, message);
+        }
+      }
+    }
+  }
+
+  void handleDecision(long nowNanos, long source, Decision decision) {
+    ViewDelta delta = learner.learn(nowNanos, source, decision, acceptor.getAcceptedValue());
+    if (delta != null) {
+      install(nowNanos, delta);
+    }
+  }
+
+  void handleNotice(long nowNanos, long source, ViewNotice notice) {
+    int number = notice.view().number();
+    boolean isOwnEntry = notice.subjectGeneration() == getGeneration();
+    if (isOwnEntry && notice.removalViewNumber() == 0) {
+      learner.noteNewerView(nowNanos, source, number);
+    } else if (context.config().isAvailable()
+        ? yieldsTo(source, notice)
+        : number > getView().getNumber()) {
+      end(isOwnEntry ? notice.removalViewNumber() : 0);
+    }
+  }
+
+  void handleJoinRequest(long nowNanos, long source, JoinRequest request) {
+    boolean isDirect = source == request.address();
+    if (isDirect) {
+      admissions.answerJoinRequest(request);
+    }
+    if (request.address() == context.selfAddress()
+        || !ChangeQueue.isAdmissible(getView(), request)) {
+      return;
+    }
+    if (leader != null) {
+      leader.handleJoinRequest(nowNanos, request);
+      admissions.sweepIfReturning(nowNanos, request.address());
+    } else if (isDirect) {
+      context.send(getView().getAddress(voter.getRanks().findLeaderSlot(nowNanos)), request);
+    }
+  }
+
+  void poll(long nowNanos) {
+    // A member that cannot carry full-size datagrams goes silent, and so is evicted.
+    isImpaired = context.membership().isImpaired(nowNanos);
+    learner.poll(nowNanos);
+    if (!isImpaired) {
+      pollRoles(nowNanos);
+    }
+    boolean needsNoView =
+        voter.getIntent() == Intent.LEAVE
+            && (getView().getMemberCount() == 1 || nowNanos >= lease.getExpiryNanos());
+    if (needsNoView || (learner.hasFailed() && !context.config().isAvailable())) {
+      end(0);
+    }
+    if (!hasEnded) {
+      publisher.publishChanges(nowNanos, history, selfSlot, lease);
+    }
+  }
+
+  long getNextDeadlineNanos() {
+    long rolesNanos =
+        Math.min(
+            voter.getNextDeadlineNanos(),
+            Math.min(
+                relay == null ? Durations.NEVER : relay.getNextDeadlineNanos(),
+                leader == null ? Durations.NEVER : leader.getNextDeadlineNanos()));
+    return Math.min(learner.getNextDeadlineNanos(), isImpaired ? Durations.NEVER : rolesNanos);
+  }
+
+  private static boolean isProofOfContact(ViewMessage message) {
+    return message instanceof Vote vote
+        ? vote.hasRecentGrant()
+        : message.getType() == MessageType.PROMISE || message.getType() == MessageType.ACCEPTED;
+  }
+
+  private void handleInCurrentView(long nowNanos, int slot, long source, ViewMessage message) {
+    Proposer proposer = leader == null ? null : leader.getProposer();
+    if (message instanceof Vote vote) {
+      getRelay().handleVote(nowNanos, slot, vote);
+      if (leader != null) {
+        leader.handleReport(nowNanos, slot, vote.report());
+      }
+    } else if (message instanceof Grant grant) {
+      voter.handleGrant(nowNanos, slot, grant);
+    } else if (message instanceof PollRequest request) {
+      forwardPolls(source, request);
+    } else if (message instanceof Prepare prepare) {
+      context.send(source, acceptor.handlePrepare(nowNanos, prepare));
+    } else if (message instanceof Accept accept) {
+      context.send(source, acceptor.handleAccept(nowNanos, accept));
+    } else if (message instanceof Promise promise && proposer != null) {
+      proposer.handlePromise(nowNanos, slot, promise);
+    } else if (message instanceof Accepted accepted && proposer != null) {
+      proposer.handleAccepted(nowNanos, slot, accepted);
+    }
+  }
+
+  private void forwardPolls(long origin, PollRequest request) {
+    for (int slot : request.slots()) {
+      if (slot != selfSlot && getView().isOccupied(slot)) {
+        context.send(getView().getAddress(slot), new Poll(request.view(), origin));
+      }
+    }
+  }
+
+  private void answerPoll(long source, Poll poll) {
+    context.send(
+        source,
+        new PollReply(
+            getView().getRef(),
+            poll.origin(),
+            selfSlot,
+            getGeneration(),
+            getView().getRef(),
+            voter.getReport()));
+  }
+
+  private void handlePollReply(long nowNanos, PollReply reply) {
+    View view = getView();
+    int slot = reply.subjectSlot();
+    if (reply.origin() != context.selfAddress()) {
+      if (view.findSlot(reply.origin()) >= 0) {
+        context.send(
+            reply.origin(),
+            new PollReply(
+                view.getRef(),
+                reply.origin(),
+                slot,
+                reply.subjectGeneration(),
+                reply.subjectView(),
+                reply.report()));
+      }
+    } else if (leader != null
+        && view.isOccupied(slot)
+        && view.getGeneration(slot) == reply.subjectGeneration()
+        && history.contains(reply.subjectView())) {
+      leader.recordContact(nowNanos, slot);
+      if (reply.subjectView().equals(view.getRef())) {
+        leader.handleReport(nowNanos, slot, reply.report());
+        getRelay().addCompletion(nowNanos, slot, reply.report().completedViewNumber());
+      }
+    }
+  }
+
+  /** Compares two sides under {@code available}, and tells the other one if it is the loser. */
+  private boolean yieldsTo(long source, ViewNotice notice) {
+    int senderGeneration = getView().getGeneration(getView().findSlot(source));
+    int number = notice.view().number();
+    boolean predatesAdmission =
+        senderGeneration != 0 && senderGeneration <= number && number < getGeneration();
+    if (history.contains(notice.view()) || predatesAdmission || senderGeneration > number) {
+      return false;
+    }
+    boolean isOutranked = MergeRule.isOutranked(getView(), notice, senderGeneration != 0);
+    if (!isOutranked && senderGeneration == 0) {
+      admissions.sendNotice(source, /* isPadded= */ false);
+    }
+    return isOutranked;
+  }
+
+  private void pollRoles(long nowNanos) {
+    voter.poll(nowNanos);
+    if (!voter.isLeader(nowNanos)) {
+      leader = null;
+    } else if (leader == null) {
+      leader = new Leader(nowNanos, context, getView(), selfSlot, acceptor);
+    }
+    if (voter.takeOwnVote()) {
+      getRelay().addOwnVote(nowNanos, voter.getReport().completedViewNumber());
+      if (leader != null) {
+        leader.handleReport(nowNanos, selfSlot, voter.getReport());
+      }
+    }
+    if (relay != null) {
+      relay.poll(nowNanos);
+    }
+    if (leader != null) {
+      lead(nowNanos, leader);
+    }
+  }
+
+  private void lead(long nowNanos, Leader role) {
+    admissions.inviteLostNodes(nowNanos);
+    if (context.config().isAvailable() && role.isIsolated()) {
+      getRelay().vouchAlone(nowNanos);
+    }
+    Leader.Settlement settlement =
+        lease.getSettledViewNumber() == getView().getNumber()
+            ? Leader.Settlement.SETTLED
+            : getRelay().hasAllReports()
+                ? Leader.Settlement.ALL_REPORTED
+                : Leader.Settlement.PENDING;
+    ViewDelta decided = role.poll(nowNanos, settlement);
+    if (decided != null) {
+      learner.announce(nowNanos, decided, selfSlot);
+      install(nowNanos, decided);
+    }
+  }
+
+  private Relay getRelay() {
+    if (relay == null) {
+      relay = new Relay(context, getView(), selfSlot, acceptor, lease);
+    }
+    return relay;
+  }
+
+  private void install(long nowNanos, ViewDelta delta) {
+    View previous = getView();
+    View view = delta.applyTo(previous);
+    if (view.getGeneration(selfSlot) != getGeneration()) {
+      int continuingCount = previous.getMemberCount() - delta.evictedSlots().size();
+      boolean keepsOldest = !delta.evictedSlots().contains(previous.getOldestSlot());
+      // Under `available`, a side without a quorum cannot remove the members of the other side.
+      if (!context.config().isAvailable()
+          || Quorums.isQuorum(continuingCount, keepsOldest, previous.getMemberCount())) {
+        end(view.getNumber());
+      }
+      return;
+    }
+    long fenceNanos =
+        delta.evictedSlots().isEmpty()
+            ? history.getFenceNanos()
+            : nowNanos + context.config().getUpperBound(context.config().leaseNanos());
+    history.append(delta, new FencedView(view, fenceNanos));
+    acceptor = new Acceptor(view);
+    relay = null;
+    LongSet leftAddresses = new LongOpenHashSet();
+    delta.leftSlots().forEach(slot -> leftAddresses.add(previous.getAddress(slot)));
+    announceView(nowNanos, leftAddresses);
+    learner.enterView(nowNanos);
+    voter.enterView(nowNanos, view, acceptor);
+    if (leader != null) {
+      leader.enterView(nowNanos, view, acceptor);
+    }
+    admissions.welcomeJoiners(delta);
+  }
+
+  private void announceView(long nowNanos, LongSet leftAddresses) {
+    lease.enterView(getView().getNumber());
+    publisher.announceView(nowNanos, getView());
+    context
+        .membership()
+        .applyView(nowNanos, memory.getClusterId(), getView(), selfSlot, leftAddresses);
+    publisher.publishChanges(nowNanos, history, selfSlot, lease);
+  }
+
+  private void end(int viewNumber) {
+    hasEnded = true;
+    removalViewNumber = viewNumber;
+  }
+}

@@ -1,0 +1,72 @@
+package io.kinetra.core.consensus;
+
+import io.kinetra.core.control.ConsensusMessages.Accept;
+import io.kinetra.core.control.ConsensusMessages.Accepted;
+import io.kinetra.core.control.ConsensusMessages.Prepare;
+import io.kinetra.core.control.ConsensusMessages.Promise;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewDelta;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Paxos acceptor for the successor of one view. Its state is in memory only: a restarted
+ * process is a new member and never votes in a view of its predecessor.
+ */
+public final class Acceptor {
+  private final View view;
+  private long promisedBallot;
+  private long acceptedBallot;
+  private @Nullable ViewDelta acceptedValue;
+  private long firstAcceptNanos = Durations.NEVER;
+  private long lastChangeNanos = Durations.DISTANT_PAST;
+
+  public Acceptor(View view) {
+    this.view = view;
+  }
+
+  public Promise handlePrepare(long nowNanos, Prepare prepare) {
+    if (prepare.ballot() > promisedBallot) {
+      promisedBallot = prepare.ballot();
+      lastChangeNanos = nowNanos;
+    }
+    boolean needsValue =
+        promisedBallot == prepare.ballot() && acceptedBallot > prepare.knownBallot();
+    return new Promise(
+        view.getRef(), promisedBallot, acceptedBallot, needsValue ? acceptedValue : null);
+  }
+
+  public Accepted handleAccept(long nowNanos, Accept accept) {
+    if (accept.ballot() >= promisedBallot && accept.ballot() > acceptedBallot) {
+      // A value that does not fit the view throws here, before it can be decided.
+      View unused = accept.value().applyTo(view);
+      promisedBallot = accept.ballot();
+      acceptedBallot = accept.ballot();
+      acceptedValue = accept.value();
+      firstAcceptNanos = Math.min(firstAcceptNanos, nowNanos);
+      lastChangeNanos = nowNanos;
+    }
+    return new Accepted(view.getRef(), promisedBallot, acceptedBallot);
+  }
+
+  public @Nullable ViewDelta getAcceptedValue() {
+    return acceptedValue;
+  }
+
+  /**
+   * Returns until when this member has vouched for the view. It stops at its first accept, so no
+   * quorum has vouched past the moment at which a successor was decided.
+   */
+  public long getVouchedNanos(long nowNanos) {
+    return Math.min(nowNanos, firstAcceptNanos);
+  }
+
+  /** Returns when a proposer last made progress here. */
+  public long getLastChangeNanos() {
+    return lastChangeNanos;
+  }
+
+  long getPromisedBallot() {
+    return promisedBallot;
+  }
+}

@@ -1,0 +1,107 @@
+package io.kinetra.core.control;
+
+import io.kinetra.core.view.View;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one message at a time to many nodes, paced, in rounds until each has answered. */
+public final class Broadcast {
+  /** The round count of a message that is repeated until it is answered or replaced. */
+  public static final int UNLIMITED = Integer.MAX_VALUE;
+
+  private static final long FIRST_RETRY_NANOS = 60 * Durations.MILLISECOND;
+  private static final long MAX_RETRY_NANOS = 300 * Durations.MILLISECOND;
+
+  private final Messenger messenger;
+  private LongLinkedOpenHashSet pendingAddresses = new LongLinkedOpenHashSet(0);
+  private @Nullable ControlMessage message;
+  private List<byte[]> datagrams = new ArrayList<>();
+  private long[] roundAddresses = new long[0];
+  private int roundIndex;
+  private int remainingRoundCount;
+  private long retryNanos;
+  private long deadlineNanos = Durations.NEVER;
+
+  public Broadcast(Messenger messenger) {
+    this.messenger = messenger;
+  }
+
+  /** Returns the addresses of the members of {@code view} other than {@code selfSlot}. */
+  public static LongList listPeers(View view, int selfSlot) {
+    LongList addresses = new LongArrayList(view.getMemberCount());
+    for (int slot = 0; slot < view.getSlotCount(); slot++) {
+      if (slot != selfSlot && view.isOccupied(slot)) {
+        addresses.add(view.getAddress(slot));
+      }
+    }
+    return addresses;
+  }
+
+  /** Replaces the current broadcast; the first round begins at the next poll. */
+  public void start(ControlMessage newMessage, LongCollection addresses, int roundCount) {
+    stop();
+    message = newMessage;
+    pendingAddresses = new LongLinkedOpenHashSet(addresses);
+    remainingRoundCount = roundCount;
+    retryNanos = FIRST_RETRY_NANOS;
+    deadlineNanos = 0;
+  }
+
+  /** Changes the message of later rounds. */
+  public void replaceMessage(ControlMessage newMessage) {
+    message = newMessage;
+  }
+
+  /** Stops sending to {@code address}, and returns whether it was pending. */
+  public boolean acknowledge(long address) {
+    return message != null && pendingAddresses.remove(address);
+  }
+
+  public boolean isAcknowledged() {
+    return pendingAddresses.isEmpty();
+  }
+
+  public void stop() {
+    if (message != null) {
+      message = null;
+      pendingAddresses = new LongLinkedOpenHashSet(0);
+      datagrams = new ArrayList<>();
+      roundAddresses = new long[0];
+      roundIndex = 0;
+      deadlineNanos = Durations.NEVER;
+    }
+  }
+
+  public void poll(long nowNanos) {
+    if (nowNanos < deadlineNanos || message == null) {
+      return;
+    }
+    if (roundIndex == roundAddresses.length) {
+      datagrams = messenger.encode(message);
+      roundAddresses = pendingAddresses.toLongArray();
+      roundIndex = 0;
+    }
+    for (; roundIndex < roundAddresses.length; roundIndex++) {
+      long address = roundAddresses[roundIndex];
+      if (pendingAddresses.contains(address)
+          && !messenger.trySendPaced(nowNanos, address, datagrams)) {
+        deadlineNanos = messenger.getPacingDeadlineNanos();
+        return;
+      }
+    }
+    deadlineNanos = nowNanos + retryNanos;
+    retryNanos = Math.min(retryNanos * 5 / 4, MAX_RETRY_NANOS);
+    if (--remainingRoundCount == 0 || pendingAddresses.isEmpty()) {
+      stop();
+    }
+  }
+
+  public long getNextDeadlineNanos() {
+    return deadlineNanos;
+  }
+}

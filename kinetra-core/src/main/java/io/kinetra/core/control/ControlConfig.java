@@ -1,0 +1,105 @@
+package io.kinetra.core.control;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.random.SeededRandom;
+import java.util.List;
+
+/** The settings of views and leases, and the clock arithmetic that depends on them. */
+public record ControlConfig(
+    OwnershipPolicy policy,
+    long leaseNanos,
+    int maxDriftPpm,
+    long evictionTimeoutNanos,
+    long sendBytesPerSecond,
+    long stuckTimeoutNanos) {
+
+  public static final ConfigKey<OwnershipPolicy> POLICY =
+      ConfigKey.ofEnum(
+          "ownership.policy",
+          OwnershipPolicy.EXCLUSIVE,
+          "What a side without a quorum does: exclusive suspends its actors; available keeps serving"
+              + " and can duplicate them. All members must use the same value.");
+  public static final ConfigKey<Long> LEASE_DURATION =
+      ConfigKey.ofDuration(
+          "lease.duration",
+          "4s",
+          "400ms",
+          "60s",
+          "How long a lease lasts, and so how long an evicted member's names stay blocked. Members"
+              + " renew eight times per duration. All members must use the same value.");
+  public static final ConfigKey<Integer> MAX_DRIFT_PPM =
+      ConfigKey.ofInt(
+          "lease.max_drift_ppm",
+          5_000,
+          0,
+          100_000,
+          "The largest rate error of any monotonic clock under which leases stay exclusive. All"
+              + " members must use the same value.");
+  public static final ConfigKey<Long> EVICTION_TIMEOUT =
+      ConfigKey.ofDuration(
+          "view.eviction_timeout",
+          "2500ms",
+          "200ms",
+          "60s",
+          "How long the proposer's direct and indirect polls must go unanswered before it evicts a"
+              + " member. Keep it above the longest pause that a healthy process makes.");
+  public static final ConfigKey<Long> SEND_RATE =
+      ConfigKey.ofSize(
+          "view.send_rate",
+          "8MB",
+          "100kB",
+          "10GB",
+          "The bytes per second that one node may spend on messages to all members.");
+  public static final ConfigKey<Long> STUCK_TIMEOUT =
+      ConfigKey.ofDuration(
+          "cluster.stuck_timeout",
+          "6s",
+          "3s",
+          "1h",
+          "How long the data loop may report no progress, while the control loop runs, before the"
+              + " node stops being a member.");
+
+  public static final List<ConfigKey<?>> KEYS =
+      List.of(POLICY, LEASE_DURATION, MAX_DRIFT_PPM, EVICTION_TIMEOUT, SEND_RATE, STUCK_TIMEOUT);
+
+  public static ControlConfig from(Config config) {
+    return new ControlConfig(
+        config.get(POLICY),
+        config.get(LEASE_DURATION),
+        config.get(MAX_DRIFT_PPM),
+        config.get(EVICTION_TIMEOUT),
+        config.get(SEND_RATE),
+        config.get(STUCK_TIMEOUT));
+  }
+
+  /** Returns whether a side without a quorum keeps serving. */
+  public boolean isAvailable() {
+    return policy == OwnershipPolicy.AVAILABLE;
+  }
+
+  /** Returns the interval between a member's votes. */
+  public long getRenewNanos() {
+    return leaseNanos / 8;
+  }
+
+  /** Returns a hash of the settings on which all members must agree. */
+  public int getFingerprint() {
+    return (int) SeededRandom.deriveSeed(leaseNanos, maxDriftPpm * 2L + (isAvailable() ? 1 : 0));
+  }
+
+  /** Returns the least that any clock advances while one advances by the signed {@code nanos}. */
+  public long getLowerBound(long nanos) {
+    return nanos - getDriftNanos(nanos);
+  }
+
+  /** Returns the most that any clock advances while one advances by the signed {@code nanos}. */
+  public long getUpperBound(long nanos) {
+    return nanos + getDriftNanos(nanos);
+  }
+
+  /** With a rate error r, two clocks differ by a factor of at most 1 + 2r / (1 - r). */
+  private long getDriftNanos(long nanos) {
+    return (Math.abs(nanos) / (1_000_000 - maxDriftPpm) + 1) * 2 * maxDriftPpm;
+  }
+}

@@ -1,0 +1,193 @@
+package io.kinetra.core.control;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.transport.Transport;
+import io.kinetra.core.view.ViewRef;
+
+/** The messages between a member and a process outside its view. */
+public final class JoinMessages {
+  private JoinMessages() {}
+
+  /**
+   * Describes the sender's view, and what it records about the receiver's address.
+   *
+   * @param subjectGeneration the present or last generation at the receiver's address, or 0
+   * @param removalViewNumber the view that removed that generation, or 0 if it is a member
+   * @param isPadded whether the datagram has the full size, which tests the path
+   */
+  public record ViewNotice(
+      ViewRef view,
+      int memberCount,
+      int oldestGeneration,
+      long oldestAddress,
+      int configFingerprint,
+      int subjectGeneration,
+      int removalViewNumber,
+      boolean isPadded)
+      implements ControlMessage {
+    static ViewNotice read(WireReader reader) {
+      return new ViewNotice(
+          ViewRef.read(reader),
+          ViewRef.readSlot(reader),
+          ViewRef.readNumber(reader),
+          reader.readVarLong(),
+          reader.readInt(),
+          ViewRef.readNumber(reader),
+          ViewRef.readNumber(reader),
+          readPadding(reader));
+    }
+
+    @Override
+    public MessageType getType() {
+      return MessageType.VIEW_NOTICE;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      view.write(writer);
+      writer.writeVarLong(memberCount);
+      writer.writeVarLong(oldestGeneration);
+      writer.writeVarLong(oldestAddress);
+      writer.writeInt(configFingerprint);
+      writer.writeVarLong(subjectGeneration);
+      writer.writeVarLong(removalViewNumber);
+      writePadding(isPadded, writer);
+    }
+  }
+
+  /**
+   * Asks for admission. A member forwards it to the proposer.
+   *
+   * @param joinId a random number that the process changes after each membership
+   * @param seenViewNumber the highest view of which this process has had a notice, which proves
+   *     that it was alive after that view; 0 in the first request, which only asks for a notice
+   * @param floorViewNumber a number that the admitting view must exceed
+   */
+  public record JoinRequest(
+      long address,
+      int machineId,
+      int joinId,
+      int configFingerprint,
+      int seenViewNumber,
+      int floorViewNumber,
+      boolean isPadded)
+      implements ControlMessage {
+    static JoinRequest read(WireReader reader) {
+      return new JoinRequest(
+          reader.readVarLong(),
+          reader.readInt(),
+          reader.readInt(),
+          reader.readInt(),
+          ViewRef.readNumber(reader),
+          ViewRef.readNumber(reader),
+          readPadding(reader));
+    }
+
+    @Override
+    public MessageType getType() {
+      return MessageType.JOIN_REQUEST;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      writer.writeVarLong(address);
+      writer.writeInt(machineId);
+      writer.writeInt(joinId);
+      writer.writeInt(configFingerprint);
+      writer.writeVarLong(seenViewNumber);
+      writer.writeVarLong(floorViewNumber);
+      writePadding(isPadded, writer);
+    }
+  }
+
+  /** States that {@code view} admitted the request {@code joinId}, and that the sender has it. */
+  public record Welcome(ViewRef view, int joinId) implements ControlMessage {
+    static Welcome read(WireReader reader) {
+      return new Welcome(ViewRef.read(reader), reader.readInt());
+    }
+
+    @Override
+    public MessageType getType() {
+      return MessageType.WELCOME;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      view.write(writer);
+      writer.writeInt(joinId);
+    }
+  }
+
+  /** Asks for the page of {@code view} that begins at {@code firstSlot}. */
+  public record SnapshotRequest(ViewRef view, int firstSlot) implements ControlMessage {
+    static SnapshotRequest read(WireReader reader) {
+      return new SnapshotRequest(ViewRef.read(reader), ViewRef.readSlot(reader));
+    }
+
+    @Override
+    public MessageType getType() {
+      return MessageType.SNAPSHOT_REQUEST;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      view.write(writer);
+      writer.writeVarLong(firstSlot);
+    }
+  }
+
+  /**
+   * Consecutive slots of a view.
+   *
+   * @param hasFence whether any member was evicted up to {@code view}
+   * @param fenceRemainingNanos the time until the fence of {@code view}; negative if it has passed
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
+  public record SnapshotPage(
+      ViewRef view,
+      int slotCount,
+      int firstSlot,
+      boolean hasFence,
+      long fenceRemainingNanos,
+      byte[] slots)
+      implements ControlMessage {
+    static SnapshotPage read(WireReader reader) {
+      return new SnapshotPage(
+          ViewRef.read(reader),
+          ViewRef.readSlot(reader),
+          ViewRef.readSlot(reader),
+          reader.readBoolean(),
+          reader.readSignedVarLong(),
+          reader.readBytes());
+    }
+
+    @Override
+    public MessageType getType() {
+      return MessageType.SNAPSHOT_PAGE;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      view.write(writer);
+      writer.writeVarLong(slotCount);
+      writer.writeVarLong(firstSlot);
+      writer.writeBoolean(hasFence);
+      writer.writeSignedVarLong(fenceRemainingNanos);
+      writer.writeBytes(slots);
+    }
+  }
+
+  private static boolean readPadding(WireReader reader) {
+    boolean isPadded = reader.readBoolean();
+    reader.skip(reader.getRemaining());
+    return isPadded;
+  }
+
+  /** Writes the flag and, if it is set, zeros until the datagram has the full size. */
+  private static void writePadding(boolean isPadded, WireWriter writer) {
+    writer.writeBoolean(isPadded);
+    int count = isPadded ? Transport.MAX_DATAGRAM_LENGTH - writer.getLength() : 0;
+    writer.writeRawBytes(new byte[count], 0, count);
+  }
+}

@@ -1,0 +1,116 @@
+package io.kinetra.core.control;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.membership.Membership;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.transport.Transport;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Encodes and sends control messages, and paces those that go to many nodes. A {@link ViewMessage}
+ * carries the sender's incarnation. The others carry generation 0: they are valid from any process
+ * of the cluster, also one that the receiver marked dead during a split.
+ */
+public final class Messenger {
+  private static final int FRAGMENT_CONTENT_LENGTH = Transport.MAX_DATAGRAM_LENGTH - 40;
+  private static final int DATAGRAM_OVERHEAD_BYTES = 64;
+  private static final long BURST_NANOS = 12 * Durations.MILLISECOND;
+
+  private final Transport transport;
+  private final Membership membership;
+  private final long sendBytesPerSecond;
+  private final WireWriter writer = new WireWriter();
+  private long clusterId;
+  private int generation;
+
+  /** The time at which the paced bytes sent so far would have left at the configured rate. */
+  private long pacedUntilNanos;
+
+  public Messenger(Transport transport, Membership membership, ControlConfig config) {
+    this.transport = transport;
+    this.membership = membership;
+    sendBytesPerSecond = config.sendBytesPerSecond();
+  }
+
+  /** Sets the header of later datagrams. */
+  public void setIdentity(long newClusterId, int newGeneration) {
+    clusterId = newClusterId;
+    generation = newGeneration;
+  }
+
+  /** Sends {@code message} once, in fragments if it exceeds a datagram. */
+  public void send(long destination, ControlMessage message) {
+    writeDatagram(message, message);
+    if (writer.getLength() <= Transport.MAX_DATAGRAM_LENGTH) {
+      transport.send(destination, writer.getBuffer(), 0, writer.getLength());
+    } else {
+      encode(message)
+          .forEach(datagram -> transport.send(destination, datagram, 0, datagram.length));
+    }
+  }
+
+  /** Sends {@code message} to a cluster that this process is not yet a member of. */
+  public void sendToCluster(long targetClusterId, long destination, ControlMessage message) {
+    long ownClusterId = clusterId;
+    clusterId = targetClusterId;
+    send(destination, message);
+    clusterId = ownClusterId;
+  }
+
+  /** Returns the datagrams of {@code message}. */
+  List<byte[]> encode(ControlMessage message) {
+    int headerLength = writeDatagram(message, message);
+    List<byte[]> datagrams = new ArrayList<>();
+    if (writer.getLength() <= Transport.MAX_DATAGRAM_LENGTH) {
+      datagrams.add(writer.toByteArray());
+      return datagrams;
+    }
+    byte[] body = Arrays.copyOfRange(writer.getBuffer(), headerLength, writer.getLength());
+    long hash = Hashing.komihash5_0().hashBytesToLong(body);
+    int count = (body.length + FRAGMENT_CONTENT_LENGTH - 1) / FRAGMENT_CONTENT_LENGTH;
+    for (int index = 0; index < count; index++) {
+      int offset = index * FRAGMENT_CONTENT_LENGTH;
+      int length = Math.min(FRAGMENT_CONTENT_LENGTH, body.length - offset);
+      writeDatagram(
+          new Fragment(hash, index, count, Arrays.copyOfRange(body, offset, offset + length)),
+          message);
+      datagrams.add(writer.toByteArray());
+    }
+    return datagrams;
+  }
+
+  /** Sends {@code datagrams} unless the send rate is exhausted, and returns whether it did. */
+  boolean trySendPaced(long nowNanos, long destination, List<byte[]> datagrams) {
+    if (pacedUntilNanos > nowNanos + BURST_NANOS) {
+      return false;
+    }
+    pacedUntilNanos = Math.max(pacedUntilNanos, nowNanos);
+    for (byte[] datagram : datagrams) {
+      transport.send(destination, datagram, 0, datagram.length);
+      pacedUntilNanos +=
+          (datagram.length + DATAGRAM_OVERHEAD_BYTES) * Durations.SECOND / sendBytesPerSecond;
+    }
+    return true;
+  }
+
+  /** Returns when a refused paced send should be repeated. */
+  long getPacingDeadlineNanos() {
+    return pacedUntilNanos - BURST_NANOS * 3 / 4;
+  }
+
+  /** Writes {@code message}, which is or is part of {@code whole}; returns the header's length. */
+  private int writeDatagram(ControlMessage message, ControlMessage whole) {
+    boolean hasIncarnation = whole instanceof ViewMessage;
+    DatagramHeader.write(
+        writer.clear(),
+        clusterId,
+        hasIncarnation ? generation : 0,
+        hasIncarnation ? membership.getOwnRefutation() : 0);
+    int headerLength = writer.getLength();
+    message.write(writer.writeByte(message.getType().getCode()));
+    return headerLength;
+  }
+}

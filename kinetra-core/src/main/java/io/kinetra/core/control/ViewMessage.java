@@ -1,0 +1,8 @@
+package io.kinetra.core.control;
+
+import io.kinetra.core.view.ViewRef;
+
+/** A message between members, which states the sender's view so that either side can catch up. */
+public interface ViewMessage extends ControlMessage {
+  ViewRef view();
+}

@@ -1,0 +1,119 @@
+package io.kinetra.core.view;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/** The columns of a view. It is mutated only until a {@link View} takes it over. */
+final class SlotTable {
+  static final long ADDRESS_MASK = (1L << 48) - 1;
+  private static final long DRAINING_FLAG = 1L << 48;
+  private static final long VACANT_FLAG = 1L << 49;
+  private static final long LEFT_FLAG = 1L << 50;
+
+  private final long[] flaggedAddresses;
+  private final int[] generations;
+  private final int[] machineIds;
+
+  /** The join id of an occupied slot, or the number of the view that vacated it. */
+  private final int[] tags;
+
+  SlotTable(int slotCount) {
+    flaggedAddresses = new long[slotCount];
+    generations = new int[slotCount];
+    machineIds = new int[slotCount];
+    tags = new int[slotCount];
+  }
+
+  /** Copies {@code source}, truncated or extended to {@code slotCount} slots. */
+  SlotTable(SlotTable source, int slotCount) {
+    flaggedAddresses = Arrays.copyOf(source.flaggedAddresses, slotCount);
+    generations = Arrays.copyOf(source.generations, slotCount);
+    machineIds = Arrays.copyOf(source.machineIds, slotCount);
+    tags = Arrays.copyOf(source.tags, slotCount);
+  }
+
+  static SlotTable of(int slotCount, List<Member> members) {
+    SlotTable table = new SlotTable(slotCount);
+    for (Member member : members) {
+      table.admit(
+          new ViewDelta.Admission(member.slot(), member.address(), member.machineId(), 0),
+          member.generation());
+      if (member.isDraining()) {
+        table.markDraining(member.slot());
+      }
+    }
+    return table;
+  }
+
+  int size() {
+    return generations.length;
+  }
+
+  long getLastAddress(int slot) {
+    return flaggedAddresses[slot] & ADDRESS_MASK;
+  }
+
+  int getLastGeneration(int slot) {
+    return generations[slot];
+  }
+
+  int getGeneration(int slot) {
+    return hasFlag(slot, VACANT_FLAG) ? 0 : generations[slot];
+  }
+
+  int getMachineId(int slot) {
+    return machineIds[slot];
+  }
+
+  int getJoinId(int slot) {
+    return tags[slot];
+  }
+
+  int getRemovalViewNumber(int slot) {
+    return hasFlag(slot, VACANT_FLAG) ? tags[slot] : 0;
+  }
+
+  boolean isDraining(int slot) {
+    return hasFlag(slot, DRAINING_FLAG);
+  }
+
+  boolean hasLeft(int slot) {
+    return hasFlag(slot, LEFT_FLAG);
+  }
+
+  void admit(ViewDelta.Admission admission, int generation) {
+    int slot = admission.slot();
+    flaggedAddresses[slot] = admission.address();
+    generations[slot] = generation;
+    machineIds[slot] = admission.machineId();
+    tags[slot] = admission.joinId();
+  }
+
+  void markDraining(int slot) {
+    flaggedAddresses[slot] |= DRAINING_FLAG;
+  }
+
+  void vacate(int slot, int viewNumber, boolean hasLeft) {
+    flaggedAddresses[slot] = getLastAddress(slot) | VACANT_FLAG | (hasLeft ? LEFT_FLAG : 0);
+    machineIds[slot] = 0;
+    tags[slot] = viewNumber;
+  }
+
+  void writeSlot(int slot, WireWriter writer) {
+    writer.writeVarLong(flaggedAddresses[slot]).writeVarLong(generations[slot]);
+    writer.writeInt(machineIds[slot]).writeInt(tags[slot]);
+  }
+
+  void readSlot(int slot, WireReader reader) {
+    flaggedAddresses[slot] = reader.readVarLong();
+    generations[slot] = ViewRef.readNumber(reader);
+    machineIds[slot] = reader.readInt();
+    tags[slot] = reader.readInt();
+  }
+
+  private boolean hasFlag(int slot, long flag) {
+    return (flaggedAddresses[slot] & flag) != 0;
+  }
+}

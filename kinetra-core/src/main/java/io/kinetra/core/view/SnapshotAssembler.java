@@ -1,0 +1,42 @@
+package io.kinetra.core.view;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+
+/** Builds a view from consecutive results of {@link View#encodeSlots}. */
+public final class SnapshotAssembler {
+  private final ViewRef ref;
+  private final SlotTable slots;
+  private int nextSlot;
+
+  public SnapshotAssembler(ViewRef ref, int slotCount) {
+    this.ref = ref;
+    slots = new SlotTable(slotCount);
+  }
+
+  /** Returns the first slot that is still missing. */
+  public int getNextSlot() {
+    return nextSlot;
+  }
+
+  public boolean isComplete() {
+    return nextSlot == slots.size();
+  }
+
+  /** Appends the slots of one page, which must begin at {@link #getNextSlot}. */
+  public void append(byte[] encodedSlots) {
+    WireReader reader = new WireReader().wrap(encodedSlots);
+    int slot = nextSlot;
+    while (reader.getRemaining() > 0) {
+      if (slot == slots.size()) {
+        throw new MalformedMessageException("page exceeds slotCount=" + slots.size());
+      }
+      slots.readSlot(slot++, reader);
+    }
+    nextSlot = slot;
+  }
+
+  public View build() {
+    return new View(ref, slots);
+  }
+}

@@ -1,0 +1,115 @@
+package io.kinetra.core.view;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The difference between a view and its successor, which is the value that consensus decides. Slot
+ * lists are ascending. A restart appears as an eviction and an admission of the same slot.
+ *
+ * @param number the successor's number, which is higher than its parent's but need not be adjacent
+ * @param evictedSlots members that are removed and may still hold a lease
+ * @param leftSlots members that are removed and have stopped their actors
+ */
+public record ViewDelta(
+    int number,
+    IntList evictedSlots,
+    IntList leftSlots,
+    IntList drainingSlots,
+    List<Admission> admissions) {
+
+  /** A process that becomes a member; {@code joinId} identifies its request. */
+  public record Admission(int slot, long address, int machineId, int joinId) {}
+
+  public static ViewDelta read(WireReader reader) {
+    ViewDelta delta =
+        new ViewDelta(
+            ViewRef.readNumber(reader),
+            SlotLists.read(reader),
+            SlotLists.read(reader),
+            SlotLists.read(reader),
+            new ArrayList<>());
+    for (int count = ViewRef.readSlot(reader); count > 0; count--) {
+      delta.admissions.add(
+          new Admission(
+              ViewRef.readSlot(reader), reader.readVarLong(), reader.readInt(), reader.readInt()));
+    }
+    return delta;
+  }
+
+  public WireWriter write(WireWriter writer) {
+    writer.writeVarLong(number);
+    SlotLists.write(evictedSlots, writer);
+    SlotLists.write(leftSlots, writer);
+    SlotLists.write(drainingSlots, writer);
+    writer.writeVarLong(admissions.size());
+    for (Admission admission : admissions) {
+      writer.writeVarLong(admission.slot()).writeVarLong(admission.address());
+      writer.writeInt(admission.machineId()).writeInt(admission.joinId());
+    }
+    return writer;
+  }
+
+  public byte[] encode() {
+    return write(new WireWriter()).toByteArray();
+  }
+
+  /** Returns the number of changes. A delta without any only ends an unfinished round. */
+  public int countChanges() {
+    return evictedSlots.size() + leftSlots.size() + drainingSlots.size() + admissions.size();
+  }
+
+  /** Returns the name of the view that results from applying this delta to {@code parent}. */
+  public ViewRef deriveRef(ViewRef parent) {
+    return new ViewRef(number, Hashing.komihash5_0(parent.id()).hashBytesToLong(encode()));
+  }
+
+  /**
+   * Returns the successor of {@code parent}.
+   *
+   * @throws MalformedMessageException if this delta does not fit {@code parent}
+   */
+  public View applyTo(View parent) {
+    require(number > parent.getNumber(), "number", number);
+    int slotCount = parent.getSlotCount();
+    for (Admission admission : admissions) {
+      slotCount = Math.max(slotCount, admission.slot() + 1);
+    }
+    require(slotCount <= View.MAX_SLOT_COUNT, "slotCount", slotCount);
+    SlotTable slots = new SlotTable(parent.getSlots(), slotCount);
+    for (int slot : drainingSlots) {
+      slots.markDraining(requireOccupied(parent, slot));
+    }
+    for (int slot : leftSlots) {
+      slots.vacate(requireOccupied(parent, slot), number, /* hasLeft= */ true);
+    }
+    for (int slot : evictedSlots) {
+      slots.vacate(requireOccupied(parent, slot), number, /* hasLeft= */ false);
+    }
+    for (Admission admission : admissions) {
+      long address = admission.address();
+      require(address > 0 && address <= SlotTable.ADDRESS_MASK, "address", address);
+      require(slots.getGeneration(admission.slot()) == 0, "admitted slot", admission.slot());
+      slots.admit(admission, number);
+    }
+    View view = new View(deriveRef(parent.getRef()), slots);
+    require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());
+    return view;
+  }
+
+  private static int requireOccupied(View parent, int slot) {
+    require(parent.isOccupied(slot), "changed slot", slot);
+    return slot;
+  }
+
+  private static void require(boolean isValid, String name, long value) {
+    if (!isValid) {
+      throw new MalformedMessageException(name + "=" + value + " does not fit the parent view");
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package io.kinetra.core.cluster;
+
+import static io.kinetra.core.control.Durations.MILLISECOND;
+import static io.kinetra.core.control.Durations.SECOND;
+import static org.assertj.core.api.Assertions.fail;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.Addresses;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Runs control loops without data loops on a seeded network, and checks their safety throughout.
+ */
+final class ControlCluster {
+  /** Decides the fate of one datagram. */
+  interface NetworkRule {
+    long DROP = -1;
+
+    /** Returns an extra delay, or {@link #DROP}. */
+    long getDelayNanos(int from, int to, byte[] datagram);
+  }
+
+  private record Event(long timeNanos, long sequence, Runnable action) {}
+
+  final SeededRandom random;
+  final Config config;
+  final SafetyMonitor monitor;
+  final List<NetworkRule> rules = new ArrayList<>();
+  final long[] sentByteCounts;
+  List<Long> seeds;
+  boolean isSeedListComplete;
+  double lossRate;
+  double duplicateRate;
+  int maxDriftPpm;
+
+  private final long seed;
+  private final ControlProcess[] processes;
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private long nowNanos;
+  private long eventCount;
+
+  ControlCluster(long seed, int nodeCount, Config config) {
+    this.seed = seed;
+    this.config = config;
+    random = new SeededRandom(seed);
+    monitor = new SafetyMonitor(seed, ControlConfig.from(config).isAvailable());
+    processes = new ControlProcess[nodeCount];
+    sentByteCounts = new long[nodeCount];
+    seeds =
+        IntStream.range(0, Math.min(3, nodeCount)).mapToObj(ControlCluster::getAddress).toList();
+  }
+
+  static ControlCluster startFormed(long seed, int nodeCount) {
+    return new ControlCluster(seed, nodeCount, Config.DEFAULT).form();
+  }
+
+  static long getAddress(int index) {
+    return Addresses.of(0x0A000000 + index, 7400);
+  }
+
+  ControlCluster withCompleteSeedList() {
+    seeds = IntStream.range(0, size()).mapToObj(ControlCluster::getAddress).toList();
+    isSeedListComplete = true;
+    return this;
+  }
+
+  /** Starts every node, founds the cluster at node 0 and waits until it has converged. */
+  ControlCluster form() {
+    IntStream.range(0, size()).forEach(index -> start(index, new byte[0]));
+    get(0).submit(new ControlCommand.Initialize());
+    waitUntilConverged(20 * SECOND);
+    return this;
+  }
+
+  int size() {
+    return processes.length;
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  long getEventCount() {
+    return eventCount;
+  }
+
+  /** Returns the latest process of a node, which may have crashed. */
+  ControlProcess get(int index) {
+    return processes[index];
+  }
+
+  List<ControlProcess> listRunning(IntPredicate isSelected) {
+    return IntStream.range(0, size())
+        .filter(index -> isSelected.test(index) && get(index) != null && get(index).isRunning())
+        .mapToObj(this::get)
+        .toList();
+  }
+
+  /** Crashes the node's process, if there is one, and starts another. */
+  void start(int index, byte[] hint) {
+    if (processes[index] != null) {
+      processes[index].crash();
+    }
+    processes[index] = new ControlProcess(this, index, hint);
+  }
+
+  /**
+   * Cuts the nodes that satisfy {@code isOnSide} off from the others, until the rule is removed.
+   */
+  NetworkRule split(IntPredicate isOnSide) {
+    NetworkRule rule =
+        (from, to, datagram) -> isOnSide.test(from) == isOnSide.test(to) ? 0 : NetworkRule.DROP;
+    rules.add(rule);
+    return rule;
+  }
+
+  /** Pauses a random node for 2 s at each interval; it has run for at least 2 s before. */
+  void pauseContinuously(long intervalNanos, long durationNanos) {
+    for (long offset = 0; offset < durationNanos; offset += intervalNanos) {
+      schedule(
+          offset,
+          () -> {
+            ControlProcess process = get(random.nextInt(size()));
+            if (process.getResumeNanos() + 2 * SECOND <= nowNanos) {
+              process.pause(2 * SECOND);
+            }
+          });
+    }
+  }
+
+  void schedule(long delayNanos, Runnable action) {
+    events.add(new Event(nowNanos + delayNanos, eventCount++, action));
+  }
+
+  void runFor(long durationNanos) {
+    long endNanos = nowNanos + durationNanos;
+    while (!events.isEmpty() && events.peek().timeNanos() <= endNanos) {
+      Event event = events.remove();
+      nowNanos = event.timeNanos();
+      event.action().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  /** Runs until {@code condition} holds, and returns the time that it took. */
+  long waitUntil(String description, long timeoutNanos, BooleanSupplier condition) {
+    long startNanos = nowNanos;
+    while (!condition.getAsBoolean()) {
+      if (nowNanos - startNanos >= timeoutNanos) {
+        fail(
+            "seed=%d: not %s within %d ms: %s",
+            seed,
+            description,
+            timeoutNanos / MILLISECOND,
+            listRunning(index -> true).stream().limit(12).toList());
+      }
+      runFor(10 * MILLISECOND);
+    }
+    return nowNanos - startNanos;
+  }
+
+  long waitUntilConverged(long timeoutNanos) {
+    return waitUntilConverged(timeoutNanos, index -> true);
+  }
+
+  /** Waits until the selected running nodes are exactly the leased members of one settled view. */
+  long waitUntilConverged(long timeoutNanos, IntPredicate isSelected) {
+    return waitUntil(
+        "converged",
+        timeoutNanos,
+        () -> {
+          List<ControlProcess> running = listRunning(isSelected);
+          long viewId = running.get(0).getState().view().getId();
+          return running.stream()
+              .allMatch(
+                  process -> {
+                    ClusterState state = process.getState();
+                    return process.isLeased()
+                        && state.view().getId() == viewId
+                        && state.view().getMemberCount() == running.size()
+                        && state.settledViewNumber() == state.view().getNumber();
+                  });
+        });
+  }
+
+  void send(int from, long destination, byte[] datagram) {
+    sentByteCounts[from] += datagram.length;
+    int to = Addresses.getIpv4(destination) - Addresses.getIpv4(getAddress(0));
+    long extraNanos = 0;
+    for (NetworkRule rule : rules) {
+      long delayNanos = rule.getDelayNanos(from, to, datagram);
+      if (delayNanos == NetworkRule.DROP) {
+        return;
+      }
+      extraNanos += delayNanos;
+    }
+    if (to < 0 || to >= size() || random.nextDouble() < lossRate) {
+      return;
+    }
+    for (int copyCount = random.nextDouble() < duplicateRate ? 2 : 1; copyCount > 0; copyCount--) {
+      schedule(
+          extraNanos + 400_000 + random.nextLong(200_000),
+          () -> {
+            if (get(to) != null) {
+              get(to).deliver(getAddress(from), datagram);
+            }
+          });
+    }
+  }
+}
