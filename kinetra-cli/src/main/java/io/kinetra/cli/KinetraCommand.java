@@ -3,6 +3,9 @@ package io.kinetra.cli;
 import io.kinetra.cli.cluster.ClusterCommand;
 import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.NodeCommand;
+import io.kinetra.cli.run.RunCommand;
+import io.kinetra.cli.run.SearchCommand;
+import io.kinetra.cli.run.ShrinkCommand;
 import io.kinetra.cli.trace.CheckCommand;
 import io.kinetra.cli.trace.TraceCommand;
 import io.kinetra.config.BadInputException;
@@ -24,6 +27,9 @@ import picocli.CommandLine.Option;
     name = "kinetra",
     description = "An actor cluster for game backends with one owner per name.",
     subcommands = {
+      RunCommand.class,
+      SearchCommand.class,
+      ShrinkCommand.class,
       CheckCommand.class,
       TraceCommand.class,
       NodeCommand.class,

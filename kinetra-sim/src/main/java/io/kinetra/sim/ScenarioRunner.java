@@ -48,8 +48,13 @@ public final class ScenarioRunner {
    * @throws java.io.UncheckedIOException if the output directory cannot be written
    */
   public static Report run(Scenario scenario, SimulationOptions options) {
+    return run(scenario, options, ViewObserver.NONE);
+  }
+
+  /** Like {@link #run(Scenario, SimulationOptions)}, and reports each installed view. */
+  public static Report run(Scenario scenario, SimulationOptions options, ViewObserver observer) {
     ProgressReporter progress = new ProgressReporter(options.progress());
-    WorkloadDriver workload = new WorkloadDriver(scenario, options);
+    WorkloadDriver workload = new WorkloadDriver(scenario, options, observer);
     Scheduler scheduler =
         Scheduler.createParallel(
             scenario.cluster().machineCount(),

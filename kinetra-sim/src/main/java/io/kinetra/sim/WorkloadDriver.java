@@ -1,6 +1,7 @@
 package io.kinetra.sim;
 
 import io.kinetra.api.Application;
+import io.kinetra.core.view.View;
 import io.kinetra.sim.fabric.NodeSoftware;
 import io.kinetra.sim.fabric.SimulatedNode;
 import io.kinetra.sim.fabric.SimulatedProcess;
@@ -21,6 +22,7 @@ final class WorkloadDriver implements NodeSoftware {
 
   private final Scenario scenario;
   private final SimulationOptions options;
+  private final ViewObserver observer;
 
   /** The workload of each node's latest process; only that node's thread writes an element. */
   private final @Nullable Workload[] workloads;
@@ -29,7 +31,8 @@ final class WorkloadDriver implements NodeSoftware {
   private final AtomicInteger failureCount = new AtomicInteger();
   private long loadStartNanos = NOT_STARTED;
 
-  WorkloadDriver(Scenario scenario, SimulationOptions options) {
+  WorkloadDriver(Scenario scenario, SimulationOptions options, ViewObserver observer) {
+    this.observer = observer;
     this.scenario = scenario;
     this.options = options;
     workloads = new Workload[scenario.cluster().nodeCount()];
@@ -64,6 +67,14 @@ final class WorkloadDriver implements NodeSoftware {
                   + ": "
                   + stackTrace);
     }
+  }
+
+  @Override
+  public void onView(SimulatedNode node, View view) {
+    observer.onView(
+        loadStartNanos == NOT_STARTED ? -1 : node.getNowNanos() - loadStartNanos,
+        node.getIndex(),
+        view);
   }
 
   void registerNames(List<SimulatedProcess> processes) {

@@ -2,6 +2,7 @@ package io.kinetra.sim.fabric;
 
 import io.kinetra.api.Application;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.view.View;
 import java.util.List;
 
 /**
@@ -18,6 +19,9 @@ public interface NodeSoftware {
    * Runs after each pass of the data loop of {@code node}, and after each of its effect handlers.
    */
   default void afterApplicationCode(SimulatedNode node) {}
+
+  /** Runs when the control loop of {@code node} publishes another view. */
+  default void onView(SimulatedNode node, View view) {}
 
   /** Returns the sink of one loop of {@code node}; it must pass all events on to {@code trace}. */
   default EventSink decorateEvents(int node, EventSink trace) {

@@ -108,7 +108,7 @@ public final class SimulatedProcess {
         new EffectExecutor(
             node, catalog, data, RandomStream.EFFECT.createRandom(identity.randomSeed(), 0));
     effects = executor;
-    Outputs outputs = new Outputs(executor);
+    Outputs outputs = new Outputs(executor, software);
     EventSink controlEvents = software.decorateEvents(node.getIndex(), controlTrace);
     EventSink dataEvents = software.decorateEvents(node.getIndex(), dataTrace);
     control.start(
@@ -158,8 +158,10 @@ public final class SimulatedProcess {
   /** Carries each loop's effects to the other loop, the disk and the effect threads. */
   private final class Outputs implements ControlOutput, DataOutput {
     private final EffectExecutor executor;
+    private final NodeSoftware software;
 
-    Outputs(EffectExecutor executor) {
+    Outputs(EffectExecutor executor, NodeSoftware software) {
+      this.software = software;
       this.executor = executor;
     }
 
@@ -169,6 +171,9 @@ public final class SimulatedProcess {
       long viewCostNanos =
           isNewView ? next.view().getMemberCount() * CpuCosts.VIEW_MEMBER_NANOS : 0;
       state = next;
+      if (isNewView) {
+        software.onView(node, next.view());
+      }
       control.chargeCpu(viewCostNanos);
       data.submitWithPriority(
           control.getProgressNanos(),

@@ -17,11 +17,15 @@ public sealed interface FaultEffect {
     Selection from();
 
     Selection to();
+
+    Directed withDirection(Selection newFrom, Selection newTo);
   }
 
   /** An effect on the selected nodes' processes. */
   sealed interface OnNodes extends FaultEffect {
     Selection nodes();
+
+    OnNodes withNodes(Selection newNodes);
   }
 
   /**
@@ -32,6 +36,11 @@ public sealed interface FaultEffect {
   record Loss(double rate, double meanBurstLength, int minSizeBytes, Selection from, Selection to)
       implements Directed {
     @Override
+    public Loss withDirection(Selection newFrom, Selection newTo) {
+      return new Loss(rate, meanBurstLength, minSizeBytes, newFrom, newTo);
+    }
+
+    @Override
     public String getType() {
       return "loss";
     }
@@ -41,6 +50,11 @@ public sealed interface FaultEffect {
   record Delay(long latencyNanos, long jitterNanos, Selection from, Selection to)
       implements Directed {
     @Override
+    public Delay withDirection(Selection newFrom, Selection newTo) {
+      return new Delay(latencyNanos, jitterNanos, newFrom, newTo);
+    }
+
+    @Override
     public String getType() {
       return "delay";
     }
@@ -48,12 +62,22 @@ public sealed interface FaultEffect {
 
   record Duplicate(double rate, Selection from, Selection to) implements Directed {
     @Override
+    public Duplicate withDirection(Selection newFrom, Selection newTo) {
+      return new Duplicate(rate, newFrom, newTo);
+    }
+
+    @Override
     public String getType() {
       return "duplicate";
     }
   }
 
   record Corrupt(double rate, Selection from, Selection to) implements Directed {
+    @Override
+    public Corrupt withDirection(Selection newFrom, Selection newTo) {
+      return new Corrupt(rate, newFrom, newTo);
+    }
+
     @Override
     public String getType() {
       return "corrupt";
@@ -78,6 +102,11 @@ public sealed interface FaultEffect {
 
   record Pause(Selection nodes, long lengthNanos) implements OnNodes {
     @Override
+    public Pause withNodes(Selection newNodes) {
+      return new Pause(newNodes, lengthNanos);
+    }
+
+    @Override
     public String getType() {
       return "pause";
     }
@@ -91,6 +120,11 @@ public sealed interface FaultEffect {
   /** Multiplies CPU cost. */
   record Slow(Selection nodes, double factor) implements OnNodes {
     @Override
+    public Slow withNodes(Selection newNodes) {
+      return new Slow(newNodes, factor);
+    }
+
+    @Override
     public String getType() {
       return "slow";
     }
@@ -98,6 +132,11 @@ public sealed interface FaultEffect {
 
   /** Kills processes; {@code restartAfterNanos} may be {@link Fault#UNBOUNDED}. */
   record Crash(Selection nodes, long restartAfterNanos, DiskState disk) implements OnNodes {
+    @Override
+    public Crash withNodes(Selection newNodes) {
+      return new Crash(newNodes, restartAfterNanos, disk);
+    }
+
     @Override
     public String getType() {
       return "crash";
@@ -112,6 +151,11 @@ public sealed interface FaultEffect {
   /** Stops processes gracefully; {@code restartAfterNanos} may be {@link Fault#UNBOUNDED}. */
   record Leave(Selection nodes, long restartAfterNanos) implements OnNodes {
     @Override
+    public Leave withNodes(Selection newNodes) {
+      return new Leave(newNodes, restartAfterNanos);
+    }
+
+    @Override
     public String getType() {
       return "leave";
     }
@@ -125,6 +169,11 @@ public sealed interface FaultEffect {
   /** Steps the wall clock. */
   record ClockStep(Selection nodes, long stepNanos) implements OnNodes {
     @Override
+    public ClockStep withNodes(Selection newNodes) {
+      return new ClockStep(newNodes, stepNanos);
+    }
+
+    @Override
     public String getType() {
       return "clock";
     }
@@ -137,6 +186,11 @@ public sealed interface FaultEffect {
 
   /** Changes the rate of the monotonic and wall clocks. */
   record ClockDrift(Selection nodes, int driftPpm) implements OnNodes {
+    @Override
+    public ClockDrift withNodes(Selection newNodes) {
+      return new ClockDrift(newNodes, driftPpm);
+    }
+
     @Override
     public String getType() {
       return "clock";

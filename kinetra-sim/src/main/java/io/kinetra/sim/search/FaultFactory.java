@@ -1,0 +1,140 @@
+package io.kinetra.sim.search;
+
+import static io.kinetra.sim.search.Draws.MILLISECOND;
+import static io.kinetra.sim.search.Draws.SECOND;
+
+import io.kinetra.verify.scenario.ClusterSpec;
+import io.kinetra.verify.scenario.DiskState;
+import io.kinetra.verify.scenario.Fault;
+import io.kinetra.verify.scenario.FaultEffect;
+import io.kinetra.verify.scenario.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+
+/** Draws the parameters of one fault, given its kind, start and targets. */
+final class FaultFactory {
+  private static final int PERMANENT_PERCENT = 5;
+
+  /** Within the lease's assumed drift, even if five drifts on one node add up. */
+  private static final int MAX_DRIFT_PPM = 1_000;
+
+  private final ClusterSpec cluster;
+  private final Draws draws;
+
+  FaultFactory(ClusterSpec cluster, Draws draws) {
+    this.cluster = cluster;
+    this.draws = draws;
+  }
+
+  Fault createFault(FaultKind kind, long atNanos, List<Integer> targets) {
+    long lengthNanos =
+        draws.drawChance(PERMANENT_PERCENT) ? Fault.UNBOUNDED : draws.drawLengthNanos();
+    FaultEffect effect = createEffect(kind, targets, lengthNanos);
+    return new Fault(atNanos, effect.isCondition() ? lengthNanos : Fault.UNBOUNDED, 0, effect);
+  }
+
+  /** Returns a repeated crash, pause or leave, as in a rolling restart or a crash loop. */
+  Fault createRepeatedAction(FaultKind kind, long atNanos, Selection nodes) {
+    long lengthNanos = draws.drawLogUniform(50, 6_000) * MILLISECOND;
+    return new Fault(
+        atNanos,
+        draws.drawMillis(5_000, 25_000),
+        draws.drawLogUniform(300, 8_000) * MILLISECOND,
+        createAction(kind, nodes, lengthNanos));
+  }
+
+  /** Returns one node, a few, a machine's, just under or exactly half, a majority or all. */
+  List<Integer> drawNodes() {
+    int nodeCount = cluster.nodeCount();
+    if (draws.drawChance(12)) {
+      Selection machine =
+          new Selection.Machines(List.of(draws.drawInteger(0, cluster.machineCount() - 1)));
+      return cluster.getFixedNodes(machine).stream().boxed().toList();
+    }
+    int count =
+        switch (draws.drawInteger(0, 15)) {
+          case 0, 1, 2 -> draws.drawLogUniform(1, nodeCount);
+          case 3, 4 -> (nodeCount - 1) / 2;
+          case 5, 6 -> nodeCount / 2;
+          case 7 -> draws.drawInteger(nodeCount / 2 + 1, nodeCount);
+          default -> 1;
+        };
+    return draws.drawPermutation(nodeCount).subList(0, Math.max(1, count));
+  }
+
+  private FaultEffect createEffect(FaultKind kind, List<Integer> targets, long lengthNanos) {
+    Selection nodes = select(targets);
+    return switch (kind) {
+      case CRASH, PAUSE, LEAVE -> createAction(kind, nodes, lengthNanos);
+      case ISOLATION, PARTIAL_PARTITION -> createPartition(targets, kind == FaultKind.ISOLATION);
+      case BANDWIDTH -> new FaultEffect.Bandwidth(draws.drawLogUniform(200, 50_000) * 1_000L);
+      case SLOW -> new FaultEffect.Slow(nodes, draws.drawLogUniform(2, 5_000));
+      case CLOCK ->
+          draws.drawChance(50)
+              ? new FaultEffect.ClockStep(nodes, draws.drawInteger(-7_200, 7_200) * SECOND)
+              : new FaultEffect.ClockDrift(nodes, draws.drawInteger(-MAX_DRIFT_PPM, MAX_DRIFT_PPM));
+      case ONE_WAY_CUT, DELAY, LOSS, MTU_BLACK_HOLE, DUPLICATE, CORRUPT ->
+          createDirected(kind, nodes);
+    };
+  }
+
+  private FaultEffect createAction(FaultKind kind, Selection nodes, long lengthNanos) {
+    return switch (kind) {
+      case CRASH ->
+          new FaultEffect.Crash(nodes, lengthNanos, draws.drawElement(List.of(DiskState.values())));
+      case LEAVE -> new FaultEffect.Leave(nodes, lengthNanos);
+      default ->
+          new FaultEffect.Pause(
+              nodes,
+              lengthNanos == Fault.UNBOUNDED ? draws.drawMillis(30_000, 70_000) : lengthNanos);
+    };
+  }
+
+  private FaultEffect createDirected(FaultKind kind, Selection nodes) {
+    boolean isCut = kind == FaultKind.ONE_WAY_CUT || kind == FaultKind.MTU_BLACK_HOLE;
+    Selection near = isCut || draws.drawChance(60) ? nodes : Selection.ALL;
+    Selection far = draws.drawChance(65) ? Selection.ALL : select(drawNodes());
+    boolean isOutbound = draws.drawChance(50);
+    Selection from = isOutbound ? near : far;
+    Selection to = isOutbound ? far : near;
+    double rate =
+        (draws.drawChance(50) ? draws.drawInteger(1, 5) : draws.drawInteger(6, 80)) / 100.0;
+    return switch (kind) {
+      case ONE_WAY_CUT -> new FaultEffect.Loss(1, 1, 0, from, to);
+      case MTU_BLACK_HOLE -> new FaultEffect.Loss(1, 1, draws.drawLogUniform(80, 1_400), from, to);
+      case DELAY ->
+          new FaultEffect.Delay(
+              draws.drawChance(50)
+                  ? draws.drawLogUniform(1, 2_000) * MILLISECOND
+                  : draws.drawMillis(0, 10_000),
+              draws.drawLogUniform(1, 5_000) * MILLISECOND,
+              from,
+              to);
+      case DUPLICATE -> new FaultEffect.Duplicate(rate, from, to);
+      case CORRUPT -> new FaultEffect.Corrupt(rate, from, to);
+      default ->
+          new FaultEffect.Loss(
+              rate, draws.drawChance(70) ? 1 : draws.drawLogUniform(2, 20), 0, from, to);
+    };
+  }
+
+  private FaultEffect createPartition(List<Integer> targets, boolean isIsolation) {
+    List<Integer> others = new ArrayList<>(draws.drawPermutation(cluster.nodeCount()));
+    others.removeAll(new TreeSet<>(targets));
+    if (others.isEmpty()) {
+      return new FaultEffect.Loss(1, 1, 0, Selection.ALL, Selection.ALL);
+    }
+    int count = isIsolation ? others.size() : draws.drawInteger(1, others.size());
+    List<Selection> groups =
+        new ArrayList<>(List.of(select(targets), select(others.subList(0, count))));
+    if (count < others.size() && draws.drawChance(40)) {
+      groups.add(select(others.subList(count, others.size())));
+    }
+    return new FaultEffect.Partition(List.copyOf(groups));
+  }
+
+  static Selection select(List<Integer> nodes) {
+    return new Selection.Nodes(nodes.stream().distinct().sorted().toList());
+  }
+}

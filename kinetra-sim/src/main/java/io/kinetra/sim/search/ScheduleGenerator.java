@@ -1,0 +1,120 @@
+package io.kinetra.sim.search;
+
+import static io.kinetra.sim.search.Draws.MILLISECOND;
+import static io.kinetra.sim.search.Draws.SECOND;
+
+import io.kinetra.verify.scenario.Fault;
+import io.kinetra.verify.scenario.FaultEffect;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.Selection;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Adds random faults to a scenario. */
+final class ScheduleGenerator {
+  /** The 30 s that convergence may take, and time to observe the settled cluster. */
+  static final long SETTLE_NANOS = 35 * SECOND;
+
+  /** The kinds that move ownership, one of which every schedule draws from. */
+  static final List<FaultKind> DISRUPTIVE_KINDS =
+      List.of(
+          FaultKind.CRASH,
+          FaultKind.PAUSE,
+          FaultKind.LEAVE,
+          FaultKind.ISOLATION,
+          FaultKind.PARTIAL_PARTITION,
+          FaultKind.ONE_WAY_CUT,
+          FaultKind.DELAY);
+
+  private static final int MAX_FAULT_COUNT = 12;
+
+  private final Scenario setup;
+  private final Draws draws;
+  private final FaultFactory factory;
+  private final List<Fault> faults = new ArrayList<>();
+  private final List<List<Integer>> earlierTargets = new ArrayList<>();
+
+  ScheduleGenerator(Scenario setup, Draws draws) {
+    this.setup = setup;
+    this.draws = draws;
+    this.factory = new FaultFactory(setup.cluster(), draws);
+  }
+
+  /** Returns {@code scenario} with {@code added}, lasting until the cluster must have settled. */
+  static Scenario addFaults(Scenario scenario, List<Fault> added) {
+    long endNanos = added.stream().mapToLong(ScheduleGenerator::getLastChangeNanos).max().orElse(0);
+    long durationNanos = (endNanos / SECOND + 1) * SECOND + SETTLE_NANOS;
+    List<Fault> sorted = added.stream().sorted(Comparator.comparingLong(Fault::atNanos)).toList();
+    return scenario
+        .withFaults(Stream.concat(scenario.faults().stream(), sorted.stream()).toList())
+        .withDuration(Math.max(scenario.durationNanos(), durationNanos));
+  }
+
+  /** Returns an upper bound on the time of the fault's last step; a permanent part has none. */
+  static long getLastChangeNanos(Fault fault) {
+    long recoveryNanos = 0;
+    if (fault.effect() instanceof FaultEffect.Pause pause) {
+      recoveryNanos = pause.lengthNanos();
+    } else if (fault.effect() instanceof FaultEffect.Crash crash) {
+      recoveryNanos = crash.restartAfterNanos();
+    } else if (fault.effect() instanceof FaultEffect.Leave leave) {
+      recoveryNanos = leave.restartAfterNanos();
+    }
+    return (fault.forNanos() == Fault.UNBOUNDED ? fault.atNanos() : fault.getEndNanos())
+        + (recoveryNanos == Fault.UNBOUNDED ? 0 : recoveryNanos);
+  }
+
+  /**
+   * Each schedule draws from its own subset of the kinds, so that rare ones meet (swarm testing).
+   */
+  Scenario generateSchedule() {
+    List<FaultKind> kinds = new ArrayList<>(List.of(draws.drawElement(DISRUPTIVE_KINDS)));
+    for (FaultKind kind : FaultKind.values()) {
+      if (draws.drawChance(DISRUPTIVE_KINDS.contains(kind) ? 45 : 20)) {
+        kinds.add(kind);
+      }
+    }
+    for (int count = draws.drawLogUniform(2, MAX_FAULT_COUNT); count > 0; count--) {
+      faults.add(generateFault(draws.drawElement(kinds)));
+    }
+    return addFaults(setup, faults);
+  }
+
+  private Fault generateFault(FaultKind kind) {
+    long atNanos = drawStartNanos();
+    List<Integer> targets =
+        !earlierTargets.isEmpty() && draws.drawChance(35)
+            ? draws.drawElement(earlierTargets)
+            : factory.drawNodes();
+    earlierTargets.add(targets);
+    boolean isAction =
+        kind == FaultKind.CRASH || kind == FaultKind.PAUSE || kind == FaultKind.LEAVE;
+    if (isAction && draws.drawChance(15)) {
+      return factory.createRepeatedAction(
+          kind,
+          atNanos,
+          draws.drawChance(70) ? new Selection.Random(1) : FaultFactory.select(targets));
+    }
+    return factory.createFault(kind, atNanos, targets);
+  }
+
+  /** Most faults begin near the start or end of an earlier one, while the cluster reacts to it. */
+  private long drawStartNanos() {
+    if (!faults.isEmpty() && draws.drawChance(65)) {
+      Fault earlier = draws.drawElement(faults);
+      long anchorNanos = draws.drawChance(50) ? earlier.atNanos() : getLastChangeNanos(earlier);
+      long atNanos =
+          anchorNanos
+              + (draws.drawChance(50)
+                  ? draws.drawMillis(-1_000, 1_000)
+                  : draws.drawMillis(0, 8_000));
+      if (atNanos >= 0 && atNanos < setup.durationNanos()) {
+        return atNanos;
+      }
+    }
+    return draws.drawMillis(
+        0, (int) Math.min(Integer.MAX_VALUE - 1, setup.durationNanos() / MILLISECOND - 1));
+  }
+}

@@ -1,0 +1,182 @@
+package io.kinetra.sim.search;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Violation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The failures, worst figures and coverage of a search, in memory that does not grow with it. */
+public final class SearchSummary {
+  private static final int MAX_LISTED_FAILURE_COUNT = 100;
+  private static final int MAX_PRINTED_FAILURE_COUNT = 10;
+
+  private static final class Distribution {
+    double min = Double.POSITIVE_INFINITY;
+    double max = Double.NEGATIVE_INFINITY;
+    double sum;
+    long count;
+    long worstSeed;
+
+    void add(double value, long seed) {
+      if (value > max || (value == max && seed < worstSeed)) {
+        max = value;
+        worstSeed = seed;
+      }
+      min = Math.min(min, value);
+      sum += value;
+      count++;
+    }
+  }
+
+  private final TreeMap<Long, Violation> failuresBySeed = new TreeMap<>();
+  private final Map<String, Long> failureCounts = new TreeMap<>();
+  private final Map<String, Long> faultCounts = new TreeMap<>();
+  private final Map<String, Long> coverage = new LinkedHashMap<>();
+  private final Map<Figure, Distribution> figures = new EnumMap<>(Figure.class);
+  private long seedCount;
+  private long runCount;
+
+  SearchSummary() {}
+
+  public long getSeedCount() {
+    return seedCount;
+  }
+
+  public long getFailureCount() {
+    return failureCounts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns the first violation of each of the lowest 100 failed seeds. */
+  public SortedMap<Long, Violation> getFailures() {
+    return Collections.unmodifiableSortedMap(failuresBySeed);
+  }
+
+  /** Counts a seed by its last run, whose schedule contains those of the earlier runs. */
+  void addSeed(List<Trial> trials) {
+    Trial last = trials.get(trials.size() - 1);
+    long seed = last.scenario().seed();
+    seedCount++;
+    runCount += trials.size();
+    last.scenario()
+        .faults()
+        .forEach(fault -> faultCounts.merge(fault.effect().getType(), 1L, Long::sum));
+    Report report = last.report();
+    if (report != null) {
+      addCoverage(report);
+      for (Figure figure : Figure.values()) {
+        figures
+            .computeIfAbsent(figure, unused -> new Distribution())
+            .add(figure.read(report), seed);
+      }
+    }
+    Violation violation = last.violation();
+    if (violation != null) {
+      failureCounts.merge(violation.invariant(), 1L, Long::sum);
+      failuresBySeed.put(seed, violation);
+      if (failuresBySeed.size() > MAX_LISTED_FAILURE_COUNT) {
+        failuresBySeed.pollLastEntry();
+      }
+    }
+  }
+
+  /** Returns the summary as one line of JSON. */
+  public String toJson() {
+    ObjectNode root = JsonNodeFactory.instance.objectNode();
+    root.put("seed_count", seedCount)
+        .put("run_count", runCount)
+        .put("failure_count", getFailureCount());
+    failureCounts.forEach(root.putObject("failure_counts")::put);
+    ArrayNode failures = root.putArray("failures");
+    failuresBySeed.forEach(
+        (seed, violation) ->
+            failures
+                .addObject()
+                .put("seed", seed)
+                .put("invariant", violation.invariant())
+                .put("time_ns", violation.timeNanos())
+                .put("message", violation.message()));
+    ObjectNode figureNodes = root.putObject("figures");
+    figures.forEach(
+        (figure, values) ->
+            figureNodes
+                .putObject(figure.getKey())
+                .put("min", values.min)
+                .put("mean", values.sum / values.count)
+                .put("max", values.max)
+                .put("max_seed", values.worstSeed));
+    faultCounts.forEach(root.putObject("fault_counts")::put);
+    coverage.forEach(root.putObject("coverage")::put);
+    return root.toString();
+  }
+
+  /** Returns the summary as lines for a terminal. */
+  public String toText() {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        seedCount
+            + " seeds in "
+            + runCount
+            + " runs: "
+            + (failureCounts.isEmpty()
+                ? "no violation"
+                : getFailureCount() + " failed " + failureCounts));
+    failuresBySeed.entrySet().stream()
+        .limit(MAX_PRINTED_FAILURE_COUNT)
+        .forEach(
+            entry ->
+                lines.add(
+                    "  seed "
+                        + entry.getKey()
+                        + ": "
+                        + entry.getValue().invariant()
+                        + ": "
+                        + entry.getValue().message()));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "%-38s %12s %12s %12s  %s",
+            "figure",
+            "best",
+            "mean",
+            "worst",
+            "worst seed"));
+    figures.forEach(
+        (figure, values) ->
+            lines.add(
+                String.format(
+                    Locale.ROOT,
+                    "%-38s %12.3f %12.3f %12.3f  %d",
+                    figure.getKey(),
+                    values.min,
+                    values.sum / values.count,
+                    values.max,
+                    values.worstSeed)));
+    lines.add("faults: " + faultCounts);
+    lines.add("coverage: " + coverage);
+    return String.join("\n", lines);
+  }
+
+  private void addCoverage(Report report) {
+    coverage.merge("simulated_s", Math.round(report.durationSeconds()), Long::sum);
+    coverage.merge("settled_s", Math.round(report.coverage().settledSeconds()), Long::sum);
+    coverage.merge("requests_ok", report.requests().ok(), Long::sum);
+    coverage.merge("detections", report.coverage().detectionCount(), Long::sum);
+    coverage.merge("views", (long) report.membership().viewCount(), Long::sum);
+    coverage.merge("evictions", report.membership().evictionCount(), Long::sum);
+    coverage.merge("actors_resumed", report.actors().resumedCount(), Long::sum);
+    coverage.merge(
+        "actors_lost",
+        report.actors().lostTakenCount() + report.actors().lostUntakenCount(),
+        Long::sum);
+  }
+}

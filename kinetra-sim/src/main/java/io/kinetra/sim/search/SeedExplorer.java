@@ -1,0 +1,45 @@
+package io.kinetra.sim.search;
+
+import io.kinetra.api.Application;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.verify.scenario.Fault;
+import io.kinetra.verify.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the schedule of one seed, then reruns it with each of its aimed faults added. */
+public final class SeedExplorer {
+  private static final long STREAM_LABEL = 0x736561726368L;
+  private static final List<Integer> AIMED_FAULT_COUNTS = List.of(0, 0, 1, 1, 2, 3);
+
+  private SeedExplorer() {}
+
+  /** Returns the runs of {@code seed} in order; only the last one can have failed. */
+  public static List<Trial> exploreSeed(
+      SearchSpace space, long seed, List<Application> applications) {
+    if (!space.isGenerating()) {
+      return List.of(Trial.run(space.base().withSeed(seed), applications));
+    }
+    Draws draws = new Draws(SeededRandom.deriveSeed(seed, STREAM_LABEL));
+    Scenario scenario = generateSchedule(space, seed, draws);
+    int aimedCount = draws.drawElement(AIMED_FAULT_COUNTS);
+    List<Trial> trials = new ArrayList<>();
+    long earliestNanos = 0;
+    while (true) {
+      ViewLog log = new ViewLog();
+      Trial trial = Trial.run(scenario, applications, log);
+      trials.add(trial);
+      if (trial.violation() != null || trials.size() > aimedCount) {
+        return trials;
+      }
+      Fault aimed = new AimedFaultGenerator(scenario, log, draws).generateFault(earliestNanos);
+      earliestNanos = aimed.atNanos();
+      scenario = ScheduleGenerator.addFaults(scenario, List.of(aimed));
+    }
+  }
+
+  static Scenario generateSchedule(SearchSpace space, long seed, Draws draws) {
+    return new ScheduleGenerator(SetupGenerator.generateSetup(space, seed, draws), draws)
+        .generateSchedule();
+  }
+}

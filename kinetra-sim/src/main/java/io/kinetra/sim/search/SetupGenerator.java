@@ -1,0 +1,70 @@
+package io.kinetra.sim.search;
+
+import static io.kinetra.sim.search.Draws.SECOND;
+
+import io.kinetra.core.CoreConfigKeys;
+import io.kinetra.verify.scenario.ClusterSpec;
+import io.kinetra.verify.scenario.NetworkSpec;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.WorkloadSpec;
+import java.util.List;
+
+/** Chooses the cluster, network, policy and workload that the base scenario leaves open. */
+final class SetupGenerator {
+  private static final String POLICY_KEY = "ownership.policy";
+
+  private SetupGenerator() {}
+
+  static Scenario generateSetup(SearchSpace space, long seed, Draws draws) {
+    Scenario scenario = space.base().withSeed(seed);
+    SearchSpace.NodeCountRange range = space.nodeCounts();
+    if (range != null) {
+      scenario =
+          scenario.withCluster(
+              generateCluster(draws.drawLogUniform(range.min(), range.max()), draws));
+    }
+    if (scenario.network().equals(NetworkSpec.DEFAULT) && draws.drawChance(50)) {
+      scenario = scenario.withNetwork(generateNetwork(draws));
+    }
+    if (!scenario.config().getOverrides().containsKey(POLICY_KEY) && draws.drawChance(25)) {
+      scenario =
+          scenario.withConfig(scenario.config().with(CoreConfigKeys.ALL, POLICY_KEY, "available"));
+    }
+    if (scenario.workload().actorCount() == 0) {
+      scenario = scenario.withWorkload(generateWorkload(scenario.cluster().nodeCount(), draws));
+    }
+    return scenario;
+  }
+
+  private static ClusterSpec generateCluster(int nodeCount, Draws draws) {
+    int nodesPerMachine = draws.drawLogUniform(1, Math.max(1, Math.min(30, nodeCount / 2)));
+    return new ClusterSpec(nodeCount, nodeCount / nodesPerMachine);
+  }
+
+  private static NetworkSpec generateNetwork(Draws draws) {
+    NetworkSpec defaults = NetworkSpec.DEFAULT;
+    return new NetworkSpec(
+        draws.drawLogUniform(50, 10_000) * 1_000L,
+        draws.drawLogUniform(10, 10_000) * 1_000L,
+        draws.drawElement(List.of(0.0, 0.0, 0.01, 0.03)),
+        defaults.bitsPerSecond(),
+        defaults.queueBytes(),
+        defaults.mtuBytes(),
+        List.of());
+  }
+
+  /** Few names under many callers make races over one name likely; many names load the registry. */
+  private static WorkloadSpec generateWorkload(int nodeCount, Draws draws) {
+    int clusterRate = draws.drawLogUniform(30, 300);
+    int payloadBytes = draws.drawChance(90) ? 100 : draws.drawLogUniform(1_000, 20_000);
+    return new WorkloadSpec(
+        draws.drawLogUniform(nodeCount, 100 * nodeCount),
+        draws.drawChance(50) ? 0 : draws.drawLogUniform(5, 300) * SECOND,
+        Math.max(1, clusterRate / nodeCount),
+        Math.max(1, clusterRate / nodeCount / draws.drawInteger(1, 4)),
+        draws.drawElement(List.of(0.0, 0.8, 1.2)),
+        payloadBytes,
+        draws.drawChance(80) ? 0 : draws.drawInteger(1, 2),
+        draws.drawElement(List.of(0.0, 0.3, 1.0)));
+  }
+}

@@ -1,0 +1,160 @@
+package io.kinetra.sim.search;
+
+import static io.kinetra.sim.search.Draws.SECOND;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.verify.scenario.ClusterSpec;
+import io.kinetra.verify.scenario.Fault;
+import io.kinetra.verify.scenario.NetworkSpec;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.WorkloadSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The passes of {@link Shrinker}. Each lists simpler scenarios, the largest reduction first. */
+final class Simplifications {
+  static final List<Function<Trial, List<Scenario>>> PASSES =
+      List.of(
+          trial -> shortenDuration(trial.scenario()),
+          trial -> removeFaults(trial.scenario()),
+          trial -> removeNodes(trial.scenario()),
+          trial -> simplifySetup(trial.scenario()),
+          trial -> advanceFaults(trial.scenario()),
+          trial -> simplifyFaults(trial.scenario()));
+
+  /** Larger clusters lose nodes only in runs, since one candidate for each would take too long. */
+  private static final int MAX_RUN_COUNT = 32;
+
+  private Simplifications() {}
+
+  /** Returns {@code items} less each half, then less each quarter, down to single items. */
+  static <T> List<List<T>> listReductions(List<T> items, int maxRunCount) {
+    List<List<T>> reductions = new ArrayList<>();
+    int length = items.size();
+    do {
+      length = (length + 1) / 2;
+      for (int start = 0; start < items.size(); start += length) {
+        List<T> rest = new ArrayList<>(items);
+        rest.subList(start, Math.min(items.size(), start + length)).clear();
+        reductions.add(rest);
+      }
+    } while (length > 1 && 2L * items.size() / length <= maxRunCount);
+    return reductions;
+  }
+
+  private static List<Scenario> shortenDuration(Scenario scenario) {
+    long seconds = scenario.durationNanos() / SECOND;
+    return LongStream.of(seconds / 2, seconds * 3 / 4, seconds - 4, seconds - 1)
+        .filter(shorter -> shorter > 0)
+        .mapToObj(shorter -> scenario.withDuration(shorter * SECOND))
+        .toList();
+  }
+
+  private static List<Scenario> removeFaults(Scenario scenario) {
+    return listReductions(scenario.faults(), Integer.MAX_VALUE).stream()
+        .map(scenario::withFaults)
+        .toList();
+  }
+
+  private static List<Scenario> removeNodes(Scenario scenario) {
+    ClusterSpec cluster = scenario.cluster();
+    List<Integer> nodes = IntStream.range(0, cluster.nodeCount()).boxed().toList();
+    return listReductions(nodes, MAX_RUN_COUNT).stream()
+        .filter(kept -> !kept.isEmpty())
+        .map(
+            kept ->
+                scenario
+                    .withCluster(
+                        new ClusterSpec(kept.size(), Math.min(kept.size(), cluster.machineCount())))
+                    .withFaults(
+                        scenario.faults().stream()
+                            .map(fault -> FaultSimplifications.renumberNodes(fault, cluster, kept))
+                            .toList()))
+        .toList();
+  }
+
+  private static List<Scenario> simplifySetup(Scenario scenario) {
+    WorkloadSpec load = scenario.workload();
+    int actorCount = load.actorCount();
+    long lifetime = load.lifetimeNanos();
+    double rate = load.requestRate();
+    double lookupRate = load.lookupRate();
+    double zipf = load.zipfExponent();
+    int payload = load.payloadBytes();
+    int fanOut = load.fanOut();
+    double localShare = load.localShare();
+    Stream<WorkloadSpec> workloads =
+        Stream.of(
+            WorkloadSpec.NONE,
+            new WorkloadSpec(
+                actorCount / 4, lifetime, rate, lookupRate, zipf, payload, fanOut, localShare),
+            new WorkloadSpec(actorCount, 0, rate, lookupRate, zipf, payload, fanOut, localShare),
+            new WorkloadSpec(
+                actorCount,
+                lifetime,
+                Math.floor(rate / 4),
+                lookupRate,
+                zipf,
+                payload,
+                fanOut,
+                localShare),
+            new WorkloadSpec(actorCount, lifetime, rate, 0, zipf, payload, fanOut, localShare),
+            new WorkloadSpec(
+                actorCount, lifetime, rate, lookupRate, 0, payload, fanOut, localShare),
+            new WorkloadSpec(
+                actorCount,
+                lifetime,
+                rate,
+                lookupRate,
+                zipf,
+                WorkloadSpec.NONE.payloadBytes(),
+                0,
+                localShare),
+            new WorkloadSpec(actorCount, lifetime, rate, lookupRate, zipf, payload, fanOut, 0));
+    return Stream.concat(
+            Stream.of(
+                scenario.withNetwork(NetworkSpec.DEFAULT), scenario.withConfig(Config.DEFAULT)),
+            workloads.map(scenario::withWorkload))
+        .toList();
+  }
+
+  /** Moves all faults earlier by whole seconds. */
+  private static List<Scenario> advanceFaults(Scenario scenario) {
+    long firstSecond =
+        scenario.faults().stream().mapToLong(Fault::atNanos).min().orElse(0) / SECOND;
+    return LongStream.of(firstSecond - 1, firstSecond / 2)
+        .filter(seconds -> seconds > 0)
+        .map(seconds -> seconds * SECOND)
+        .mapToObj(
+            shiftNanos ->
+                scenario
+                    .withDuration(scenario.durationNanos() - shiftNanos)
+                    .withFaults(
+                        scenario.faults().stream()
+                            .map(
+                                fault ->
+                                    new Fault(
+                                        fault.atNanos() - shiftNanos,
+                                        fault.forNanos(),
+                                        fault.everyNanos(),
+                                        fault.effect()))
+                            .toList()))
+        .toList();
+  }
+
+  private static List<Scenario> simplifyFaults(Scenario scenario) {
+    List<Scenario> candidates = new ArrayList<>();
+    for (int index = 0; index < scenario.faults().size(); index++) {
+      for (Fault simpler : FaultSimplifications.listSimplerFaults(scenario.faults().get(index))) {
+        List<Fault> faults = new ArrayList<>(scenario.faults());
+        faults.set(index, simpler);
+        candidates.add(scenario.withFaults(faults));
+      }
+    }
+    return candidates;
+  }
+}

@@ -1,0 +1,37 @@
+package io.kinetra.sim.search;
+
+import io.kinetra.core.view.View;
+import io.kinetra.sim.ViewObserver;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The first installation of each view in one single-threaded run. */
+final class ViewLog implements ViewObserver {
+  /** {@code node} installed the view first, so it is the one that proposed it. */
+  record Decision(long timeNanos, int node, View view) {}
+
+  private final List<Decision> decisions = new ArrayList<>();
+  private final LongSet viewIds = new LongOpenHashSet();
+
+  @Override
+  public void onView(long timeNanos, int node, View view) {
+    if (view.getMemberCount() > 0 && viewIds.add(view.getId())) {
+      decisions.add(new Decision(timeNanos, node, view));
+    }
+  }
+
+  List<Decision> listDecisionsAfter(long timeNanos) {
+    return decisions.stream().filter(decision -> decision.timeNanos() > timeNanos).toList();
+  }
+
+  /** Returns the latest decision up to {@code timeNanos}, which must not precede the first view. */
+  Decision findLatest(long timeNanos) {
+    Decision latest = decisions.get(0);
+    for (Decision decision : decisions) {
+      latest = decision.timeNanos() <= timeNanos ? decision : latest;
+    }
+    return latest;
+  }
+}

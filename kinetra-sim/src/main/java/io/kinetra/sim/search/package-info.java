@@ -1,0 +1,2 @@
+/** Generates fault schedules from seeds, runs them on all cores, and reduces those that fail. */
+package io.kinetra.sim.search;
