@@ -16,7 +16,7 @@ sealed interface ClusterEvent {
 
   int node();
 
-  record Process(long timeNanos, int node, ProcessEvent event) implements ClusterEvent {}
+  record Lifecycle(long timeNanos, int node, ProcessEvent event) implements ClusterEvent {}
 
   record Gap(long timeNanos, int node) implements ClusterEvent {}
 

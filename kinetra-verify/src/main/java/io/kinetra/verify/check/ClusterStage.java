@@ -114,7 +114,7 @@ final class ClusterStage {
   }
 
   private void applyFault(ClusterEvent event) {
-    if (event instanceof ClusterEvent.Process process) {
+    if (event instanceof ClusterEvent.Lifecycle process) {
       applyProcess(event.timeNanos(), event.node(), process.event());
     } else if (event instanceof ClusterEvent.Condition condition) {
       truth.setCondition(condition.condition());

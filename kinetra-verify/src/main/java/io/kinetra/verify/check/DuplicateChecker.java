@@ -9,7 +9,10 @@ import java.util.List;
  * stopped 30 s after the faults have. It also counts the overlaps.
  */
 final class DuplicateChecker {
-  /** Two activations of one name, the older first. Activations are equal only to themselves. */
+  /**
+   * Two activations of one name, in the order in which they began to run. Activations are equal
+   * only to themselves.
+   */
   private record Overlap(Activation older, Activation newer) {}
 
   private final GroundTruth truth;
@@ -27,14 +30,10 @@ final class DuplicateChecker {
 
   /** Notes that two activations run at once; returns false if that is known already. */
   boolean addOverlap(Activation activation, Activation other) {
-    Overlap overlap =
-        other.supersededNanos <= activation.supersededNanos
-            ? new Overlap(other, activation)
-            : new Overlap(activation, other);
+    Overlap overlap = new Overlap(other, activation);
     List<Overlap> overlaps =
         openOverlaps.computeIfAbsent(activation.nameId, unused -> new ArrayList<>(1));
-    if (overlaps.contains(overlap)
-        || overlaps.contains(new Overlap(overlap.newer(), overlap.older()))) {
+    if (overlaps.contains(overlap) || overlaps.contains(new Overlap(activation, other))) {
       return false;
     }
     overlapCount++;

@@ -127,7 +127,7 @@ final class NodeStage {
       case PAUSE -> state.process.setResumeNanos(Limits.NEVER);
       case RESUME -> state.process.setResumeNanos(nowNanos);
     }
-    outbox.add(new ClusterEvent.Process(nowNanos, node, transition));
+    outbox.add(new ClusterEvent.Lifecycle(nowNanos, node, transition));
   }
 
   private void onMember(long nowNanos, int node, NodeState state) {

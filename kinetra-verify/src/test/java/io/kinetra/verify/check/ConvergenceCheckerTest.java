@@ -1,0 +1,78 @@
+package io.kinetra.verify.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.report.Report;
+import io.kinetra.verify.trace.ProcessEvent;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ConvergenceCheckerTest {
+  private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4);
+
+  private final ScriptedHistory history = new ScriptedHistory();
+
+  @Test
+  void measuresTheTimeFromTheHealToTheRejoin() {
+    Report report =
+        history.partition(10, 50, 4).evictLastNode(17).changeView(53, ALL, ALL).assertAccepted(100);
+    assertThat(report.convergenceMaxSeconds()).isBetween(3.0, 3.05);
+    assertThat(report.coverage().settledSeconds()).isBetween(29.0, 31.0);
+  }
+
+  @Test
+  void rejectsANodeThatNeverRejoins() {
+    history
+        .partition(10, 20, 4)
+        .evictLastNode(17)
+        .assertRejected(51, "P5", "member=4 dead or absent; expected live");
+  }
+
+  @Test
+  void rejectsATableThatDisagreesWithTheView() {
+    history
+        .pause(1, 9, 4)
+        .markDead(8, 2, 4)
+        .assertRejected(40, "P5", "the table of node=2 has member=4");
+  }
+
+  @Test
+  void appliesToTheMajorityOfAPermanentSplit() {
+    history
+        .partition(10, 1_000, 4)
+        .assertRejected(41, "P5", "member=4 live with generation=1; expected dead");
+  }
+
+  @Test
+  void doesNotApplyWithoutAQuorum() {
+    for (int node = 2; node < 5; node++) {
+      history.process(10, node, ProcessEvent.CRASH).markDead(15, 0, node).markDead(15, 1, node);
+    }
+    assertThat(history.assertAccepted(100).coverage().settledSeconds()).isZero();
+  }
+
+  @Test
+  void rejectsAnActorThatStaysSuspended() {
+    history.actor(1, 4, 1, ActorEvent.STARTED).pause(2, 8, 4).actor(8, 4, 1, ActorEvent.SUSPENDED);
+    history.assertRejected(40, "P5", "node=4 has suspended actors");
+  }
+
+  @Test
+  void rejectsAMissingLease() {
+    history.expireLease(10, 3).assertRejected(40, "P5", "node=3 holds no lease");
+  }
+
+  @Test
+  void requiresTheLosingDuplicateToStop() {
+    history
+        .useAvailablePolicy()
+        .partition(10, 20, 4)
+        .actor(1, 4, 1, ActorEvent.STARTED)
+        .actor(18, 0, 2, ActorEvent.STARTED);
+    history.assertRejected(60, "P5", "still had activation=4:1 and activation=0:2");
+    Report report = history.actor(24, 4, 1, ActorEvent.LOST).assertAccepted(60);
+    assertThat(report.overlapCount()).isEqualTo(1);
+    assertThat(report.convergenceMaxSeconds()).isEqualTo(4);
+  }
+}

@@ -1,0 +1,60 @@
+package io.kinetra.verify.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.verify.report.Report;
+import org.junit.jupiter.api.Test;
+
+class FalseDeathCheckerTest {
+  private final ScriptedHistory history = new ScriptedHistory();
+
+  @Test
+  void rejectsAVerdictOnAHealthyNodeUnderLossAndPauses() {
+    history.lose(1, 100, 0.05).pause(18, 20, 4).markDead(21, 0, 4).markDead(21.1, 1, 4);
+    assertThat(history.assertRejected(25, "S2", "observer=0 marked node=4").falseDeathCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void rejectsTheEvictionOfAHealthyNode() {
+    Report report =
+        history.evictLastNode(20).assertRejected(25, "S2", "node=4 generation=1 was evicted");
+    assertThat(report.membership().healthyEvictionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void acceptsVerdictsAcrossASplitAndTheEvictionOfTheMinority() {
+    history
+        .partition(10, 100, 4)
+        .markDead(15, 0, 4)
+        .markDead(15, 4, 0)
+        .evictLastNode(17)
+        .assertAccepted(25);
+  }
+
+  @Test
+  void rejectsAVerdictWithinTheMajority() {
+    history
+        .partition(10, 100, 3)
+        .markDead(15, 0, 1)
+        .assertRejected(25, "S2", "observer=0 marked node=1");
+  }
+
+  @Test
+  void rejectsAVerdictThatSpreadsAfterTheHeal() {
+    history.partition(10, 20, 4).member(26, 0, 4, 1, 0, MemberStatus.DEAD, MemberCause.GOSSIP);
+    history.assertRejected(27, "S2", "cause=gossip");
+  }
+
+  @Test
+  void treatsBackToBackPausesAsOneLongPause() {
+    history.pause(16, 18, 4).pause(18.1, 20, 4).markDead(20, 0, 4).assertAccepted(25);
+  }
+
+  @Test
+  void doesNotApplyAboveTheLossLimit() {
+    history.lose(1, 100, 0.03).lose(1, 100, 0.03).markDead(20, 0, 4).assertAccepted(25);
+  }
+}

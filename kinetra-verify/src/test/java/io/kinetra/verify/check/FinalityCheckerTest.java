@@ -1,0 +1,60 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.verify.trace.ProcessEvent;
+import org.junit.jupiter.api.Test;
+
+class FinalityCheckerTest {
+  private final ScriptedHistory history = new ScriptedHistory().pause(1, 9, 4).markDead(8, 0, 4);
+
+  @Test
+  void acceptsAHigherRefutation() {
+    history
+        .member(10, 0, 4, 1, 1, MemberStatus.ALIVE, MemberCause.GOSSIP)
+        .deliver(11, 4, 1)
+        .assertAccepted(20);
+  }
+
+  @Test
+  void rejectsARevivedIncarnation() {
+    history
+        .member(10, 0, 4, 1, 0, MemberStatus.ALIVE, MemberCause.GOSSIP)
+        .assertRejected(20, "P3", "incarnation=(1, 0) to alive");
+  }
+
+  @Test
+  void rejectsTrafficFromADeadIncarnationAfterItsRefutation() {
+    history.member(10, 0, 4, 1, 1, MemberStatus.ALIVE, MemberCause.GOSSIP);
+    history.deliver(11, 4, 0).assertRejected(20, "P3", "accepted a data datagram from node=4");
+  }
+
+  @Test
+  void acceptsTheRejectionOfSuchTraffic() {
+    history.deliver(11, 4, 0);
+    history.atNode(
+        11,
+        0,
+        trace ->
+            trace.onDatagramRejected(
+                ScriptedHistory.toNanos(11),
+                ScriptedHistory.getAddress(4),
+                RejectReason.DEAD_INCARNATION));
+    history.assertAccepted(20);
+  }
+
+  @Test
+  void allowsOnlyTheHandoffTimeOnSockets() {
+    history.useSockets(0).deliver(8.1, 4, 0).assertAccepted(20);
+    history.deliver(8.5, 4, 0).assertRejected(20, "P3", "accepted a data datagram");
+  }
+
+  @Test
+  void rejectsARestartWithTheOldGeneration() {
+    history.process(10, 3, ProcessEvent.CRASH).process(11, 3, ProcessEvent.START);
+    history
+        .member(12, 3, 3, 1, 5, MemberStatus.ALIVE, MemberCause.VIEW)
+        .assertRejected(20, "P3", "node=3 restarted with generation=1");
+  }
+}

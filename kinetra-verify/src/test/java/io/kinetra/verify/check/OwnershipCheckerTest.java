@@ -1,0 +1,122 @@
+package io.kinetra.verify.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.view.Member;
+import io.kinetra.core.view.View;
+import io.kinetra.verify.report.Report;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OwnershipCheckerTest {
+  private final ScriptedHistory history = new ScriptedHistory().actor(1, 4, 1, ActorEvent.STARTED);
+
+  @Test
+  void acceptsASuccessorAfterTheLeaseOfAFrozenHost() {
+    freezeAndEvictHost().actor(21, 1, 2, ActorEvent.STARTED);
+    history.actor(30, 4, 1, ActorEvent.SUSPENDED).actor(31, 4, 1, ActorEvent.LOST);
+    assertThat(history.assertAccepted(35).actors().lostTakenCount()).isEqualTo(1);
+  }
+
+  @Test
+  void rejectsASuccessorBeforeTheLeaseHasExpired() {
+    Report report =
+        freezeAndEvictHost()
+            .actor(18, 1, 2, ActorEvent.STARTED)
+            .assertRejected(25, "S1", "started while activation=4:1");
+    assertThat(report.overlapCount()).isEqualTo(1);
+  }
+
+  @Test
+  void allowsForTheClockErrorAndNoMore() {
+    history
+        .useSockets(0.002)
+        .actor(5, 1, 2, ActorEvent.STARTED)
+        .actor(5.003, 4, 1, ActorEvent.STOPPED)
+        .assertAccepted(10);
+    history.useSockets(0.001).assertRejected(10, "S1", "started while");
+  }
+
+  @Test
+  void rejectsAHandlerThatRunsWithoutALease() {
+    freezeAndEvictHost()
+        .handle(30, 4, 1, 0)
+        .assertRejected(31, "S1", "ran while node=4 held no lease");
+  }
+
+  @Test
+  void rejectsAHandlerOfASuspendedActivation() {
+    history
+        .actor(2, 4, 1, ActorEvent.SUSPENDED)
+        .handle(3, 4, 1, 0)
+        .assertRejected(4, "S1", "while it was suspended");
+  }
+
+  @Test
+  void rejectsAnAcceptedReplyOfAReplacedActivation() {
+    freezeAndEvictHost()
+        .handle(9, 4, 1, 0)
+        .actor(21, 1, 2, ActorEvent.STARTED)
+        .reply(22, 4, 1, 0, 1);
+    history.assertRejected(25, "S1", "node=0 accepted the reply");
+  }
+
+  @Test
+  void rejectsAFencingTokenThatDoesNotIncrease() {
+    history
+        .actor(2, 4, 1, ActorEvent.STOPPED)
+        .actor(3, 1, 1, ActorEvent.STARTED)
+        .assertRejected(4, "S1", "fencing token");
+  }
+
+  @Test
+  void rejectsTwoViewsWithOneNumber() {
+    View other =
+        new View(1, 99, 1, List.of(new Member(0, ScriptedHistory.getAddress(0), 1, 0, false)));
+    history.atNode(2, 0, trace -> trace.onView(ScriptedHistory.toNanos(2), View.EMPTY, other));
+    history.assertRejected(3, "S1", "installed view number=1");
+  }
+
+  @Test
+  void rejectsASuccessorOfAHostThatWasNotEvicted() {
+    history
+        .expireLease(5, 4)
+        .actor(6, 1, 2, ActorEvent.STARTED)
+        .assertRejected(7, "P4", "had not been evicted");
+  }
+
+  @Test
+  void rejectsALossWithoutAnEviction() {
+    history.actor(2, 4, 1, ActorEvent.LOST).assertRejected(3, "P4", "lost although");
+  }
+
+  @Test
+  void acceptsTheResumptionOfANameThatNobodyTook() {
+    freezeAndEvictHost()
+        .actor(30, 4, 1, ActorEvent.SUSPENDED)
+        .renewLease(31, 4)
+        .actor(32, 4, 1, ActorEvent.RESUMED);
+    assertThat(history.assertAccepted(35).actors().resumedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void rejectsAResumptionAfterAnotherOwnerThatHasStopped() {
+    freezeAndEvictHost().actor(21, 1, 2, ActorEvent.STARTED).actor(22, 1, 2, ActorEvent.STOPPED);
+    history
+        .actor(30, 4, 1, ActorEvent.SUSPENDED)
+        .renewLease(31, 4)
+        .actor(32, 4, 1, ActorEvent.RESUMED);
+    history.assertRejected(35, "S4", "resumed although another activation had started");
+  }
+
+  @Test
+  void rejectsAResumptionAfterALoss() {
+    freezeAndEvictHost().actor(30, 4, 1, ActorEvent.LOST).actor(31, 4, 1, ActorEvent.RESUMED);
+    history.assertRejected(35, "S4", "event=resumed while it was not started or already ended");
+  }
+
+  private ScriptedHistory freezeAndEvictHost() {
+    return history.pause(10, 30, 4).evictLastNode(16).expireLease(19, 4);
+  }
+}

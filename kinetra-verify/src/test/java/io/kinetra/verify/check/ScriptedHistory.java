@@ -1,0 +1,344 @@
+package io.kinetra.verify.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.view.Member;
+import io.kinetra.core.view.View;
+import io.kinetra.verify.report.Report;
+import io.kinetra.verify.trace.Impairment;
+import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.NodeTrace;
+import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.verify.trace.RunManifest;
+import io.kinetra.verify.trace.RunPhase;
+import io.kinetra.verify.trace.TraceWriter;
+import io.kinetra.verify.trace.WorkloadNames;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scripted history for tests. It begins with five nodes that have formed view 1 at time 0; each
+ * holds a lease until {@link #expireLease} or the end. Times are seconds, in any order.
+ */
+public final class ScriptedHistory {
+  public static final int NODE_COUNT = 5;
+  public static final long NAME_ID = 7;
+
+  private static final NodeAddresses ADDRESSES =
+      new NodeAddresses(
+          IntStream.range(0, NODE_COUNT).mapToLong(ScriptedHistory::getAddress).toArray());
+
+  private record Step(double seconds, int node, Consumer<TraceWriter> action) {}
+
+  private final List<Step> steps = new ArrayList<>();
+  private final double[] leaseExpiries = new double[NODE_COUNT];
+  private final int[] generations = new int[NODE_COUNT];
+  private final Map<Long, Long> handledCounts = new TreeMap<>();
+  private RunManifest manifest =
+      RunManifest.of("scripted", RunManifest.SIMULATOR, 1, NODE_COUNT, NODE_COUNT, true);
+  private View view = View.EMPTY;
+
+  public ScriptedHistory() {
+    Arrays.fill(leaseExpiries, 1e4);
+    for (int node = 0; node < NODE_COUNT; node++) {
+      process(0, node, ProcessEvent.START);
+    }
+    changeView(0, List.of(0, 1, 2, 3, 4), List.of(0, 1, 2, 3, 4));
+    for (int node = 0; node < NODE_COUNT; node++) {
+      int index = node;
+      atNode(0, node, trace -> trace.onLease(0, 1, toNanos(leaseExpiries[index])));
+    }
+    add(
+        0.001,
+        NodeAddresses.NO_NODE,
+        writer -> writer.recordPhase(toNanos(0.001), RunPhase.MEASUREMENT_START));
+  }
+
+  public static long toNanos(double seconds) {
+    return Math.round(seconds * 1e9);
+  }
+
+  public static long getAddress(int node) {
+    return Addresses.of(0x0A000001 + node, 7400);
+  }
+
+  public ScriptedHistory useAvailablePolicy() {
+    manifest = RunManifest.of("scripted", RunManifest.SIMULATOR, 1, NODE_COUNT, NODE_COUNT, false);
+    return this;
+  }
+
+  public ScriptedHistory useSockets(double clockErrorSeconds) {
+    manifest =
+        RunManifest.of("scripted", RunManifest.SOCKETS, 1, NODE_COUNT, NODE_COUNT, true)
+            .withHost(0, 0, toNanos(clockErrorSeconds));
+    return this;
+  }
+
+  public ScriptedHistory add(double seconds, int node, Consumer<TraceWriter> action) {
+    steps.add(new Step(seconds, node, action));
+    return this;
+  }
+
+  public ScriptedHistory atNode(double seconds, int node, Consumer<NodeTrace> action) {
+    return add(
+        seconds,
+        node,
+        writer ->
+            action.accept(new NodeTrace(writer, node, Channel.DATA, ADDRESSES, time -> time)));
+  }
+
+  public ScriptedHistory process(double seconds, int node, ProcessEvent event) {
+    return add(seconds, node, writer -> writer.recordProcess(toNanos(seconds), node, event));
+  }
+
+  public ScriptedHistory pause(double seconds, double endSeconds, int node) {
+    return process(seconds, node, ProcessEvent.PAUSE)
+        .process(endSeconds, node, ProcessEvent.RESUME);
+  }
+
+  public ScriptedHistory impair(double seconds, double endSeconds, Impairment impairment) {
+    int id = steps.size();
+    add(
+        seconds,
+        NodeAddresses.NO_NODE,
+        writer -> writer.recordCondition(toNanos(seconds), id, List.of(impairment)));
+    return add(
+        endSeconds,
+        NodeAddresses.NO_NODE,
+        writer -> writer.recordCondition(toNanos(endSeconds), id, List.of()));
+  }
+
+  /** Separates the first {@code leftCount} nodes from the others. */
+  public ScriptedHistory partition(double seconds, double endSeconds, int leftCount) {
+    return impair(
+        seconds,
+        endSeconds,
+        Impairment.of(Impairment.Kind.CUT, range(0, leftCount), range(leftCount, NODE_COUNT), 1));
+  }
+
+  public ScriptedHistory lose(double seconds, double endSeconds, double rate) {
+    return impair(
+        seconds,
+        endSeconds,
+        Impairment.of(Impairment.Kind.LOSS, range(0, NODE_COUNT), range(0, NODE_COUNT), rate));
+  }
+
+  public ScriptedHistory expireLease(double seconds, int node) {
+    leaseExpiries[node] = seconds;
+    return this;
+  }
+
+  public ScriptedHistory renewLease(double seconds, int node) {
+    return atNode(seconds, node, trace -> trace.onLease(toNanos(seconds), 1, toNanos(1e4)));
+  }
+
+  /** Installs the next view at {@code observers}; calls must be made in time order. */
+  public ScriptedHistory changeView(
+      double seconds, List<Integer> members, List<Integer> observers) {
+    View previous = view;
+    int number = previous.getNumber() + 1;
+    List<Member> entries = new ArrayList<>();
+    for (int node : members) {
+      generations[node] = previous.isOccupied(node) ? generations[node] : number;
+      entries.add(new Member(node, getAddress(node), generations[node], node, false));
+    }
+    View next = new View(number, 1_000 + number, NODE_COUNT, entries);
+    view = next;
+    for (int observer : observers) {
+      View known = previous.isOccupied(observer) ? previous : View.EMPTY;
+      atNode(seconds, observer, trace -> trace.onView(toNanos(seconds), known, next));
+      for (int node = 0; node < NODE_COUNT; node++) {
+        if (known.getGeneration(node) != next.getGeneration(node)) {
+          MemberStatus status = next.isOccupied(node) ? MemberStatus.ALIVE : MemberStatus.DEAD;
+          member(seconds, observer, node, generations[node], 0, status, MemberCause.VIEW);
+        }
+      }
+    }
+    return this;
+  }
+
+  /** Removes node 4 from the view of the others. */
+  public ScriptedHistory evictLastNode(double seconds) {
+    return changeView(seconds, List.of(0, 1, 2, 3), List.of(0, 1, 2, 3));
+  }
+
+  public ScriptedHistory member(
+      double seconds,
+      int observer,
+      int member,
+      int generation,
+      int refutation,
+      MemberStatus status,
+      MemberCause cause) {
+    return atNode(
+        seconds,
+        observer,
+        trace ->
+            trace.onMember(
+                toNanos(seconds), getAddress(member), generation, refutation, status, cause, 0));
+  }
+
+  public ScriptedHistory markDead(double seconds, int observer, int member) {
+    return member(
+        seconds, observer, member, 1, 0, MemberStatus.DEAD, MemberCause.SUSPICION_TIMEOUT);
+  }
+
+  public ScriptedHistory actor(double seconds, int node, long fencingToken, ActorEvent event) {
+    return actor(
+        seconds,
+        node,
+        ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(NAME_ID)),
+        fencingToken,
+        event);
+  }
+
+  public ScriptedHistory actor(
+      double seconds, int node, ActorKey key, long fencingToken, ActorEvent event) {
+    int generation = generations[node];
+    return atNode(
+        seconds,
+        node,
+        trace ->
+            trace.onActor(toNanos(seconds), "kind", key, fencingToken, generation, event, null));
+  }
+
+  /** Handles a message of node 0; calls for one activation must be made in time order. */
+  public ScriptedHistory handle(double seconds, int host, long fencingToken, long sequence) {
+    long counter = handledCounts.merge(fencingToken, 1L, Long::sum);
+    return atNode(
+        seconds,
+        host,
+        trace -> trace.recordHandled(toNanos(seconds), 0, sequence, fencingToken, counter));
+  }
+
+  /** Ends a request of node 0. */
+  public ScriptedHistory endRequest(
+      double startSeconds, double seconds, long sequence, Outcome<?> outcome, long counter) {
+    long startNanos = toNanos(startSeconds);
+    return atNode(
+        seconds,
+        0,
+        trace ->
+            trace.recordRequest(
+                toNanos(seconds), sequence, NAME_ID, startNanos, startNanos, outcome, counter));
+  }
+
+  public ScriptedHistory reply(
+      double seconds, int host, long fencingToken, long sequence, long counter) {
+    return endRequest(
+        seconds - 0.01,
+        seconds,
+        sequence,
+        new Outcome.Ok<>("", Addresses.format(getAddress(host)), fencingToken),
+        counter);
+  }
+
+  public ScriptedHistory refuse(double seconds, long sequence, Refusal refusal) {
+    return endRequest(seconds, seconds, sequence, new Outcome.Refused<>(refusal), 0);
+  }
+
+  /** Ends a lookup of node 0. */
+  public ScriptedHistory endLookup(double startSeconds, double seconds, Outcome<Owner> outcome) {
+    return atNode(
+        seconds,
+        0,
+        trace -> trace.recordLookup(toNanos(seconds), NAME_ID, toNanos(startSeconds), outcome));
+  }
+
+  public ScriptedHistory findOwner(
+      double startSeconds, double seconds, int host, long fencingToken) {
+    String address = Addresses.format(getAddress(host));
+    return endLookup(
+        startSeconds,
+        seconds,
+        new Outcome.Ok<>(new Owner(address, 1, 0, fencingToken), address, fencingToken));
+  }
+
+  /** Delivers a datagram of the first generation to node 0. */
+  public ScriptedHistory deliver(double seconds, int from, int refutation) {
+    WireWriter header = new WireWriter();
+    DatagramHeader.write(header, 1, 1, refutation);
+    return add(
+        seconds,
+        0,
+        writer ->
+            writer.recordDelivered(
+                toNanos(seconds),
+                Channel.DATA,
+                from,
+                0,
+                header.getBuffer(),
+                0,
+                header.getLength()));
+  }
+
+  public Report check(double endSeconds) {
+    return check(endSeconds, 1, null);
+  }
+
+  public Report check(double endSeconds, int threadCount, @Nullable Path outputDirectory) {
+    steps.sort(Comparator.comparingDouble(Step::seconds));
+    try (TraceSession session = new TraceSession(manifest, 2, threadCount, outputDirectory)) {
+      for (Step step : steps) {
+        if (step.seconds() < endSeconds) {
+          session.completeEpoch(toNanos(step.seconds()));
+          step.action()
+              .accept(
+                  step.node() < 0
+                      ? session.getGlobalWriter()
+                      : session.getPartitionWriter(step.node() % 2));
+        }
+      }
+      return session.finish(toNanos(endSeconds), 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Asserts that the history has no violation, and returns its report. */
+  public Report assertAccepted(double endSeconds) {
+    Report report = check(endSeconds);
+    assertThat(report.violations()).isEmpty();
+    return report;
+  }
+
+  /** Asserts that the history violates {@code invariant} with a message that has the given text. */
+  public Report assertRejected(double endSeconds, String invariant, String messagePart) {
+    Report report = check(endSeconds);
+    assertThat(report.violations())
+        .anySatisfy(
+            violation ->
+                assertThat(violation.invariant() + " " + violation.message())
+                    .startsWith(invariant)
+                    .contains(messagePart));
+    return report;
+  }
+
+  private static BitSet range(int first, int limit) {
+    BitSet nodes = new BitSet();
+    nodes.set(first, limit);
+    return nodes;
+  }
+}
