@@ -6,9 +6,14 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.view.Member;
+import io.kinetra.core.view.SlotLists;
 import io.kinetra.core.view.View;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -121,10 +126,12 @@ public final class StateCodec {
     if (hasNewView) {
       writeView(writer, base.view(), state.view());
     }
-    boolean hasNewDeadSet = state.deadRefutations() != base.deadRefutations();
+    boolean hasNewDeadSet =
+        state.deadRefutations() != base.deadRefutations() || state.deadSlots() != base.deadSlots();
     writer.writeBoolean(hasNewDeadSet);
     if (hasNewDeadSet) {
       writeDeadSet(writer, state.deadRefutations());
+      SlotLists.write(new IntArrayList(new IntRBTreeSet(state.deadSlots())), writer);
     }
     return writeScalars(writer, state);
   }
@@ -132,7 +139,10 @@ public final class StateCodec {
   /** Reverses {@link #writeState} with the same {@code base}. */
   public static ClusterState readState(WireReader reader, ClusterState base) {
     View view = reader.readBoolean() ? readView(reader, base.view()) : base.view();
-    Int2IntMap deadSet = reader.readBoolean() ? readDeadSet(reader) : base.deadRefutations();
+    boolean hasNewDeadSet = reader.readBoolean();
+    Int2IntMap deadSet = hasNewDeadSet ? readDeadSet(reader) : base.deadRefutations();
+    IntSet deadSlots =
+        hasNewDeadSet ? new IntOpenHashSet(SlotLists.read(reader)) : base.deadSlots();
     return new ClusterState(
         reader.readLong(),
         view,
@@ -143,14 +153,16 @@ public final class StateCodec {
         reader.readVarInt(),
         reader.readSignedVarLong(),
         reader.readVarInt(),
-        deadSet);
+        deadSet,
+        deadSlots);
   }
 
   /** Writes enough of {@code state} to compare it: the view and the dead set appear as hashes. */
   static WireWriter writeStateDigest(WireWriter writer, ClusterState state) {
     return writeScalars(writer, state)
         .writeLong(state.view().getId())
-        .writeInt(state.deadRefutations().hashCode());
+        .writeInt(state.deadRefutations().hashCode())
+        .writeInt(state.deadSlots().hashCode());
   }
 
   private static WireWriter writeScalars(WireWriter writer, ClusterState state) {
