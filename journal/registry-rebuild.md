@@ -42,6 +42,9 @@ shards by the length of its pause. Existing names keep answering, because a redi
   Claims are now never withdrawn, and the caller gets `unknown`.
 - **Reclaim and its own grant.** If a reclaim were recorded in the grant history, a grant discarded because of a view
   change would make the next primary deny the same actor. A reclaim is no new owner, so it is not recorded.
+- **Tokens were not unique.** Each primary counted from 1, which is enough for fencing one name. But traces identify an
+  activation by host and token, and the first test that placed actors locally had two with the same pair. Primaries now
+  interleave their counters.
 
 ## Shard table
 

@@ -35,7 +35,7 @@ public final class Directory {
   private final OwnedShards shards;
   private final GrantHistory history;
   private final HintStore hints;
-  private final FencingTokens tokens = new FencingTokens();
+  private final FencingTokens tokens;
   private final Object2ObjectOpenHashMap<ActorKey, Entry> entries =
       new Object2ObjectOpenHashMap<>();
   private final List<Claim> waitingClaims = new ArrayList<>();
@@ -44,6 +44,7 @@ public final class Directory {
 
   public Directory(Config config, DataPlane plane, TransferQueue transfers) {
     this.plane = plane;
+    tokens = new FencingTokens(plane);
     shards = new OwnedShards(plane);
     history = new GrantHistory(config, plane, shards, transfers);
     hints = new HintStore(plane, shards);
@@ -84,7 +85,7 @@ public final class Directory {
     boolean isAllowed =
         shards.find(ShardTable.getShard(key)) != null
             && (entry == null || entry.token() <= previousToken);
-    return isAllowed ? grantLocally(key) : 0;
+    return isAllowed && tokens.canIssue() ? grantLocally(key) : 0;
   }
 
   /** Handles a message from a host or a former primary. */
@@ -101,13 +102,13 @@ public final class Directory {
     shards.clear();
     history.clear();
     hints.removeObsolete();
-    tokens.reset();
     entries.clear();
     waitingClaims.clear();
   }
 
   /** Acquires and gives up shards; returns whether any was given up. */
   public boolean handleView(ShardTable previous) {
+    tokens.handleView();
     List<Shard> lost = shards.handleView(previous);
     history.handleView(lost, previous.getView().getMemberCount() == 0);
     if (!lost.isEmpty()) {
@@ -128,7 +129,7 @@ public final class Directory {
   }
 
   private boolean isReady(Shard shard) {
-    return plane.getNowNanos() >= shard.acquisition.readyNanos;
+    return plane.getNowNanos() >= shard.acquisition.readyNanos && tokens.canIssue();
   }
 
   private Resolution resolveDuringRebuild(ActorKey key, Shard shard) {
@@ -222,7 +223,7 @@ public final class Directory {
   private long grant(ActorKey key, int slot, long reclaimedToken) {
     long token = reclaimedToken;
     if (token == 0) {
-      token = tokens.issue(plane.getView().getNumber());
+      token = tokens.issue();
       history.addOwnership(key);
     }
     putEntry(key, new Entry(slot, plane.getView().getGeneration(slot), token));

@@ -1,23 +1,35 @@
 package io.kinetra.core.registry;
 
-/** Issues tokens: the view number in the upper 27 bits, and a counter per view in the lower 36. */
+import io.kinetra.core.data.DataPlane;
+
+/**
+ * Issues tokens: the view number in the upper 27 bits, and a counter in the lower 36. In each view
+ * a primary counts from its slot in steps of the slot count, so no two primaries issue the same
+ * token.
+ */
 final class FencingTokens {
   private static final int COUNTER_BITS = 36;
 
-  private long lastToken;
+  private final DataPlane plane;
+  private long nextToken;
 
-  /** Returns a token above every token of an earlier view and every token issued here before. */
-  long issue(int viewNumber) {
-    long token = Math.max(lastToken + 1, ((long) viewNumber << COUNTER_BITS) + 1);
-    if (token >>> COUNTER_BITS != viewNumber) {
-      throw new IllegalStateException(
-          "token=" + token + " is outside the range of viewNumber=" + viewNumber);
-    }
-    lastToken = token;
-    return token;
+  FencingTokens(DataPlane plane) {
+    this.plane = plane;
   }
 
-  void reset() {
-    lastToken = 0;
+  void handleView() {
+    nextToken = ((long) plane.getView().getNumber() << COUNTER_BITS) + plane.getSelfSlot();
+  }
+
+  /** Returns false if this node has used up its share of the current view's counter. */
+  boolean canIssue() {
+    return nextToken >>> COUNTER_BITS == plane.getView().getNumber();
+  }
+
+  /** Returns a token above every token of an earlier view and every token issued here before. */
+  long issue() {
+    long token = nextToken;
+    nextToken += plane.getView().getSlotCount();
+    return token;
   }
 }
