@@ -4,6 +4,7 @@ import static io.kinetra.sim.search.Draws.MILLISECOND;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.view.Ranking;
 import io.kinetra.core.view.View;
 import io.kinetra.sim.fabric.FabricAddresses;
 import io.kinetra.verify.scenario.Fault;
@@ -92,7 +93,7 @@ final class AimedFaultGenerator {
   }
 
   private int[] drawRelaySlots(View view) {
-    int[] ranked = {view.getOldestSlot()};
+    int[] ranked = Ranking.rankSlots(view, slot -> true);
     return Arrays.copyOf(ranked, draws.drawInteger(1, Math.min(MAX_RELAY_COUNT, ranked.length)));
   }
 

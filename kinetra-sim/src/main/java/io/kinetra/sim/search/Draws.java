@@ -13,10 +13,12 @@ final class Draws {
   static final long MILLISECOND = 1_000_000;
   static final long SECOND = 1_000 * MILLISECOND;
 
+  private static final long STREAM_LABEL = 0x736561726368L;
+
   private final SeededRandom random;
 
   Draws(long seed) {
-    random = new SeededRandom(seed);
+    random = new SeededRandom(SeededRandom.deriveSeed(seed, STREAM_LABEL));
   }
 
   boolean drawChance(int percent) {

@@ -11,19 +11,15 @@ enum Figure {
   FAILOVER_MAX_S(Report::failoverMaxSeconds),
   CONVERGENCE_MAX_S(Report::convergenceMaxSeconds),
   FORMATION_S(report -> Objects.requireNonNullElse(report.membership().formationSeconds(), 0.0)),
-  FALSE_DEATH_COUNT(Report::falseDeathCount),
-  HEALTHY_EVICTION_COUNT(report -> report.membership().healthyEvictionCount()),
-  OVERLAP_COUNT(Report::overlapCount),
+  FALSE_DEATH_COUNT(report -> (double) report.falseDeathCount()),
+  HEALTHY_EVICTION_COUNT(report -> (double) report.membership().healthyEvictionCount()),
+  OVERLAP_COUNT(report -> (double) report.overlapCount()),
   LOST_UNTAKEN_SHARE(
-      report ->
-          divide(
-              report.actors().lostUntakenCount(),
-              report.actors().lostUntakenCount() + report.actors().resumedCount())),
+      report -> computeShare(report.actors().lostUntakenCount(), report.actors().resumedCount())),
   FAILED_REQUEST_SHARE(
       report ->
-          divide(
-              report.requests().refused() + report.requests().unknown(),
-              report.requests().refused() + report.requests().unknown() + report.requests().ok())),
+          computeShare(
+              report.requests().refused() + report.requests().unknown(), report.requests().ok())),
   LATENCY_P99_MS(report -> report.latency().p99()),
   PROBE_P99_TO_IDLE_RATIO(
       report ->
@@ -51,6 +47,10 @@ enum Figure {
 
   double read(Report report) {
     return reader.applyAsDouble(report);
+  }
+
+  private static double computeShare(long count, long otherCount) {
+    return divide((double) count, (double) (count + otherCount));
   }
 
   private static double divide(double dividend, double divisor) {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Adds random faults to a scenario. */
-final class ScheduleGenerator {
+public final class ScheduleGenerator {
   /** The 30 s that convergence may take, and time to observe the settled cluster. */
   static final long SETTLE_NANOS = 35 * SECOND;
 
@@ -40,6 +40,13 @@ final class ScheduleGenerator {
     this.setup = setup;
     this.draws = draws;
     this.factory = new FaultFactory(setup.cluster(), draws);
+  }
+
+  /** Returns random faults for {@code setup}'s seed, which start within its duration. */
+  public static List<Fault> generateFaults(Scenario setup) {
+    return new ScheduleGenerator(setup.withFaults(List.of()), new Draws(setup.seed()))
+        .generateSchedule()
+        .faults();
   }
 
   /** Returns {@code scenario} with {@code added}, lasting until the cluster must have settled. */

@@ -1,7 +1,6 @@
 package io.kinetra.sim.search;
 
 import io.kinetra.api.Application;
-import io.kinetra.core.random.SeededRandom;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.Scenario;
 import java.util.ArrayList;
@@ -9,7 +8,7 @@ import java.util.List;
 
 /** Runs the schedule of one seed, then reruns it with each of its aimed faults added. */
 public final class SeedExplorer {
-  private static final long STREAM_LABEL = 0x736561726368L;
+
   private static final List<Integer> AIMED_FAULT_COUNTS = List.of(0, 0, 1, 1, 2, 3);
 
   private SeedExplorer() {}
@@ -20,7 +19,7 @@ public final class SeedExplorer {
     if (!space.isGenerating()) {
       return List.of(Trial.run(space.base().withSeed(seed), applications));
     }
-    Draws draws = new Draws(SeededRandom.deriveSeed(seed, STREAM_LABEL));
+    Draws draws = new Draws(seed);
     Scenario scenario = generateSchedule(space, seed, draws);
     int aimedCount = draws.drawElement(AIMED_FAULT_COUNTS);
     List<Trial> trials = new ArrayList<>();

@@ -2,7 +2,7 @@ package io.kinetra.sim.search;
 
 import static io.kinetra.sim.search.Draws.SECOND;
 
-import io.kinetra.core.CoreConfigKeys;
+import io.kinetra.core.control.ControlConfig;
 import io.kinetra.verify.scenario.ClusterSpec;
 import io.kinetra.verify.scenario.NetworkSpec;
 import io.kinetra.verify.scenario.Scenario;
@@ -11,7 +11,6 @@ import java.util.List;
 
 /** Chooses the cluster, network, policy and workload that the base scenario leaves open. */
 final class SetupGenerator {
-  private static final String POLICY_KEY = "ownership.policy";
 
   private SetupGenerator() {}
 
@@ -26,9 +25,9 @@ final class SetupGenerator {
     if (scenario.network().equals(NetworkSpec.DEFAULT) && draws.drawChance(50)) {
       scenario = scenario.withNetwork(generateNetwork(draws));
     }
-    if (!scenario.config().getOverrides().containsKey(POLICY_KEY) && draws.drawChance(25)) {
-      scenario =
-          scenario.withConfig(scenario.config().with(CoreConfigKeys.ALL, POLICY_KEY, "available"));
+    if (!scenario.config().getOverrides().containsKey(ControlConfig.POLICY.name())
+        && draws.drawChance(25)) {
+      scenario = scenario.withConfig(scenario.config().with(ControlConfig.POLICY, "available"));
     }
     if (scenario.workload().actorCount() == 0) {
       scenario = scenario.withWorkload(generateWorkload(scenario.cluster().nodeCount(), draws));
