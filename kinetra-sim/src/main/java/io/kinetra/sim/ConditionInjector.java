@@ -7,6 +7,7 @@ import io.kinetra.verify.scenario.FaultEffect;
 import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.scenario.NetworkFault;
 import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.TimelineEvent;
 import io.kinetra.verify.trace.FaultRecorder;
 import io.kinetra.verify.trace.Impairment;
 import java.util.BitSet;
@@ -47,8 +48,18 @@ final class ConditionInjector {
     List.copyOf(networkFaults.keySet()).forEach(this::endNetworkFault);
   }
 
-  /** Records the slow or drift condition of {@code node}. */
-  void recordNodeCondition(int node, Impairment.Kind kind, double magnitude, boolean isActive) {
+  /** Records the condition that {@code step} starts or ends, if any. */
+  void recordNodeCondition(TimelineEvent.OnNode step) {
+    if (step instanceof TimelineEvent.SetCpuFactor slow) {
+      recordNodeCondition(slow.node(), Impairment.Kind.SLOW, slow.factor(), slow.factor() != 1);
+    } else if (step instanceof TimelineEvent.SetClockDrift drift) {
+      recordNodeCondition(
+          drift.node(), Impairment.Kind.DRIFT, drift.driftPpm(), drift.driftPpm() != 0);
+    }
+  }
+
+  private void recordNodeCondition(
+      int node, Impairment.Kind kind, double magnitude, boolean isActive) {
     BitSet nodes = new BitSet();
     nodes.set(node);
     record(

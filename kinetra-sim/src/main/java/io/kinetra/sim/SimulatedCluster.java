@@ -19,7 +19,6 @@ import io.kinetra.verify.scenario.FaultEffect;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.Selection;
 import io.kinetra.verify.scenario.TimelineEvent;
-import io.kinetra.verify.trace.Impairment;
 import io.kinetra.verify.trace.RunPhase;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,6 +73,11 @@ public final class SimulatedCluster implements AutoCloseable {
 
   public static ClusterBuilder builder(long seed, int nodeCount) {
     return new ClusterBuilder(seed, nodeCount);
+  }
+
+  /** Returns the seed, size, network and configuration, as a scenario without load or faults. */
+  public Scenario getSetup() {
+    return scenario;
   }
 
   public long getSeed() {
@@ -198,15 +202,18 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** Multiplies the CPU cost of {@code node}; a factor of 1 ends the condition. */
   public SimulatedCluster setCpuFactor(int node, double factor) {
-    conditions.recordNodeCondition(node, Impairment.Kind.SLOW, factor, factor != 1);
-    getNode(node).perform(new TimelineEvent.SetCpuFactor(0, node, factor));
-    return this;
+    return perform(new TimelineEvent.SetCpuFactor(0, node, factor));
   }
 
   /** Sets the error of the clock of {@code node}; 0 ends the condition. */
   public SimulatedCluster setClockDrift(int node, int driftPpm) {
-    conditions.recordNodeCondition(node, Impairment.Kind.DRIFT, driftPpm, driftPpm != 0);
-    getNode(node).perform(new TimelineEvent.SetClockDrift(0, node, driftPpm));
+    return perform(new TimelineEvent.SetClockDrift(0, node, driftPpm));
+  }
+
+  /** Performs one step of a fault timeline now, whatever its time says. */
+  public SimulatedCluster perform(TimelineEvent.OnNode step) {
+    conditions.recordNodeCondition(step);
+    getNode(step.node()).perform(step);
     return this;
   }
 
@@ -291,7 +298,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
   private SimulatedCluster perform(int[] nodes, IntFunction<TimelineEvent.OnNode> step) {
     for (int node : nodes) {
-      getNode(node).perform(step.apply(node));
+      perform(step.apply(node));
     }
     return this;
   }

@@ -1,6 +1,8 @@
 package io.kinetra.sim;
 
 import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.sim.engine.Scheduler;
 import io.kinetra.sim.fabric.Fabric;
 import io.kinetra.sim.fabric.NodeSoftware;
@@ -166,14 +168,14 @@ final class Simulation implements AutoCloseable {
 
   private static RunManifest createManifest(Scenario scenario) {
     NetworkSpec network = scenario.network();
-    String policy = scenario.config().getOverrides().getOrDefault("ownership.policy", "exclusive");
+
     return RunManifest.of(
             scenario.name(),
             RunManifest.SIMULATOR,
             scenario.seed(),
             scenario.cluster().nodeCount(),
             scenario.cluster().machineCount(),
-            policy.strip().equalsIgnoreCase("exclusive"))
+            scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.EXCLUSIVE)
         .withNetwork(network.lossRate(), network.latencyNanos() + network.jitterNanos());
   }
 }

@@ -1,5 +1,6 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
@@ -41,6 +42,7 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   private final ArrayDeque<Input<L>> inputs = new ArrayDeque<>(4);
   private final ArrayDeque<Datagram> receiveBuffer = new ArrayDeque<>(4);
   private @Nullable L loop;
+  private EventSink events = EventSink.NONE;
   private int bufferedBytes;
   private long busyUntilNanos;
   private long totalCpuNanos;
@@ -57,7 +59,8 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     trace = node.getMachine().trace();
   }
 
-  void start(L newLoop) {
+  void start(L newLoop, EventSink sink) {
+    events = sink;
     loop = newLoop;
     socket.bind(this);
     wakeAt(partition.getNowNanos());
@@ -203,8 +206,8 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     int to = node.getIndex();
     chargeCpu(CpuCosts.RECEIVE_NANOS + bytes.length * CpuCosts.BYTE_NANOS);
     if (datagram.isCorrupted) {
-      trace.recordRejected(
-          nowNanos, RejectReason.UNAUTHENTICATED, channel, from, to, bytes, 0, bytes.length);
+      events.onDatagramRejected(
+          localNanos, FabricAddresses.getAddress(from), RejectReason.UNAUTHENTICATED);
     } else {
       trace.recordDelivered(nowNanos, channel, from, to, bytes, 0, bytes.length);
       target.handleDatagram(localNanos, FabricAddresses.getAddress(from), bytes, 0, bytes.length);

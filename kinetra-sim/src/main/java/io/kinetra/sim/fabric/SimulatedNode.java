@@ -28,6 +28,7 @@ public final class SimulatedNode {
   private final int naturalDriftPpm;
   private @Nullable SimulatedProcess process;
   private @Nullable DiskState pendingRestart;
+  private boolean isLeaving;
   private int driftPpm;
   private double cpuFactor = 1;
   private long eventCounter;
@@ -86,6 +87,7 @@ public final class SimulatedNode {
       pendingRestart = null;
       endProcess(ProcessEvent.CRASH);
     } else if (step instanceof TimelineEvent.Leave && process != null) {
+      isLeaving = true;
       process.sendCommand(new ControlCommand.Drain());
     } else if (step instanceof TimelineEvent.Restart restart) {
       start(restart.disk());
@@ -99,10 +101,11 @@ public final class SimulatedNode {
   /** Starts a process now, or as soon as the present one has left. */
   void start(DiskState diskState) {
     if (process != null) {
-      pendingRestart = diskState;
+      pendingRestart = isLeaving ? diskState : null;
       return;
     }
     pendingRestart = null;
+    isLeaving = false;
     startCount++;
     recordProcess(ProcessEvent.START);
     long originNanos = 1 + clockRandom.nextLong(MAX_CLOCK_ORIGIN_NANOS);

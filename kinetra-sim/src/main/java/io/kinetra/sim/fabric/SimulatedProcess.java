@@ -112,8 +112,10 @@ public final class SimulatedProcess {
     EventSink controlEvents = software.decorateEvents(node.getIndex(), controlTrace);
     EventSink dataEvents = software.decorateEvents(node.getIndex(), dataTrace);
     control.start(
-        new ControlLoop(identity, config, hint, control, outputs, controlEvents, localNanos));
-    data.start(new DataLoop(identity, config, catalog, data, outputs, dataEvents, localNanos));
+        new ControlLoop(identity, config, hint, control, outputs, controlEvents, localNanos),
+        controlEvents);
+    data.start(
+        new DataLoop(identity, config, catalog, data, outputs, dataEvents, localNanos), dataEvents);
   }
 
   void pause() {
