@@ -33,3 +33,13 @@ to that node, which is the usual case in sparse traffic, it skips the wait.
   bounces are refused.
 - **A node stops answering.** The caller cannot flush it, and uses the backup. Any bounce that later comes from that
   node is refused, which is allowed: the message was certainly not handled.
+
+## A deadlock in the first migration design
+
+A draining node stops a batch of actors, and waits until all that it has sent is handled before it sends their states;
+otherwise a successor's messages could overtake its predecessor's. At first a stopped actor bounced its messages. In a
+test where one actor relays to others on the same node, two values of about 1,600 went missing: the barrier waited for a
+message whose target was waiting for the barrier, until the message's retries ran out.
+
+Freezing the batch and thawing it on a timeout would not help an actor that sends to itself. So a stopped actor now
+accepts messages into a mailbox that moves with its state, and the new host replies to their callers directly.

@@ -35,14 +35,14 @@ public final class ActorRuntime {
   final Watches watches;
   final Subscriptions subscriptions;
   final Releases releases;
+  final Deliveries deliveries;
+  final Drain drain;
   final SeededRandom random;
   final String nodeAddress;
   final long requestTimeoutNanos;
 
   private final int maxActorCount;
   private final NodeScope nodeScope;
-  private final Deliveries deliveries;
-  private final Drain drain;
 
   /** Read without synchronization by a watchdog, for which a stale value is harmless. */
   private @Nullable Activation<?, ?> runningActivation;

@@ -39,11 +39,24 @@ final class Deliveries {
     } else if (!plane.isLeased()) {
       responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
     } else if (activation != null && activation.isRegistered()) {
+      if (!isBlocked && runtime.drain.tryBuffer(slot, envelope, reader)) {
+        return;
+      }
       int primary = plane.getShards().getPrimary(ShardTable.getShard(envelope.key()));
       responder.bounce(
           slot, envelope, reader, activation.isMigrating() ? primary : plane.getSelfSlot());
     } else {
       handleUnhosted(slot, envelope, reader, isBlocked || activation != null);
+    }
+  }
+
+  /** Handles a message that moved here with the state of {@code activation}. */
+  void handleBuffered(
+      Activation<?, ?> activation, int slot, Envelope envelope, WireReader payload) {
+    if (activation.isRunning()) {
+      dispatch(activation, slot, envelope, payload);
+    } else {
+      responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
     }
   }
 

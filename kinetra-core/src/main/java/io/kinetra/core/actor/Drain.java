@@ -11,6 +11,7 @@ import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.link.AckFence;
+import io.kinetra.core.routing.Envelope;
 import io.kinetra.core.routing.SendBarrier;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
@@ -20,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves a draining node's actors to their shards' primaries, and receives those of other nodes.
  *
- * <p>A batch of actors stops, a barrier waits for their last output, and their states are sent. The
- * old host holds each registration until the new one confirms. If the new host is evicted first, it
- * may already have run the actor, so the state is discarded as after a crash. When no actor is
- * left, a last barrier tells all peers to stop sending, and the node asks to leave.
+ * <p>A batch of actors stops, a barrier waits for their last output, and their states are sent
+ * together with the messages that arrived meanwhile. The old host holds each registration until the
+ * new one confirms. If the new host is evicted first, it may already have run the actor, so the
+ * state is discarded as after a crash. When no actor is left, a last barrier tells all peers to
+ * stop sending, and the node asks to leave.
  */
 final class Drain {
   private static final int BATCH_SIZE = 256;
+  private static final int MAX_BUFFERED_BYTES = 32 << 20;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
   /** How long an actor that awaits a reply or an effect is passed over. */
@@ -38,6 +41,7 @@ final class Drain {
   private static final class Migration {
     final Activation<?, ?> activation;
     final byte[] state;
+    final Mailbox mailbox = new Mailbox();
     long expiryNanos = Long.MAX_VALUE;
     long retryNanos;
 
@@ -47,6 +51,10 @@ final class Drain {
     Migration(Activation<?, ?> activation, byte[] state) {
       this.activation = activation;
       this.state = state;
+    }
+
+    int getLength() {
+      return state.length + mailbox.getLength();
     }
   }
 
@@ -59,6 +67,7 @@ final class Drain {
   private @Nullable SendBarrier barrier;
   private @Nullable AckFence lastFence;
   private long startNanos;
+  private long bufferedBytes;
   private boolean isLeaving;
   private boolean hasAskedToLeave;
 
@@ -94,11 +103,30 @@ final class Drain {
     }
   }
 
+  /**
+   * Buffers a message for an actor whose state has yet to be sent; returns false if there is none
+   * or no room. Bouncing it instead could deadlock, because the barrier may be waiting for this
+   * message.
+   */
+  boolean tryBuffer(int slot, Envelope envelope, WireReader payload) {
+    Migration migration = migrations.get(envelope.key());
+    if (migration == null
+        || migration.targetSlot >= 0
+        || bufferedBytes >= MAX_BUFFERED_BYTES
+        || plane.isOversized(migration.getLength() + payload.getRemaining())) {
+      return false;
+    }
+    int previousLength = migration.getLength();
+    migration.mailbox.add(plane.getView(), slot, envelope, payload);
+    bufferedBytes += migration.getLength() - previousLength;
+    return true;
+  }
+
   /** Starts the actor whose state {@code slot} has sent, if this node may host it. */
   void handleMigrate(int slot, WireReader reader) {
     ActorKey key = ActorKey.read(reader);
     long previousToken = reader.readVarLong();
-    byte[] state = reader.readRawBytes(reader.getRemaining());
+    byte[] state = reader.readBytes();
     ActorKind<?, ?> kind = runtime.catalog.findKind(key);
     boolean canHost =
         plane.isLeased()
@@ -113,6 +141,11 @@ final class Drain {
       Activation<?, ?> activation = new Activation<>(runtime, kind, key, null);
       runtime.registrar.addGranted(activation, token);
       activation.start(StartReason.MIGRATED, state);
+      Mailbox.read(
+          reader,
+          plane.getView(),
+          (caller, envelope, payload) ->
+              runtime.deliveries.handleBuffered(activation, caller, envelope, payload));
     }
   }
 
@@ -163,6 +196,7 @@ final class Drain {
   }
 
   private void stopBatch() {
+    bufferedBytes = 0;
     if (candidates.isEmpty()) {
       candidates.addAll(runtime.registrar.listAll());
     }
@@ -195,12 +229,11 @@ final class Drain {
           new IllegalStateException("no member accepted the migrating actor; its state is lost"));
       finish(migration);
     } else if (!plane.isUnresponsive(target)
-        && plane.getLinks().hasCapacity(target, migration.state.length)) {
+        && plane.getLinks().hasCapacity(target, migration.getLength())) {
       WireWriter writer = plane.beginMessage(MessageType.MIGRATE);
       activation.getKey().write(writer);
-      writer
-          .writeVarLong(activation.getFencingToken())
-          .writeRawBytes(migration.state, 0, migration.state.length);
+      writer.writeVarLong(activation.getFencingToken()).writeBytes(migration.state);
+      migration.mailbox.write(writer);
       plane.sendMessage(target);
       migration.targetSlot = target;
       activation.setMigrating(true);

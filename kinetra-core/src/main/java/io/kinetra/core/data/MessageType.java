@@ -57,7 +57,7 @@ public enum MessageType {
   UNHINT,
   /** View, then grant history segments. */
   HAND_OFF,
-  /** View, key, token, state. */
+  /** View, key, token, length-prefixed state, buffered messages. */
   MIGRATE;
 
   public static final List<MessageType> VALUES = List.of(values());

@@ -24,7 +24,7 @@ public record Envelope(
   }
 
   /** Writes the fields that follow the type byte. */
-  void write(WireWriter writer) {
+  public void write(WireWriter writer) {
     writer.writeVarLong(id).writeVarLong(attempt);
     if (attempt != 0) {
       writer.writeVarLong(firstId);

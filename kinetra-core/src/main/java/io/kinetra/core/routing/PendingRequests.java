@@ -103,11 +103,12 @@ final class PendingRequests {
   /** Handles a {@code REPLY}, {@code REFUSED} or {@code FAILED} message. */
   void handleAnswer(MessageType type, int slot, int refutation, WireReader reader) {
     Request<?> request = find(reader.readVarLong());
-    if (request == null || request.slot != slot) {
+    // The answer may come from another node than the request went to, if the actor has migrated.
+    if (request == null) {
       return;
     }
     if (type == MessageType.REPLY) {
-      completeWithReply(request, refutation, reader);
+      completeWithReply(request, slot, refutation, reader);
     } else if (type == MessageType.REFUSED) {
       refuse(request, reader.readChoice(REFUSALS));
     } else {
@@ -160,9 +161,9 @@ final class PendingRequests {
     plane.getTimers().defer(() -> runCallback(request, outcome));
   }
 
-  private <T> void completeWithReply(Request<T> request, int refutation, WireReader reader) {
-    Outcome<T> outcome =
-        request.decodeReply(request.slot, refutation, reader.readVarLong(), reader);
+  private <T> void completeWithReply(
+      Request<T> request, int slot, int refutation, WireReader reader) {
+    Outcome<T> outcome = request.decodeReply(slot, refutation, reader.readVarLong(), reader);
     remove(request);
     runCallback(request, outcome);
   }
