@@ -19,6 +19,7 @@
     <module>kinetra-node</module>
     <module>kinetra-store</module>
     <module>kinetra-harness</module>
+    <module>kinetra-replay</module>
     <module>kinetra-cli</module>
   </modules>
 
@@ -40,6 +41,7 @@
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-harness</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-replay</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>com.esotericsoftware</groupId><artifactId>kryo</artifactId><version>5.7.1</version></dependency>
       <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId><version>8.5.18</version></dependency>
       <dependency><groupId>com.dynatrace.hash4j</groupId><artifactId>hash4j</artifactId><version>0.31.0</version></dependency>

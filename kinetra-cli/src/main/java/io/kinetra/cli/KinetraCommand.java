@@ -3,9 +3,12 @@ package io.kinetra.cli;
 import io.kinetra.cli.cluster.ClusterCommand;
 import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.NodeCommand;
+import io.kinetra.cli.replay.RecordingsCommand;
+import io.kinetra.cli.replay.ReplayCommand;
 import io.kinetra.cli.run.RunCommand;
 import io.kinetra.cli.run.SearchCommand;
 import io.kinetra.cli.run.ShrinkCommand;
+import io.kinetra.cli.sockets.DemoCommand;
 import io.kinetra.cli.trace.CheckCommand;
 import io.kinetra.cli.trace.TraceCommand;
 import io.kinetra.config.BadInputException;
@@ -27,6 +30,9 @@ import picocli.CommandLine.Option;
     name = "kinetra",
     description = "An actor cluster for game backends with one owner per name.",
     subcommands = {
+      DemoCommand.class,
+      RecordingsCommand.class,
+      ReplayCommand.class,
       RunCommand.class,
       SearchCommand.class,
       ShrinkCommand.class,

@@ -2,6 +2,8 @@ package io.kinetra.harness;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.config.BadInputException;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.harness.child.ChildCommand;
 import io.kinetra.harness.child.InjectedFaults;
 import io.kinetra.harness.child.NodeExtension;
@@ -19,6 +21,7 @@ import io.kinetra.node.storage.FileTrees;
 import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioWriter;
+import io.kinetra.verify.scenario.TimelineEvent;
 import io.kinetra.verify.trace.RunDirectory;
 import io.kinetra.verify.trace.RunManifest;
 import java.io.IOException;
@@ -156,14 +159,40 @@ public final class SocketRun {
                     settings.datagramDetail(),
                     settings.applicationJars(),
                     extension == null ? "" : extension.getName()));
-    // A host that joins late cannot know how many processes its predecessor started, but no host
-    // starts one every 10 ms.
-    int firstProcessIndex = isInProgress ? (int) (coordination.getRunNanos() / 10_000_000) : 0;
+    long scenarioNanos = journal.getScenarioNanos();
     HostList hosts = settings.hosts();
     return IntStream.range(0, addresses.size())
         .filter(node -> hosts == null || hosts.getHost(scenario.cluster(), node) == hostIndex)
-        .mapToObj(node -> new NodeSlot(node, firstProcessIndex, files, spawner, journal))
+        .mapToObj(
+            node ->
+                new NodeSlot(
+                    node,
+                    isInProgress ? countEarlierProcesses(node, scenarioNanos) : 0,
+                    files,
+                    spawner,
+                    journal))
         .toList();
+  }
+
+  /**
+   * Returns how many processes of {@code node} the predecessors of a host that joins late started.
+   */
+  private int countEarlierProcesses(int node, long scenarioNanos) {
+    int processCount = 0;
+    int restartCount = 0;
+    for (TimelineEvent event : timeline.events()) {
+      if (event instanceof TimelineEvent.OnNode step
+          && step.node() == node
+          && step.timeNanos() <= scenarioNanos) {
+        if (step instanceof TimelineEvent.Restart restart && !restart.isExternal()) {
+          restartCount++;
+        } else if (step instanceof TimelineEvent.Crash crash && crash.isExternal()) {
+          processCount += 1 + restartCount;
+          restartCount = 0;
+        }
+      }
+    }
+    return processCount == 0 ? 1 + restartCount : processCount;
   }
 
   private void announceStart(RunJournal journal) throws IOException {
@@ -190,10 +219,7 @@ public final class SocketRun {
   }
 
   private RunManifest createManifest(Coordination coordination) {
-    boolean isExclusive =
-        !"available"
-            .equalsIgnoreCase(
-                scenario.config().getOverrides().getOrDefault("ownership.policy", "").strip());
+    boolean isExclusive = scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.EXCLUSIVE;
     return RunManifest.of(
             scenario.name(),
             RunManifest.SOCKETS,

@@ -20,8 +20,12 @@ public final class EventDecoder {
     this.events = events;
   }
 
-  /** Emits the event in {@code entry}, if any. */
-  public void decode(Entry entry) {
+  /**
+   * Emits the event in {@code entry}, if any.
+   *
+   * @param isAfterGap whether the entries before it are missing, so that a baseline must be emitted
+   */
+  public void decode(Entry entry, boolean isAfterGap) {
     long nowNanos = entry.getTimeNanos();
     WireReader reader = entry.openPayload();
     switch (entry.getType()) {
@@ -41,6 +45,11 @@ public final class EventDecoder {
       }
       case LEASE ->
           events.onLease(nowNanos, reader.readVarInt(), nowNanos + reader.readSignedVarLong());
+      case BASELINE -> {
+        if (isAfterGap) {
+          decodeBaseline(nowNanos, reader);
+        }
+      }
       case ACTOR -> decodeActor(nowNanos, reader);
       case ROUTE -> events.onRoute(nowNanos, ActorKey.read(reader), reader.readVarLong());
       case DATAGRAM_REJECTED ->
@@ -50,10 +59,7 @@ public final class EventDecoder {
     }
   }
 
-  /** Emits the view, lease and membership table in a baseline, for a reader that lacks the past. */
-  public void decodeBaseline(Entry entry) {
-    long nowNanos = entry.getTimeNanos();
-    WireReader reader = entry.openPayload();
+  private void decodeBaseline(long nowNanos, WireReader reader) {
     View previous = view;
     view = StateCodec.readView(reader, View.EMPTY);
     if (view.getId() != previous.getId()) {

@@ -1,0 +1,2 @@
+/** The commands that collect and replay recordings. */
+package io.kinetra.cli.replay;

@@ -1,0 +1,54 @@
+package io.kinetra.cli.sockets;
+
+import io.kinetra.cli.ExitStatus;
+import io.kinetra.harness.SocketRun;
+import io.kinetra.harness.demo.Demo;
+import io.kinetra.verify.check.RunChecker;
+import io.kinetra.verify.report.Report;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code kinetra demo}. */
+@Command(
+    name = "demo",
+    description =
+        "Play matches on a real local cluster while one node is killed and one is frozen.")
+public final class DemoCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description =
+          "Where to keep the trace and the recordings (default: a new temporary directory).")
+  @Nullable Path outputDirectory;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path directory =
+        outputDirectory != null ? outputDirectory : Files.createTempDirectory("kinetra-demo-");
+    PrintWriter out = spec.commandLine().getOut();
+    SocketRun.Result result = Demo.run(directory, out, CommandLine.Help.Ansi.AUTO.enabled());
+    out.println("Checking every recorded request, activation and membership change...\n");
+    Report report = RunChecker.check(result.directories());
+    out.print(report.toText());
+    result
+        .failures()
+        .forEach(failure -> spec.commandLine().getErr().println("kinetra: " + failure));
+    out.printf(
+        "%nStep through what happened:%n  ./kinetra trace explain %s --actor bravo%n  ./kinetra trace view %s%n",
+        directory, directory);
+    return report.violationCount() > 0
+        ? ExitStatus.VIOLATION
+        : result.failures().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+  }
+}

@@ -1,0 +1,151 @@
+package io.kinetra.replay;
+
+import io.kinetra.api.Application;
+import io.kinetra.config.BadInputException;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.OwnershipPolicy;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.node.recording.BuildId;
+import io.kinetra.replay.infer.InferredScenario;
+import io.kinetra.replay.merge.ClusterHistory;
+import io.kinetra.replay.merge.ProcessHistory;
+import io.kinetra.replay.source.RecordingSet;
+import io.kinetra.replay.verify.ApplicationParts;
+import io.kinetra.replay.verify.Divergence;
+import io.kinetra.replay.verify.LoopReplayer;
+import io.kinetra.verify.check.RunChecker;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.trace.RunDirectory;
+import io.kinetra.verify.trace.RunManifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The recordings of one cluster, aligned and ready to be re-executed or turned into a scenario. */
+public final class Replay {
+  private final long startNanos = System.nanoTime();
+  private final Consumer<String> progress;
+  private final ClusterHistory history;
+  private final InferredScenario inferred;
+
+  /** Reads the recordings below {@code directories}, or throws {@link BadInputException}. */
+  public Replay(List<Path> directories, Consumer<String> progress) throws IOException {
+    this.progress = progress;
+    RecordingSet recordings = RecordingSet.scan(directories);
+    progress.accept("aligning the recordings of " + recordings.processes().size() + " processes");
+    history = ClusterHistory.build(recordings);
+    inferred = InferredScenario.infer(history);
+  }
+
+  public InferredScenario getInferredScenario() {
+    return inferred;
+  }
+
+  /** Returns the text of the inferred scenario's file. */
+  public String formatScenario() {
+    return inferred.toYaml(history);
+  }
+
+  public List<String> getWarnings() {
+    return history.warnings().toList();
+  }
+
+  /**
+   * Re-executes every loop that has recorded inputs, writes the merged trace and checks it.
+   *
+   * @param applications the applications of the recorded nodes, for their data loops
+   */
+  public ReplayReport run(Path outputDirectory, List<Application> applications) throws IOException {
+    progress.accept("re-executing the recorded inputs");
+    List<LoopReplayer.Result> results =
+        history.processes().parallelStream()
+            .flatMap(
+                process ->
+                    Stream.of(Channel.values())
+                        .filter(channel -> isExecutable(process, channel, applications))
+                        .map(
+                            channel ->
+                                LoopReplayer.replay(
+                                    process.process(), channel, applications, history.warnings())))
+            .toList();
+    progress.accept("merging and checking the trace");
+    Scenario scenario = inferred.scenario();
+    RunManifest manifest =
+        RunManifest.of(
+                scenario.name(),
+                RunManifest.REPLAY,
+                scenario.seed(),
+                scenario.cluster().nodeCount(),
+                scenario.cluster().machineCount(),
+                scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.EXCLUSIVE)
+            .withHost(0, 0, history.clockErrorNanos());
+    RunDirectory directory = RunDirectory.create(outputDirectory, manifest);
+    new TraceMerger(history, inferred).writeTo(directory);
+    directory.writeManifest(manifest.withUsage((System.nanoTime() - startNanos) / 1e9, 0));
+    List<ReplayReport.Difference> divergences =
+        results.stream()
+            .flatMap(result -> result.divergences().stream())
+            .map(this::locate)
+            .sorted(Comparator.comparingLong(ReplayReport.Difference::timeNanos))
+            .toList();
+    return new ReplayReport(
+        RunChecker.check(List.of(outputDirectory)),
+        history.processes().size(),
+        results.stream().mapToLong(LoopReplayer.Result::replayedCount).sum(),
+        results.stream().mapToLong(LoopReplayer.Result::skippedCount).sum(),
+        divergences,
+        getWarnings());
+  }
+
+  private boolean isExecutable(
+      ProcessHistory process, Channel channel, List<Application> applications) {
+    if (process.process().getSegments(channel).stream()
+        .noneMatch(segment -> segment.header().hasInputs())) {
+      return false;
+    }
+    String buildId = process.process().getBuildId();
+    if (!buildId.equals(BuildId.CURRENT) || buildId.equals(BuildId.UNKNOWN)) {
+      history
+          .warnings()
+          .add(
+              "different build: recordings of build "
+                  + buildId
+                  + " are merged but not re-executed by build "
+                  + BuildId.CURRENT);
+      return false;
+    }
+    if (channel == Channel.CONTROL) {
+      return true;
+    }
+    ApplicationParts parts = new ApplicationParts(applications);
+    List<String> missingKinds =
+        process.kindNames().stream().filter(name -> !parts.hasKind(name)).toList();
+    if (!missingKinds.isEmpty()) {
+      history
+          .warnings()
+          .add(
+              "data loops that host the actor kinds "
+                  + missingKinds
+                  + " are not re-executed; pass their jar with --app");
+    }
+    return missingKinds.isEmpty();
+  }
+
+  private ReplayReport.Difference locate(Divergence divergence) {
+    ProcessHistory process = history.processes().get(divergence.process().index());
+    return new ReplayReport.Difference(
+        process.clock().toRunTime(divergence.localNanos()),
+        process.node(),
+        Addresses.format(divergence.process().getAddress()),
+        divergence.channel().name().toLowerCase(Locale.ROOT),
+        divergence.entryIndex(),
+        divergence.input(),
+        divergence.expected(),
+        divergence.actual());
+  }
+}

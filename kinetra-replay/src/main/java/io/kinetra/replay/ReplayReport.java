@@ -1,0 +1,93 @@
+package io.kinetra.replay;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.kinetra.node.log.LogText;
+import io.kinetra.verify.report.Report;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The result of a replay.
+ *
+ * @param check the checkers' report on the merged trace
+ * @param replayedEventCount the inputs that were re-executed and the outputs that were compared
+ * @param skippedEventCount the entries that could not be re-executed, although they are in the
+ *     trace
+ * @param divergences in time order
+ */
+public record ReplayReport(
+    Report check,
+    int processCount,
+    long replayedEventCount,
+    long skippedEventCount,
+    List<Difference> divergences,
+    List<String> warnings) {
+  private static final int MAX_LISTED_COUNT = 20;
+
+  /**
+   * One divergence, located in the merged trace.
+   *
+   * @param entryIndex the position of the recorded entry among all entries of that loop
+   */
+  public record Difference(
+      @JsonProperty("time_ns") long timeNanos,
+      int node,
+      String address,
+      String loop,
+      long entryIndex,
+      String input,
+      String expected,
+      String actual) {}
+
+  /** Returns whether there is neither a divergence nor a violation. */
+  public boolean isClean() {
+    return divergences.isEmpty() && check.violationCount() == 0;
+  }
+
+  /** Returns the report of {@code run} with the replay's fields added, as one line of JSON. */
+  public String toJson() {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("warnings", Stream.concat(warnings.stream(), check.warnings().stream()).toList());
+    fields.put("process_count", processCount);
+    fields.put("replayed_event_count", replayedEventCount);
+    fields.put("skipped_event_count", skippedEventCount);
+    fields.put("divergence_count", divergences.size());
+    fields.put("divergences", divergences.stream().limit(MAX_LISTED_COUNT).toList());
+    return check.toJson(fields);
+  }
+
+  /** Returns the report as lines for a terminal. */
+  public String toText() {
+    StringBuilder text = new StringBuilder(check.toText());
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "%nReplayed %,d events of %d processes; %,d skipped; %d divergences.%n",
+            replayedEventCount,
+            processCount,
+            skippedEventCount,
+            divergences.size()));
+    divergences.stream()
+        .limit(MAX_LISTED_COUNT)
+        .forEach(
+            difference ->
+                text.append(
+                    String.format(
+                        Locale.ROOT,
+                        "Divergence at %.6f s on node %d (%s), %s loop, entry %d%n  after     %s%n  recorded  %s%n  replayed  %s%n",
+                        difference.timeNanos() / 1e9,
+                        difference.node(),
+                        difference.address(),
+                        difference.loop(),
+                        difference.entryIndex(),
+                        LogText.escapeInvisible(difference.input()),
+                        LogText.escapeInvisible(difference.expected()),
+                        LogText.escapeInvisible(difference.actual()))));
+    warnings.forEach(
+        warning -> text.append("Warning: ").append(LogText.escapeInvisible(warning)).append('\n'));
+    return text.toString();
+  }
+}

@@ -1,0 +1,133 @@
+package io.kinetra.replay.infer;
+
+import io.kinetra.replay.merge.ClusterHistory;
+import io.kinetra.replay.merge.DatagramLog;
+import io.kinetra.replay.merge.ProcessHistory;
+import io.kinetra.verify.trace.NodeAddresses;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/**
+ * The control datagrams whose fate is known, in the order of sending. One that a fault accounts for
+ * is marked as explained, and the later steps of the inference leave it out.
+ */
+final class Observations {
+  static final long SECOND = 1_000_000_000;
+
+  /** A datagram without a receipt counts as lost only if its destination listened for this long. */
+  private static final long LOSS_MARGIN_NANOS = SECOND / 2;
+
+  private static final long LOST = Long.MIN_VALUE;
+
+  private final int nodeCount;
+  private final LongArrayList times = new LongArrayList();
+  private final LongArrayList latencies = new LongArrayList();
+  private final IntArrayList links = new IntArrayList();
+  private final BitSet explained = new BitSet();
+
+  /** Creates an empty list for {@link #add}. */
+  Observations(int nodeCount) {
+    this.nodeCount = nodeCount;
+  }
+
+  /** Collects the datagrams from {@code originNanos} on, with times relative to it. */
+  static Observations collect(ClusterHistory history, long originNanos) {
+    Observations observations = new Observations(history.addresses().size());
+    for (ProcessHistory sender : history.processes()) {
+      for (int i = 0; i < sender.sent().getCount(); i++) {
+        long sentNanos = sender.clock().toRunTime(sender.sent().getLocalNanos(i));
+        int destination = history.nodes().findIndex(sender.sent().getPeer(i));
+        long receipt = sender.sent().getMatch(i);
+        boolean isLost = receipt == DatagramLog.NO_MATCH;
+        long endNanos = isLost ? sentNanos + LOSS_MARGIN_NANOS : history.getReceiveNanos(receipt);
+        if (sentNanos >= originNanos
+            && destination != NodeAddresses.NO_NODE
+            && destination != sender.node()
+            && sender.isListening(
+                sentNanos - LOSS_MARGIN_NANOS / 10, sentNanos + LOSS_MARGIN_NANOS / 10)
+            && history.findListener(destination, sentNanos - LOSS_MARGIN_NANOS, endNanos) != null) {
+          observations.add(
+              sentNanos - originNanos, sender.node(), destination, isLost, endNanos - sentNanos);
+        }
+      }
+    }
+    observations.sortByTime();
+    return observations;
+  }
+
+  void add(long timeNanos, int source, int destination, boolean isLost, long latencyNanos) {
+    times.add(timeNanos);
+    links.add(source * nodeCount + destination);
+    latencies.add(isLost ? LOST : latencyNanos);
+  }
+
+  void sortByTime() {
+    it.unimi.dsi.fastutil.Arrays.parallelQuickSort(
+        0,
+        getCount(),
+        (left, right) -> Long.compare(getTimeNanos(left), getTimeNanos(right)),
+        (left, right) -> {
+          times.set(left, times.set(right, times.getLong(left)));
+          latencies.set(left, latencies.set(right, latencies.getLong(left)));
+          links.set(left, links.set(right, links.getInt(left)));
+        });
+  }
+
+  int getNodeCount() {
+    return nodeCount;
+  }
+
+  int getCount() {
+    return times.size();
+  }
+
+  /** Returns the number of whole or partial seconds that the observations cover. */
+  int getSecondCount() {
+    return times.isEmpty() ? 0 : (int) (getTimeNanos(getCount() - 1) / SECOND) + 1;
+  }
+
+  /** Returns the indexes of the observations that were sent in the given seconds. */
+  IntStream streamSeconds(int firstSecond, int endSecond) {
+    return IntStream.range(findIndex(firstSecond * SECOND), findIndex(endSecond * SECOND));
+  }
+
+  /** Returns the index of the first observation at or after {@code timeNanos}. */
+  int findIndex(long timeNanos) {
+    int index = LongArrays.binarySearch(times.elements(), 0, getCount(), timeNanos);
+    while (index > 0 && getTimeNanos(index - 1) == timeNanos) {
+      index--;
+    }
+    return index >= 0 ? index : -index - 1;
+  }
+
+  long getTimeNanos(int index) {
+    return times.getLong(index);
+  }
+
+  int getSource(int index) {
+    return links.getInt(index) / nodeCount;
+  }
+
+  int getDestination(int index) {
+    return links.getInt(index) % nodeCount;
+  }
+
+  boolean isLost(int index) {
+    return latencies.getLong(index) == LOST;
+  }
+
+  long getLatencyNanos(int index) {
+    return latencies.getLong(index);
+  }
+
+  boolean isUnexplained(int index) {
+    return !explained.get(index);
+  }
+
+  void explain(int index) {
+    explained.set(index);
+  }
+}

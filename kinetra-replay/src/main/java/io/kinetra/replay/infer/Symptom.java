@@ -1,0 +1,94 @@
+package io.kinetra.replay.infer;
+
+import io.kinetra.verify.scenario.Fault;
+import io.kinetra.verify.scenario.FaultEffect;
+import io.kinetra.verify.scenario.Selection;
+import java.util.stream.IntStream;
+
+/** A way in which datagrams suffer, and the fault that reproduces it. */
+enum Symptom {
+  LOSS(0.005) {
+    @Override
+    boolean isMeasurable(Observations observations, int index) {
+      return observations.isUnexplained(index);
+    }
+
+    @Override
+    boolean isAffected(Observations observations, int index) {
+      return observations.isLost(index);
+    }
+
+    @Override
+    FaultEffect describe(Observations observations, int[] indexes, Selection from, Selection to) {
+      double rate =
+          (double) IntStream.of(indexes).filter(observations::isLost).count() / indexes.length;
+      return new FaultEffect.Loss(Math.round(rate * 1e3) / 1e3, 1, 0, from, to);
+    }
+  },
+
+  DELAY(0.5) {
+    /** Scheduling on a busy machine causes less. */
+    private static final long MIN_DELAY_NANOS = 20_000_000;
+
+    @Override
+    boolean isMeasurable(Observations observations, int index) {
+      return observations.isUnexplained(index) && !observations.isLost(index);
+    }
+
+    @Override
+    boolean isAffected(Observations observations, int index) {
+      return observations.getLatencyNanos(index) >= MIN_DELAY_NANOS;
+    }
+
+    @Override
+    FaultEffect describe(Observations observations, int[] indexes, Selection from, Selection to) {
+      long[] latencies =
+          IntStream.of(indexes)
+              .filter(index -> isAffected(observations, index))
+              .mapToLong(observations::getLatencyNanos)
+              .sorted()
+              .toArray();
+      // The quartiles of a uniform jitter are half of it apart, and ignore outliers.
+      long jitterNanos =
+          2 * (latencies[latencies.length * 3 / 4] - latencies[latencies.length / 4]);
+      return new FaultEffect.Delay(
+          Faults.roundLength(latencies[latencies.length / 2] - jitterNanos / 2),
+          Faults.roundTime(jitterNanos),
+          from,
+          to);
+    }
+  };
+
+  private final double minClusterWideShare;
+
+  Symptom(double minClusterWideShare) {
+    this.minClusterWideShare = minClusterWideShare;
+  }
+
+  /** Returns the share of all datagrams that must be affected for a fault on every link. */
+  double getMinClusterWideShare() {
+    return minClusterWideShare;
+  }
+
+  abstract boolean isMeasurable(Observations observations, int index);
+
+  abstract boolean isAffected(Observations observations, int index);
+
+  abstract FaultEffect describe(
+      Observations observations, int[] indexes, Selection from, Selection to);
+
+  /** Returns the fault that spans the affected ones of {@code indexes}, which are in time order. */
+  Fault createFault(Observations observations, int[] indexes, Selection from, Selection to) {
+    int[] affected =
+        IntStream.of(indexes).filter(index -> isAffected(observations, index)).toArray();
+    int first = affected[0];
+    int last = affected[affected.length - 1];
+    int[] spanned =
+        IntStream.of(indexes).filter(index -> index >= first && index <= last).toArray();
+    long startNanos = observations.getTimeNanos(first);
+    return Faults.createCondition(
+        startNanos,
+        observations.getTimeNanos(last) - startNanos,
+        describe(observations, spanned, from, to));
+  }
+}

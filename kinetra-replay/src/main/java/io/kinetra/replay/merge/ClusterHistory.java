@@ -1,0 +1,57 @@
+package io.kinetra.replay.merge;
+
+import io.kinetra.replay.source.RecordedProcess;
+import io.kinetra.replay.source.RecordingSet;
+import io.kinetra.replay.source.Warnings;
+import io.kinetra.verify.trace.NodeAddresses;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All recordings on one time axis, which begins at the earliest entry.
+ *
+ * @param addresses the address of each node: every recorded one and every member that one saw
+ * @param processes by {@link RecordedProcess#index}
+ * @param processesByNode each node's processes in order; none for a node without a recording
+ * @param clockErrorNanos the estimated bound on the error between two processes' times
+ */
+public record ClusterHistory(
+    List<Long> addresses,
+    NodeAddresses nodes,
+    List<ProcessHistory> processes,
+    List<List<ProcessHistory>> processesByNode,
+    long endNanos,
+    long clockErrorNanos,
+    Warnings warnings) {
+
+  /** Reads all entries once and aligns the processes. */
+  public static ClusterHistory build(RecordingSet recordings) {
+    return new HistoryBuilder(recordings).build();
+  }
+
+  /** Returns the process of {@code node} that listened throughout the period, or null. */
+  public @Nullable ProcessHistory findListener(int node, long fromNanos, long untilNanos) {
+    for (ProcessHistory process : processesByNode.get(node)) {
+      if (process.isListening(fromNanos, untilNanos)) {
+        return process;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the time at which the datagram with this reference was received. */
+  public long getReceiveNanos(long receipt) {
+    ProcessHistory receiver = processes.get(DatagramLog.getProcessIndex(receipt));
+    return receiver
+        .clock()
+        .toRunTime(receiver.received().getLocalNanos(DatagramLog.getIndex(receipt)));
+  }
+
+  public int getMachineCount() {
+    return (int)
+        processes.stream()
+            .mapToInt(process -> process.process().getHeader().identity().machineId())
+            .distinct()
+            .count();
+  }
+}

@@ -1,0 +1,224 @@
+package io.kinetra.replay.merge;
+
+import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.node.recording.OutputEncoder;
+import io.kinetra.replay.source.RecordingSet;
+import io.kinetra.replay.source.Warnings;
+import io.kinetra.verify.scenario.DiskState;
+import io.kinetra.verify.trace.NodeAddresses;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Derives a {@link ClusterHistory} from the surveys of all processes. */
+final class HistoryBuilder {
+  /** A process that falls silent this long before most recordings end has crashed. */
+  private static final long CRASH_SILENCE_NANOS = 2_000_000_000;
+
+  /** A collection reads the nodes one after another, so the very last recording is no measure. */
+  private static final double HORIZON_QUANTILE = 0.9;
+
+  /** The least error that is assumed for the clocks. */
+  private static final long MIN_CLOCK_ERROR_NANOS = 1_000_000;
+
+  /** The time for which a stored hint may not have reached the disk is covered by this many. */
+  private static final int RECENT_HINT_COUNT = 2;
+
+  private final Warnings warnings;
+  private final List<ProcessSurvey> surveys;
+  private final List<ProcessClock> clocks;
+  private final List<Long> addresses;
+  private final NodeAddresses nodes;
+  private final List<List<ProcessSurvey>> surveysByNode = new ArrayList<>();
+
+  HistoryBuilder(RecordingSet recordings) {
+    warnings = recordings.warnings();
+    surveys =
+        recordings.processes().parallelStream()
+            .map(process -> ProcessSurvey.read(process, warnings))
+            .toList();
+    DatagramMatcher matcher = new DatagramMatcher(surveys);
+    matcher.matchUnique();
+    clocks = ClockSolver.solve(surveys, warnings);
+    matcher.matchByTime(clocks);
+    addresses = listAddresses();
+    nodes = new NodeAddresses(addresses.stream().mapToLong(Long::longValue).toArray());
+    addresses.forEach(unused -> surveysByNode.add(new ArrayList<>()));
+    surveys.stream()
+        .sorted(Comparator.comparingLong(survey -> toRunTime(survey, survey.firstNanos)))
+        .forEach(
+            survey -> surveysByNode.get(nodes.findIndex(survey.process.getAddress())).add(survey));
+  }
+
+  ClusterHistory build() {
+    long[] lastTimes =
+        surveysByNode.stream()
+            .filter(list -> !list.isEmpty())
+            .map(list -> list.get(list.size() - 1))
+            .mapToLong(survey -> toRunTime(survey, survey.lastNanos))
+            .sorted()
+            .toArray();
+    long horizonNanos = lastTimes[(int) (lastTimes.length * HORIZON_QUANTILE)];
+    long[] lastHeardTimes = findLastHeardTimes();
+    List<List<ProcessHistory>> processesByNode = new ArrayList<>();
+    for (int node = 0; node < addresses.size(); node++) {
+      List<ProcessHistory> processes = new ArrayList<>();
+      for (int position = 0; position < surveysByNode.get(node).size(); position++) {
+        processes.add(describeProcess(node, position, lastHeardTimes, horizonNanos));
+      }
+      if (processes.isEmpty()) {
+        warnings.add(
+            "no recording of node " + node + " (" + Addresses.format(addresses.get(node)) + ")");
+      }
+      processesByNode.add(List.copyOf(processes));
+    }
+    List<ProcessHistory> processes =
+        processesByNode.stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingInt(process -> process.process().index()))
+            .toList();
+    return new ClusterHistory(
+        addresses,
+        nodes,
+        processes,
+        processesByNode,
+        lastTimes[lastTimes.length - 1],
+        measureClockError(),
+        warnings);
+  }
+
+  /** Follows a complete seed list, which gives a socket run's nodes their indexes in that run. */
+  private List<Long> listAddresses() {
+    Set<Long> seen = new TreeSet<>();
+    for (ProcessSurvey survey : surveys) {
+      seen.add(survey.process.getAddress());
+      seen.addAll(survey.memberAddresses);
+      survey.memberAddresses.clear();
+    }
+    NodeIdentity identity = surveys.get(0).process.getHeader().identity();
+    Stream<Long> seeds = identity.isSeedListComplete() ? identity.seeds().stream() : Stream.empty();
+    return Stream.concat(seeds, seen.stream()).distinct().toList();
+  }
+
+  /** Returns, for each process, when others last received what its own recording lacks. */
+  private long[] findLastHeardTimes() {
+    long[] times = new long[surveys.size()];
+    for (ProcessSurvey receiver : surveys) {
+      for (int i = 0; i < receiver.received.getCount(); i++) {
+        int node = nodes.findIndex(receiver.received.getPeer(i));
+        if (node != NodeAddresses.NO_NODE
+            && receiver.received.getMatch(i) == DatagramLog.NO_MATCH) {
+          noteUnmatchedReceipt(times, node, receiver, receiver.received.getLocalNanos(i));
+        }
+      }
+    }
+    return times;
+  }
+
+  private void noteUnmatchedReceipt(
+      long[] times, int node, ProcessSurvey receiver, long localNanos) {
+    // What waited in the socket of a paused receiver says nothing about when it was sent.
+    if (receiver.pauses.stream()
+        .noneMatch(pause -> pause.overlaps(localNanos - CRASH_SILENCE_NANOS / 10, localNanos))) {
+      long nowNanos = toRunTime(receiver, localNanos);
+      surveysByNode.get(node).stream()
+          .filter(sender -> toRunTime(sender, sender.firstNanos) <= nowNanos)
+          .reduce((earlier, later) -> later)
+          .ifPresent(
+              sender ->
+                  times[sender.process.index()] =
+                      Math.max(times[sender.process.index()], nowNanos));
+    }
+  }
+
+  private ProcessHistory describeProcess(
+      int node, int position, long[] lastHeardTimes, long horizonNanos) {
+    List<ProcessSurvey> siblings = surveysByNode.get(node);
+    ProcessSurvey survey = siblings.get(position);
+    long recordedEndNanos = toRunTime(survey, survey.lastNanos);
+    long aliveNanos = Math.max(recordedEndNanos, lastHeardTimes[survey.process.index()]);
+    boolean hasEnded =
+        position + 1 < siblings.size()
+            || survey.hasLeft
+            || aliveNanos < horizonNanos - CRASH_SILENCE_NANOS;
+    List<Interval> gaps = new ArrayList<>(toRunTimes(survey, survey.gaps));
+    if (aliveNanos - recordedEndNanos > CRASH_SILENCE_NANOS) {
+      gaps.add(new Interval(recordedEndNanos, aliveNanos));
+    }
+    gaps.forEach(
+        gap ->
+            warnings.add(
+                String.format(
+                    Locale.ROOT,
+                    "gap in the recording of node %d from %.1f s to %.1f s",
+                    node,
+                    gap.startNanos() / 1e9,
+                    gap.endNanos() / 1e9)));
+    return new ProcessHistory(
+        survey.process,
+        node,
+        clocks.get(survey.process.index()),
+        survey.sent,
+        survey.received,
+        survey.hasStart,
+        toRunTime(survey, survey.firstNanos),
+        toRunTime(survey, survey.firstLeaseNanos),
+        recordedEndNanos,
+        hasEnded ? aliveNanos : ProcessSurvey.NEVER,
+        toRunTime(survey, survey.drainNanos),
+        survey.hasLeft,
+        position == 0 ? DiskState.INTACT : inferDisk(siblings.get(position - 1), survey),
+        toRunTimes(survey, survey.pauses),
+        gaps,
+        survey.kindNames,
+        survey.actorCount);
+  }
+
+  private static DiskState inferDisk(ProcessSurvey predecessor, ProcessSurvey survey) {
+    if (survey.initialHintHash == OutputEncoder.hashHint(new byte[0])) {
+      return DiskState.EMPTY;
+    }
+    int index = predecessor.storedHintHashes.lastIndexOf(survey.initialHintHash);
+    boolean isOld = index >= 0 && index < predecessor.storedHintHashes.size() - RECENT_HINT_COUNT;
+    return isOld ? DiskState.STALE : DiskState.INTACT;
+  }
+
+  /** Returns twice the most by which a datagram seems to arrive before it was sent. */
+  private long measureClockError() {
+    long errorNanos = MIN_CLOCK_ERROR_NANOS;
+    for (ProcessSurvey receiver : surveys) {
+      for (int i = 0; i < receiver.received.getCount(); i++) {
+        long send = receiver.received.getMatch(i);
+        if (send != DatagramLog.NO_MATCH) {
+          ProcessSurvey sender = surveys.get(DatagramLog.getProcessIndex(send));
+          long earlyNanos =
+              toRunTime(sender, sender.sent.getLocalNanos(DatagramLog.getIndex(send)))
+                  - toRunTime(receiver, receiver.received.getLocalNanos(i));
+          errorNanos = Math.max(errorNanos, 2 * earlyNanos);
+        }
+      }
+    }
+    return errorNanos;
+  }
+
+  private List<Interval> toRunTimes(ProcessSurvey survey, List<Interval> intervals) {
+    return intervals.stream()
+        .map(
+            interval ->
+                new Interval(
+                    toRunTime(survey, interval.startNanos()),
+                    toRunTime(survey, interval.endNanos())))
+        .toList();
+  }
+
+  private long toRunTime(ProcessSurvey survey, long localNanos) {
+    return localNanos == ProcessSurvey.NEVER
+        ? localNanos
+        : clocks.get(survey.process.index()).toRunTime(localNanos);
+  }
+}

@@ -1,0 +1,17 @@
+package io.kinetra.replay.merge;
+
+/**
+ * Maps one process's monotonic clock to the common time of a replay.
+ *
+ * @param anchorNanos a local time, at which the common time is {@code anchorNanos + offsetNanos}
+ * @param drift the common time that the local clock loses per unit of time
+ */
+public record ProcessClock(long anchorNanos, long offsetNanos, double drift) {
+  public long toRunTime(long localNanos) {
+    return localNanos + offsetNanos + Math.round((localNanos - anchorNanos) * drift);
+  }
+
+  ProcessClock shift(long nanos) {
+    return new ProcessClock(anchorNanos, offsetNanos + nanos, drift);
+  }
+}

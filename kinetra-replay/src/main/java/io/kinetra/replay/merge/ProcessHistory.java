@@ -1,0 +1,52 @@
+package io.kinetra.replay.merge;
+
+import io.kinetra.replay.source.RecordedProcess;
+import io.kinetra.verify.scenario.DiskState;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The life of one recorded process, in the common time.
+ *
+ * @param startNanos the time of its first entry
+ * @param recordedEndNanos the time of its last entry
+ * @param endNanos when it ended, or {@link ProcessSurvey#NEVER} if it outlived the recordings
+ * @param drainNanos when its graceful stop began, or {@link ProcessSurvey#NEVER}
+ * @param disk what it found at its start, compared with what its predecessor stored
+ */
+public record ProcessHistory(
+    RecordedProcess process,
+    int node,
+    ProcessClock clock,
+    DatagramLog sent,
+    DatagramLog received,
+    boolean hasStart,
+    long startNanos,
+    long firstLeaseNanos,
+    long recordedEndNanos,
+    long endNanos,
+    long drainNanos,
+    boolean hasLeft,
+    DiskState disk,
+    List<Interval> pauses,
+    List<Interval> gaps,
+    Set<String> kindNames,
+    long actorCount) {
+
+  /** Returns whether the process ran, unpaused and recorded, throughout the period. */
+  public boolean isListening(long fromNanos, long untilNanos) {
+    return startNanos <= fromNanos
+        && untilNanos <= recordedEndNanos
+        && !overlapsAny(pauses, fromNanos, untilNanos)
+        && !overlapsAny(gaps, fromNanos, untilNanos);
+  }
+
+  private static boolean overlapsAny(List<Interval> intervals, long fromNanos, long untilNanos) {
+    for (Interval interval : intervals) {
+      if (interval.overlaps(fromNanos, untilNanos)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

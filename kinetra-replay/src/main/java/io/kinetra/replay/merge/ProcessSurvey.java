@@ -1,0 +1,152 @@
+package io.kinetra.replay.merge;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.node.recording.Entry;
+import io.kinetra.node.recording.EventDecoder;
+import io.kinetra.node.recording.OutputEncoder;
+import io.kinetra.node.recording.StateCodec;
+import io.kinetra.replay.source.EntryStream;
+import io.kinetra.replay.source.RecordedDatagram;
+import io.kinetra.replay.source.RecordedProcess;
+import io.kinetra.replay.source.Warnings;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What one pass over a process's entries shows. All times are on the process's own clock. */
+public final class ProcessSurvey {
+  /** The time of what did not happen. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** A control loop that misses its deadline by this much counts as paused. */
+  private static final long MIN_PAUSE_NANOS = 300_000_000;
+
+  final RecordedProcess process;
+  final DatagramLog sent = new DatagramLog();
+  final DatagramLog received = new DatagramLog();
+  final List<Interval> pauses = new ArrayList<>();
+  final List<Interval> gaps = new ArrayList<>();
+  final LongSet memberAddresses = new LongOpenHashSet();
+  final Set<String> kindNames = new TreeSet<>();
+  long firstNanos = NEVER;
+  long lastNanos;
+  long firstLeaseNanos = NEVER;
+  long drainNanos = NEVER;
+  boolean hasLeft;
+  boolean hasStart;
+  long initialHintHash = OutputEncoder.hashHint(new byte[0]);
+  final LongArrayList storedHintHashes = new LongArrayList();
+  long actorCount;
+  private long deadlineNanos = NEVER;
+
+  private ProcessSurvey(RecordedProcess process) {
+    this.process = process;
+  }
+
+  static ProcessSurvey read(RecordedProcess process, Warnings warnings) {
+    ProcessSurvey survey = new ProcessSurvey(process);
+    for (Channel channel : Channel.values()) {
+      try (EntryStream entries = new EntryStream(process, channel, warnings)) {
+        survey.readLoop(channel, entries);
+      }
+    }
+    return survey;
+  }
+
+  private void readLoop(Channel channel, EntryStream entries) {
+    EventDecoder decoder = new EventDecoder(new Events());
+    long previousNanos = NEVER;
+    for (Entry entry = entries.peek(); entry != null; entries.advance(), entry = entries.peek()) {
+      long nowNanos = entry.getTimeNanos();
+      if (entries.isAfterGap() && previousNanos != NEVER) {
+        gaps.add(new Interval(previousNanos, nowNanos));
+      } else if (channel == Channel.CONTROL
+          && nowNanos - deadlineNanos > MIN_PAUSE_NANOS
+          && nowNanos - previousNanos > MIN_PAUSE_NANOS) {
+        // The process stopped somewhere between its last entry and its deadline.
+        pauses.add(
+            new Interval((previousNanos + Math.max(previousNanos, deadlineNanos)) / 2, nowNanos));
+      }
+      try {
+        decoder.decode(entry, entries.isAfterGap());
+        if (channel == Channel.CONTROL) {
+          readControlEntry(entry);
+        }
+      } catch (MalformedMessageException e) {
+        entries.reportMalformedEntry(e);
+      }
+      previousNanos = nowNanos;
+      firstNanos = Math.min(firstNanos, nowNanos);
+      lastNanos = Math.max(lastNanos, nowNanos);
+    }
+  }
+
+  private void readControlEntry(Entry entry) {
+    long nowNanos = entry.getTimeNanos();
+    switch (entry.getType()) {
+      case START -> {
+        hasStart = true;
+        initialHintHash = OutputEncoder.hashHint(entry.openPayload().readBytes());
+      }
+      case DATAGRAM -> received.add(nowNanos, process.getAddress(), RecordedDatagram.read(entry));
+      case SEND -> {
+        RecordedDatagram datagram = RecordedDatagram.read(entry);
+        sent.add(nowNanos, datagram.peer(), datagram);
+      }
+      case DEADLINE -> deadlineNanos = nowNanos + entry.openPayload().readSignedVarLong();
+      case COMMAND -> {
+        if (StateCodec.readCommand(entry.openPayload()) instanceof ControlCommand.Drain) {
+          drainNanos = Math.min(drainNanos, nowNanos);
+        }
+      }
+      case STORE_HINT -> storedHintHashes.add(entry.openPayload().readLong());
+      case LEFT -> hasLeft = true;
+      default -> {}
+    }
+  }
+
+  private final class Events implements EventSink {
+    @Override
+    public void onMember(
+        long nowNanos,
+        long member,
+        int generation,
+        int refutation,
+        MemberStatus status,
+        MemberCause cause,
+        long reporter) {
+      memberAddresses.add(member);
+    }
+
+    @Override
+    public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
+      firstLeaseNanos = Math.min(firstLeaseNanos, nowNanos);
+    }
+
+    @Override
+    public void onActor(
+        long nowNanos,
+        String kindName,
+        ActorKey key,
+        long fencingToken,
+        int generation,
+        ActorEvent event,
+        @Nullable StopReason stopReason) {
+      kindNames.add(kindName);
+      actorCount += event == ActorEvent.STARTED ? 1 : stopReason != null ? -1 : 0;
+    }
+  }
+}
