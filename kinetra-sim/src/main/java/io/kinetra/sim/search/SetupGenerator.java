@@ -52,15 +52,20 @@ final class SetupGenerator {
         List.of());
   }
 
+  /** Returns each node's share of a rate, in steps of 0.25. */
+  private static double computeNodeRate(int clusterRate, int nodeCount) {
+    return Math.max(1, 4 * clusterRate / nodeCount) / 4.0;
+  }
+
   /** Few names under many callers make races over one name likely; many names load the registry. */
   private static WorkloadSpec generateWorkload(int nodeCount, Draws draws) {
-    int clusterRate = draws.drawLogUniform(30, 300);
+    int clusterRate = draws.drawLogUniform(15, 150);
     int payloadBytes = draws.drawChance(90) ? 100 : draws.drawLogUniform(1_000, 20_000);
     return new WorkloadSpec(
         draws.drawLogUniform(nodeCount, 100 * nodeCount),
         draws.drawChance(50) ? 0 : draws.drawLogUniform(5, 300) * SECOND,
-        Math.max(1, clusterRate / nodeCount),
-        Math.max(1, clusterRate / nodeCount / draws.drawInteger(1, 4)),
+        computeNodeRate(clusterRate, nodeCount),
+        computeNodeRate(clusterRate / draws.drawInteger(1, 4), nodeCount),
         draws.drawElement(List.of(0.0, 0.8, 1.2)),
         payloadBytes,
         draws.drawChance(80) ? 0 : draws.drawInteger(1, 2),
