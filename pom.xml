@@ -87,6 +87,11 @@
   </build>
 
   <profiles>
+    <!-- Outside the default build, because Pekko brings the Scala runtime. -->
+    <profile>
+      <id>benchmarks</id>
+      <modules><module>benchmarks</module></modules>
+    </profile>
     <!-- The static checks, which `./kinetra test` and `./kinetra lint` turn on. -->
     <profile>
       <id>checks</id>

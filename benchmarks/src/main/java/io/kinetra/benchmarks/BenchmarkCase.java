@@ -1,0 +1,39 @@
+package io.kinetra.benchmarks;
+
+import java.io.IOException;
+
+/** The selectable cases, in the order in which they run on a shared cluster. */
+enum BenchmarkCase {
+  SATURATED(Setup.REPEATED, ThroughputCases::measureSaturation),
+  LATENCY(Setup.REPEATED, ThroughputCases::measureLatency),
+  RATE(Setup.REPEATED, ThroughputCases::measureRateAtLatencyLimit),
+  CREATION(Setup.REPEATED, ThroughputCases::measureCreation),
+  LOSS(Setup.FAULTED, FaultCases::measureLoss),
+  HOT(Setup.FAULTED, FaultCases::measureHotName),
+  SLOW(Setup.FAULTED, FaultCases::measureSlowPeer),
+  OVERLOAD(Setup.FAULTED, FaultCases::measureOverload),
+  FAILOVER(Setup.FAULTED, FaultCases::measureFailover),
+  IDLE(Setup.LARGE, ThroughputCases::measureIdleNode),
+  SPARSE(Setup.LARGE, ThroughputCases::measureSparseTraffic),
+  OPERATIONS(Setup.KINETRA_ONLY, OperationCases::measureOperations);
+
+  /** The cases of one setup share a cluster. */
+  enum Setup {
+    REPEATED,
+    FAULTED,
+    LARGE,
+    KINETRA_ONLY
+  }
+
+  interface Procedure {
+    void run(Trial trial) throws IOException, InterruptedException;
+  }
+
+  final Setup setup;
+  final Procedure procedure;
+
+  BenchmarkCase(Setup setup, Procedure procedure) {
+    this.setup = setup;
+    this.procedure = procedure;
+  }
+}

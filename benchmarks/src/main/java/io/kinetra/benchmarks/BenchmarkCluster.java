@@ -1,0 +1,183 @@
+package io.kinetra.benchmarks;
+
+import io.kinetra.benchmarks.worker.Load;
+import io.kinetra.benchmarks.worker.Measurement;
+import io.kinetra.benchmarks.worker.Step;
+import io.kinetra.benchmarks.worker.Worker;
+import io.kinetra.benchmarks.worker.WorkerSettings;
+import io.kinetra.benchmarks.worker.WorkerSettings.SystemName;
+import io.kinetra.node.process.FreePorts;
+import io.kinetra.node.process.JvmLauncher;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The worker processes of one system, pinned to cores. */
+final class BenchmarkCluster implements AutoCloseable {
+  private static final long START_DELAY_NANOS = 100_000_000;
+  private static final long ANSWER_TIMEOUT_SECONDS = 150;
+
+  /** A cluster of up to this size gives each node its own cores; a larger one shares all. */
+  private static final int MAX_SMALL_NODE_COUNT = 3;
+
+  /** Creates the step of each worker. */
+  interface StepFactory {
+    Step createStep(int workerIndex, long startNanos);
+  }
+
+  private final JvmLauncher launcher = new JvmLauncher();
+  private final List<Process> workers = new ArrayList<>();
+  private final SystemName system;
+  private final Path directory;
+
+  /** Prepares a cluster whose logs and data go to a new directory below {@code logDirectory}. */
+  BenchmarkCluster(SystemName system, Path logDirectory) throws IOException {
+    this.system = system;
+    directory =
+        Files.createTempDirectory(
+            Files.createDirectories(logDirectory), system.name().toLowerCase(Locale.ROOT) + "-");
+  }
+
+  SystemName getSystem() {
+    return system;
+  }
+
+  int getNodeCount() {
+    return workers.size();
+  }
+
+  /** Starts the workers and blocks until they have formed one cluster. */
+  void start(int nodeCount, int firstCore, int coreCount) throws IOException, InterruptedException {
+    List<Integer> ports = FreePorts.findNodePorts(nodeCount);
+    boolean isSmall = nodeCount <= MAX_SMALL_NODE_COUNT;
+    int nodeCoreCount = isSmall ? Math.max(1, coreCount / MAX_SMALL_NODE_COUNT) : coreCount;
+    for (int index = 0; index < nodeCount; index++) {
+      workers.add(
+          launcher.start(
+              Worker.class,
+              getJvmOptions(isSmall, nodeCoreCount),
+              List.of(),
+              directory.resolve(index + ".log")));
+      writeLine(
+          index,
+          new WorkerSettings(system, index, ports, directory.resolve("data-" + index).toString()));
+    }
+    collectAnswers(nodeCount);
+    for (int index = 0; index < nodeCount; index++) {
+      int core = firstCore + (isSmall ? index * nodeCoreCount % coreCount : 0);
+      String cores = core + "-" + (core + nodeCoreCount - 1);
+      Commands.runCommand(
+          "taskset",
+          "--all-tasks",
+          "--cpu-list",
+          "--pid",
+          cores,
+          Long.toString(workers.get(index).pid()));
+    }
+  }
+
+  /** Kinetra keeps its launcher's defaults; Pekko gets the options of its best run. */
+  private List<String> getJvmOptions(boolean isSmall, int coreCount) {
+    List<String> options =
+        new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + (isSmall ? coreCount : 2)));
+    if (system == SystemName.PEKKO && isSmall) {
+      options.addAll(
+          List.of(
+              "-XX:+UseParallelGC",
+              "-Xms2g",
+              "-Xmx2g",
+              "-Xmn1400m",
+              "-XX:+AlwaysPreTouch",
+              "-XX:+UseTransparentHugePages",
+              "-XX:CICompilerCount=3"));
+    } else if (system == SystemName.PEKKO) {
+      // The queue is allocated for each peer.
+      options.add("-Dpekko.remote.artery.advanced.outbound-message-queue-size=3072");
+    }
+    return options;
+  }
+
+  Measurement run(Load load) throws IOException {
+    return runSteps((index, startNanos) -> new Step(startNanos, load, null, false));
+  }
+
+  /** Sends one request to each name of a range, which the workers divide among them. */
+  Measurement activateNames(int firstName, int nameCount, boolean isHeapMeasured)
+      throws IOException {
+    int share = nameCount / workers.size();
+    return runSteps(
+        (index, startNanos) ->
+            new Step(
+                startNanos,
+                Load.createSweep(firstName + index * share, share),
+                null,
+                isHeapMeasured));
+  }
+
+  Measurement runSteps(StepFactory steps) throws IOException {
+    startSteps(steps);
+    return collectAnswers(workers.size());
+  }
+
+  /** Sends each worker its step and returns their common start time. */
+  long startSteps(StepFactory steps) throws IOException {
+    long startNanos = System.nanoTime() + START_DELAY_NANOS;
+    for (int index = 0; index < workers.size(); index++) {
+      writeLine(index, steps.createStep(index, startNanos));
+    }
+    return startNanos;
+  }
+
+  /** Sums the answers of the first {@code workerCount} workers, and throws if a reply was wrong. */
+  Measurement collectAnswers(int workerCount) throws IOException {
+    CompletableFuture<?> timeout =
+        CompletableFuture.runAsync(
+            launcher::close,
+            CompletableFuture.delayedExecutor(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    Measurement total = new Measurement();
+    for (int index = 0; index < workerCount; index++) {
+      String answer =
+          workers
+              .get(index)
+              .inputReader(StandardCharsets.UTF_8)
+              .lines()
+              .filter(line -> line.startsWith(Worker.ANSWER_PREFIX))
+              .findFirst()
+              .orElseThrow(() -> new IOException("a worker ended or timed out; see " + directory));
+      total.add(
+          Worker.JSON.readValue(
+              answer.substring(Worker.ANSWER_PREFIX.length()), Measurement.class));
+    }
+    timeout.cancel(false);
+    if (total.wrongReplyCount > 0) {
+      throw new IllegalStateException(
+          system + " gave wrongReplyCount=" + total.wrongReplyCount + "; see " + directory);
+    }
+    return total;
+  }
+
+  /** Freezes a worker, which like a failed machine sends no reset. */
+  void freezeWorker(int index) throws IOException, InterruptedException {
+    JvmLauncher.sendSignal(workers.get(index).pid(), "STOP");
+  }
+
+  private void writeLine(int index, Object value) throws IOException {
+    workers
+        .get(index)
+        .outputWriter(StandardCharsets.UTF_8)
+        .append(Worker.JSON.writeValueAsString(value))
+        .append('\n')
+        .flush();
+  }
+
+  @Override
+  public void close() {
+    launcher.close();
+  }
+}

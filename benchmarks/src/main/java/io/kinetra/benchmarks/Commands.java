@@ -1,0 +1,18 @@
+package io.kinetra.benchmarks;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+
+/** Runs system utilities. */
+final class Commands {
+  private Commands() {}
+
+  /** Blocks until {@code command} ends, and throws with its output if it fails. */
+  static void runCommand(String... command) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    if (process.waitFor() != 0) {
+      throw new IOException("'" + String.join(" ", command) + "' failed: " + output.strip());
+    }
+  }
+}

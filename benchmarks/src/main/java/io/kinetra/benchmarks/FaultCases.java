@@ -1,0 +1,119 @@
+package io.kinetra.benchmarks;
+
+import static io.kinetra.benchmarks.ResultTable.Goal.HIGH;
+import static io.kinetra.benchmarks.ResultTable.Goal.LOW;
+import static io.kinetra.benchmarks.Trial.NAME_COUNT;
+import static io.kinetra.benchmarks.Trial.PEAK_RATE;
+import static io.kinetra.benchmarks.Trial.STEP_SECONDS;
+
+import io.kinetra.benchmarks.worker.Load;
+import io.kinetra.benchmarks.worker.Load.Names;
+import io.kinetra.benchmarks.worker.Measurement;
+import io.kinetra.benchmarks.worker.ProcessMeter;
+import io.kinetra.benchmarks.worker.Step;
+import java.io.IOException;
+
+/** The cases with a failed, slow or overloaded node, or a lossy network. */
+final class FaultCases {
+  /** Each survivor asks each of these names four times a second. */
+  private static final int FAILOVER_NAME_COUNT = PEAK_RATE / 4;
+
+  private static final double MAX_FAILOVER_SECONDS = 90;
+
+  /** The hot name, or the slow peer, receives about twice what it can handle. */
+  private static final long HOT_HANDLER_NANOS = 20_000;
+
+  private static final long SLOW_HANDLER_NANOS = 75_000;
+
+  private FaultCases() {}
+
+  static void measureFailover(Trial trial) throws IOException, InterruptedException {
+    BenchmarkCluster cluster = trial.cluster;
+    int victim = cluster.getNodeCount() - 1;
+    Measurement normal = cluster.run(createFailoverLoad(victim, STEP_SECONDS));
+    Load load = createFailoverLoad(victim, MAX_FAILOVER_SECONDS).withMode(Load.Mode.FAILOVER);
+    long startNanos = cluster.startSteps((index, nanos) -> new Step(nanos, load, null, false));
+    ProcessMeter.sleepUntil(startNanos + 500_000_000);
+    long faultNanos = System.nanoTime();
+    cluster.freezeWorker(victim);
+    Measurement result = cluster.collectAnswers(victim);
+    double seconds =
+        result.unrecoveredNameCount > 0
+            ? Double.POSITIVE_INFINITY
+            : (result.recoveryNanos - faultNanos) / 1e9;
+    trial.report("Silent crash: until the last name answers, s", LOW, seconds);
+    trial.report("Healthy names before the crash: p99, ms", LOW, normal.getLatencyMillis(99));
+    trial.reportService("Healthy names during the crash", result);
+  }
+
+  /** Filters the loopback interface, so it runs only in a private network namespace. */
+  static void measureLoss(Trial trial) throws IOException, InterruptedException {
+    // Ordinary packet sizes, so that both systems lose the same share of their bytes.
+    Commands.runCommand("ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1");
+    Commands.runCommand(
+        "iptables",
+        "-A",
+        "INPUT",
+        "-i",
+        "lo",
+        "-m",
+        "statistic",
+        "--mode",
+        "random",
+        "--probability",
+        "0.03",
+        "-j",
+        "DROP");
+    try {
+      trial.cluster.run(Load.createOpen(Names.ZIPF, NAME_COUNT, PEAK_RATE, 1));
+      trial.reportService(
+          "3% loss, 40,000 requests/s per node",
+          trial.cluster.run(Load.createOpen(Names.ZIPF, NAME_COUNT, PEAK_RATE, STEP_SECONDS)));
+      trial.reportService(
+          "3% loss, 33 requests/s per pair",
+          trial.cluster.run(Load.createOpen(Names.UNIFORM, NAME_COUNT, 100, 8)));
+    } finally {
+      Commands.runCommand("iptables", "-F", "INPUT");
+      Commands.runCommand("ip", "link", "set", "lo", "mtu", "65536", "gso_max_segs", "65535");
+    }
+  }
+
+  static void measureOverload(Trial trial) throws IOException {
+    double capacity = trial.getCapacity() * trial.cluster.getNodeCount();
+    Measurement result =
+        trial.cluster.run(
+            Load.createOpen(Names.ZIPF, NAME_COUNT, (int) (2 * trial.getCapacity()), STEP_SECONDS));
+    String label = "Twice the capacity";
+    trial.report(
+        label + ": sent, % of the peak", HIGH, 100 * result.sentCount / STEP_SECONDS / capacity);
+    trial.report(label + ": replies, % of the peak", HIGH, 100 * result.getReplyRate() / capacity);
+    long silentCount = result.sentCount - result.replyCount - result.refusedCount;
+    trial.report(
+        label + ": neither answered nor refused, %", LOW, 100.0 * silentCount / result.sentCount);
+    trial.report(label + ": most resident MB", LOW, result.maxResidentBytes / 1e6);
+  }
+
+  static void measureHotName(Trial trial) throws IOException {
+    Load load =
+        Load.createOpen(Names.HOT, NAME_COUNT, PEAK_RATE, STEP_SECONDS)
+            .withImpairment(-1, HOT_HANDLER_NANOS);
+    trial.reportService("Other names beside an overloaded name", trial.cluster.run(load));
+  }
+
+  static void measureSlowPeer(Trial trial) throws IOException {
+    Load load = Load.createOpen(Names.UNIFORM, NAME_COUNT, PEAK_RATE, STEP_SECONDS);
+    int slowIndex = trial.cluster.getNodeCount() - 1;
+    Load impaired = load.withImpairment(slowIndex, SLOW_HANDLER_NANOS);
+    Load idle = Load.createIdle(STEP_SECONDS).withImpairment(slowIndex, SLOW_HANDLER_NANOS);
+    trial.reportService(
+        "Other nodes beside an overloaded node",
+        trial.cluster.runSteps(
+            (index, startNanos) ->
+                new Step(startNanos, index == slowIndex ? idle : impaired, null, false)));
+  }
+
+  private static Load createFailoverLoad(int victim, double seconds) {
+    return Load.createOpen(Names.SEQUENTIAL, FAILOVER_NAME_COUNT, PEAK_RATE, seconds)
+        .withImpairment(victim, 0);
+  }
+}

@@ -1,0 +1,45 @@
+package io.kinetra.benchmarks;
+
+import io.kinetra.benchmarks.ResultTable.Goal;
+import io.kinetra.benchmarks.worker.Load;
+import io.kinetra.benchmarks.worker.Measurement;
+import io.kinetra.benchmarks.worker.Operation;
+import io.kinetra.benchmarks.worker.Operation.Kind;
+import io.kinetra.benchmarks.worker.Step;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+
+/** The CPU time of each call of Kinetra's API, over all nodes. */
+final class OperationCases {
+  private static final List<Integer> PAYLOAD_LENGTHS = List.of(32, 1 << 10, 32 << 10, 1 << 20);
+
+  private OperationCases() {}
+
+  static void measureOperations(Trial trial) throws IOException {
+    for (Kind kind : Kind.values()) {
+      boolean hasPayload = !List.of(Kind.LOOKUP, Kind.CREATE, Kind.TIMER).contains(kind);
+      for (boolean isRemote : kind == Kind.TIMER ? List.of(false) : List.of(false, true)) {
+        runOperation(trial, new Operation(kind, isRemote, 32), kind == Kind.CREATE ? 0.3 : 0.6);
+        for (int length : hasPayload ? PAYLOAD_LENGTHS : List.of(32)) {
+          Measurement result = runOperation(trial, new Operation(kind, isRemote, length), 0.5);
+          String name =
+              String.format(
+                  Locale.ROOT,
+                  "%s, %s%s: CPU microseconds",
+                  kind.name().toLowerCase(Locale.ROOT),
+                  isRemote ? "remote" : "local",
+                  hasPayload ? ", " + length + " B" : "");
+          trial.report(name, Goal.LOW, 1e6 / result.getRepliesPerCpuSecond());
+        }
+      }
+    }
+  }
+
+  private static Measurement runOperation(Trial trial, Operation operation, double seconds)
+      throws IOException {
+    return trial.cluster.runSteps(
+        (index, startNanos) ->
+            new Step(startNanos, Load.createIdle(seconds), index == 0 ? operation : null, false));
+  }
+}

@@ -1,0 +1,63 @@
+package io.kinetra.benchmarks;
+
+import io.kinetra.benchmarks.ResultTable.Goal;
+import io.kinetra.benchmarks.worker.Load;
+import io.kinetra.benchmarks.worker.Load.Names;
+import io.kinetra.benchmarks.worker.Measurement;
+import io.kinetra.benchmarks.worker.WorkerSettings.SystemName;
+import java.io.IOException;
+
+/**
+ * One started cluster, the table for its figures, and what the cases that share it have in common.
+ */
+final class Trial {
+  static final int NAME_COUNT = Load.TRACKED_NAME_COUNT;
+  static final int PEAK_RATE = 40_000;
+  static final double STEP_SECONDS = 3;
+  private static final int WINDOW = 10_000;
+
+  final BenchmarkCluster cluster;
+  private final ResultTable table;
+  private double capacity;
+
+  Trial(BenchmarkCluster cluster, ResultTable table) {
+    this.cluster = cluster;
+    this.table = table;
+  }
+
+  boolean isPekko() {
+    return cluster.getSystem() == SystemName.PEKKO;
+  }
+
+  void report(String name, Goal goal, double value) {
+    table.addSample(cluster.getSystem(), name, goal, value);
+  }
+
+  /** Reports p99 and the answered share of the requests to unimpaired names. */
+  void reportService(String label, Measurement result) {
+    report(label + ": p99, ms", Goal.LOW, result.getLatencyMillis(99));
+    report(label + ": answered, %", Goal.HIGH, result.getAnsweredPercent());
+  }
+
+  /** Starts all actors, lets each worker learn their hosts, and compiles both kinds of load. */
+  void warmUp() throws IOException {
+    cluster.run(Load.createSweep(0, NAME_COUNT));
+    cluster.run(Load.createOpen(Names.ZIPF, NAME_COUNT, PEAK_RATE, 1));
+    cluster.run(Load.createClosed(Names.UNIFORM, NAME_COUNT, WINDOW, 1));
+    cluster.run(Load.createClosed(Names.ZIPF, NAME_COUNT, WINDOW, isPekko() ? 9 : 3));
+  }
+
+  Measurement runSaturated(Names names) throws IOException {
+    Measurement result = cluster.run(Load.createClosed(names, NAME_COUNT, WINDOW, STEP_SECONDS));
+    capacity = names == Names.ZIPF ? result.getReplyRate() / cluster.getNodeCount() : capacity;
+    return result;
+  }
+
+  /** Returns the saturated replies per second of one node, with Zipf names. */
+  double getCapacity() throws IOException {
+    if (capacity == 0) {
+      runSaturated(Names.ZIPF);
+    }
+    return capacity;
+  }
+}

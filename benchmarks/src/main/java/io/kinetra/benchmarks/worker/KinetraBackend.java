@@ -1,0 +1,176 @@
+package io.kinetra.benchmarks.worker;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Cancellable;
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
+import io.kinetra.node.KinetraNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Kinetra with its default configuration. Every request is an {@code ask} with a deadline. */
+final class KinetraBackend implements Backend {
+  private static final Codec<Request> REQUEST_CODEC =
+      Codecs.of(
+          (request, writer) ->
+              writer
+                  .writeInt(request.nameIndex())
+                  .writeLong(request.tag())
+                  .writeBytes(request.payload()),
+          reader -> new Request(reader.readInt(), reader.readLong(), reader.readBytes()));
+  private static final Codec<Response> RESPONSE_CODEC =
+      Codecs.of(
+          (response, writer) ->
+              writer
+                  .writeInt(response.nameIndex())
+                  .writeLong(response.tag())
+                  .writeInt(response.digest())
+                  .writeInt(response.counter())
+                  .writeByte(response.host()),
+          reader ->
+              new Response(
+                  reader.readInt(),
+                  reader.readLong(),
+                  reader.readInt(),
+                  reader.readInt(),
+                  reader.readUnsignedByte()));
+
+  private final WorkerSettings settings;
+  private final ActorKind<Request, Response> kind;
+  private final KinetraNode node;
+  private final Consumer<Outcome<Response>> callback;
+  private final List<@Nullable ActorRef<Request, Response>> cachedRefs =
+      new ArrayList<>(Collections.nCopies(Load.TRACKED_NAME_COUNT, null));
+  private @Nullable ActorSystem system;
+
+  private static final class SessionActor implements Actor<Request, Response> {
+    private final Session session;
+    private int nameIndex;
+    private int counter;
+
+    SessionActor(Session session) {
+      this.session = session;
+    }
+
+    @Override
+    public void onStart(ActorContext<Request, Response> context, StartReason reason) {
+      nameIndex = Session.parseNameIndex(context.getSelf().getName());
+    }
+
+    @Override
+    public void onMessage(
+        ActorContext<Request, Response> context, Request request, Reply<Response> reply) {
+      reply.send(session.handleRequest(nameIndex, ++counter, request));
+    }
+  }
+
+  KinetraBackend(WorkerSettings settings, Session session, LoadGenerator generator)
+      throws IOException {
+    this.settings = settings;
+    kind =
+        ActorKind.of("session", REQUEST_CODEC, RESPONSE_CODEC, () -> new SessionActor(session))
+            .withActivationOnDemand();
+    callback =
+        outcome -> {
+          if (outcome instanceof Outcome.Ok<Response> ok) {
+            generator.handleResponse(0, ok.value());
+          } else {
+            generator.handleFailure(0, outcome instanceof Outcome.Refused);
+          }
+        };
+    List<String> addresses = settings.ports().stream().map(port -> "127.0.0.1:" + port).toList();
+    node =
+        KinetraNode.builder()
+            .bind(addresses.get(settings.index()))
+            .seeds(addresses)
+            .machine("machine-" + settings.index())
+            .dataDirectory(Path.of(settings.dataDirectory()))
+            .addApplication(builder -> builder.addKind(kind).addKind(OperationRun.KIND))
+            .start();
+  }
+
+  KinetraNode getNode() {
+    return node;
+  }
+
+  @Override
+  public int getLaneCount() {
+    return 1;
+  }
+
+  @Override
+  public void awaitCluster() throws InterruptedException {
+    if (settings.index() == 0) {
+      node.initialize();
+    }
+    while (!node.isReady() || node.getStatus().members().size() < settings.ports().size()) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Override
+  public void execute(int lane, Runnable task) {
+    boolean isQueued =
+        node.execute(
+            loopSystem -> {
+              system = loopSystem;
+              task.run();
+            });
+    if (!isQueued) {
+      throw new IllegalStateException("the node refused a task");
+    }
+  }
+
+  @Override
+  public void repeat(long periodNanos, BooleanSupplier task) {
+    AtomicReference<Cancellable> timer = new AtomicReference<>();
+    execute(
+        0,
+        () ->
+            timer.set(
+                getSystem()
+                    .scheduleAtFixedRate(
+                        periodNanos,
+                        (skippedCount, latenessNanos) -> {
+                          if (!task.getAsBoolean()) {
+                            Objects.requireNonNull(timer.get()).cancel();
+                          }
+                        })));
+  }
+
+  @Override
+  public void send(int lane, Request request) {
+    getSystem().ask(getRef(request.nameIndex()), request, callback);
+  }
+
+  private ActorSystem getSystem() {
+    return Objects.requireNonNull(system);
+  }
+
+  private ActorRef<Request, Response> getRef(int nameIndex) {
+    boolean isCached = nameIndex < cachedRefs.size();
+    ActorRef<Request, Response> ref = isCached ? cachedRefs.get(nameIndex) : null;
+    if (ref == null) {
+      ref = kind.getRef(Session.formatName(nameIndex));
+      if (isCached) {
+        cachedRefs.set(nameIndex, ref);
+      }
+    }
+    return ref;
+  }
+}
