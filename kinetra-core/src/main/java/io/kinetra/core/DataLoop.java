@@ -123,6 +123,11 @@ public final class DataLoop implements Loop {
     return Math.min(deadline, actors.getNextDeadlineNanos());
   }
 
+  /** Reports each running activation to {@code sink} as started, and changes nothing. */
+  public void reportRunningActors(EventSink sink) {
+    actors.reportRunningActors(sink);
+  }
+
   public DataStatus getStatus() {
     return new DataStatus(
         actors.getActorCount(),

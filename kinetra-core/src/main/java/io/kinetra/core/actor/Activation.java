@@ -11,6 +11,7 @@ import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
 import io.kinetra.core.registry.Registration;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -275,7 +276,10 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
     runtime.setRunningActivation(null);
     canSend = false;
     actor = null;
-    emitEvent(reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
+    emitEvent(
+        runtime.plane.getEvents(),
+        reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED,
+        reason);
     runtime.subscriptions.terminate(getKey());
     if (reason != StopReason.MIGRATED && isRegistered()) {
       runtime.releases.add(this);
@@ -294,20 +298,17 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
   private void setPhase(Phase next, ActorEvent event) {
     phase = next;
     canSend = next == Phase.RUNNING;
-    emitEvent(event, null);
+    emitEvent(runtime.plane.getEvents(), event, null);
   }
 
-  private void emitEvent(ActorEvent event, @Nullable StopReason reason) {
-    runtime
-        .plane
-        .getEvents()
-        .onActor(
-            runtime.plane.getNowNanos(),
-            kind.name(),
-            getKey(),
-            getFencingToken(),
-            runtime.getLastGeneration(),
-            event,
-            reason);
+  void emitEvent(EventSink sink, ActorEvent event, @Nullable StopReason reason) {
+    sink.onActor(
+        runtime.plane.getNowNanos(),
+        kind.name(),
+        getKey(),
+        getFencingToken(),
+        runtime.getLastGeneration(),
+        event,
+        reason);
   }
 }

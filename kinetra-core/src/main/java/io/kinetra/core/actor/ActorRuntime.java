@@ -10,6 +10,8 @@ import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.registry.Directory;
 import io.kinetra.core.registry.Registrar;
@@ -147,6 +149,14 @@ public final class ActorRuntime {
   /** Returns the number of names hosted here, including suspended and stopping actors. */
   public int getActorCount() {
     return registrar.getCount();
+  }
+
+  public void reportRunningActors(EventSink sink) {
+    for (Activation<?, ?> activation : registrar.listAll()) {
+      if (activation.isRunning()) {
+        activation.emitEvent(sink, ActorEvent.STARTED, null);
+      }
+    }
   }
 
   public long getHandledCount() {
