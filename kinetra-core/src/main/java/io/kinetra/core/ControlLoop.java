@@ -11,7 +11,6 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Messenger;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.membership.Membership;
-import io.kinetra.core.membership.MembershipListener;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
@@ -19,12 +18,6 @@ import io.kinetra.core.transport.Transport;
 /** The loop that runs one node's membership, views and leases. */
 public final class ControlLoop implements Loop {
   private static final long RANDOM_STREAM_LABEL = 0x56494557;
-
-  /** The control plane compares the membership table's snapshots after each poll instead. */
-  private static final class IgnoringListener implements MembershipListener {
-    @Override
-    public void onMemberChanged(long nowNanos, int slot) {}
-  }
 
   private final ControlPlane plane;
 
@@ -42,8 +35,7 @@ public final class ControlLoop implements Loop {
       EventSink events,
       long nowNanos) {
     ControlConfig controlConfig = ControlConfig.from(config);
-    Membership membership =
-        new Membership(identity, config, transport, new IgnoringListener(), events);
+    Membership membership = new Membership(identity, config, transport, events);
     ControlContext context =
         new ControlContext(
             identity.address(),

@@ -37,7 +37,6 @@ final class MemberTable {
   private static final byte SUSPECT = 2;
   private static final byte DEAD = 3;
 
-  private final MembershipListener listener;
   private final EventSink events;
   private final int[] statusCounts = new int[STATUSES.size()];
   private final Int2IntOpenHashMap deadRefutations = new Int2IntOpenHashMap();
@@ -60,8 +59,7 @@ final class MemberTable {
   private @Nullable Int2IntMap deadSnapshot = Int2IntMaps.EMPTY_MAP;
   private @Nullable IntSet deadSlotsSnapshot = IntSets.EMPTY_SET;
 
-  MemberTable(MembershipListener listener, EventSink events) {
-    this.listener = listener;
+  MemberTable(EventSink events) {
     this.events = events;
   }
 
@@ -98,7 +96,6 @@ final class MemberTable {
     }
     store(slot, refutation, (byte) STATUSES.indexOf(status));
     report(nowNanos, slot, status, cause, reporterSlot);
-    listener.onMemberChanged(nowNanos, slot);
   }
 
   /** Records that this node's own probe of the dead {@code slot} has just expired. */

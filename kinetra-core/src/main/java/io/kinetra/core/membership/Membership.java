@@ -45,14 +45,10 @@ public final class Membership {
   private boolean isLinkProbeAllowed = true;
 
   /** Creates a detector that stays inactive until a view contains this node. */
-  public Membership(
-      NodeIdentity identity,
-      Config config,
-      Transport transport,
-      MembershipListener listener,
-      EventSink events) {
+  public Membership(NodeIdentity identity, Config config, Transport transport, EventSink events) {
+
     random = new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
-    table = new MemberTable(listener, events);
+    table = new MemberTable(events);
     sender = new MessageSender(table, transport);
     health = new LocalHealth(config);
     gossipQueue = new GossipQueue(config);

@@ -36,7 +36,7 @@ final class TestNode implements EventSink {
   TestNode(int slot, long seed, Config config, Transport transport) {
     this.slot = slot;
     NodeIdentity identity = new NodeIdentity(slot + 1L, 0, List.of(), false, seed);
-    membership = new Membership(identity, config, transport, (nowNanos, changedSlot) -> {}, this);
+    membership = new Membership(identity, config, transport, this);
   }
 
   /** Returns a view in which slot i has {@code generations[i]}, where 0 is a vacancy. */
