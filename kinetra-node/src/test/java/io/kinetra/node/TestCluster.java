@@ -1,0 +1,66 @@
+package io.kinetra.node;
+
+import io.kinetra.api.Application;
+import io.kinetra.node.process.FreePorts;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+
+/** Real nodes in this JVM, on free loopback ports. */
+public final class TestCluster implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final List<String> addresses;
+  private final Application application;
+  private final List<KinetraNode> nodes = new ArrayList<>();
+
+  public TestCluster(int nodeCount, Application application) throws IOException {
+    this.application = application;
+    addresses =
+        FreePorts.findNodePorts(nodeCount).stream().map(port -> "127.0.0.1:" + port).toList();
+  }
+
+  /** Polls {@code condition} until it holds; fails after a minute. */
+  public static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long startNanos = System.nanoTime();
+    while (!condition.call()) {
+      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        throw new AssertionError("the condition is false after timeout=" + TIMEOUT);
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  /** Starts a node on the address with {@code index}, which does not found a cluster. */
+  public KinetraNode startNode(int index, UnaryOperator<NodeBuilder> customizer)
+      throws IOException {
+    NodeBuilder builder =
+        KinetraNode.builder()
+            .bind(addresses.get(index))
+            .seeds(addresses)
+            .addApplication(application);
+    KinetraNode node = customizer.apply(builder).start();
+    nodes.add(node);
+    return node;
+  }
+
+  /** Starts every node, founds the cluster and waits until all are ready members of one view. */
+  public List<KinetraNode> startAll(UnaryOperator<NodeBuilder> customizer) throws Exception {
+    for (int index = 0; index < addresses.size(); index++) {
+      startNode(index, customizer);
+    }
+    nodes.get(0).initialize();
+    for (KinetraNode node : nodes) {
+      waitUntil(() -> node.isReady() && node.getStatus().members().size() == addresses.size());
+    }
+    return List.copyOf(nodes);
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(KinetraNode::close);
+  }
+}
