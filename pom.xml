@@ -17,6 +17,7 @@
     <module>kinetra-verify</module>
     <module>kinetra-sim</module>
     <module>kinetra-node</module>
+    <module>kinetra-gateway</module>
     <module>kinetra-store</module>
     <module>kinetra-harness</module>
     <module>kinetra-replay</module>
@@ -39,6 +40,7 @@
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-harness</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-replay</artifactId><version>${project.version}</version></dependency>

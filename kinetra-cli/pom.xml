@@ -12,6 +12,7 @@
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-harness</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-replay</artifactId></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>

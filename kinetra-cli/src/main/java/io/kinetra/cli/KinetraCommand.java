@@ -3,6 +3,7 @@ package io.kinetra.cli;
 import io.kinetra.cli.cluster.ClusterCommand;
 import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.NodeCommand;
+import io.kinetra.cli.node.TokenCommand;
 import io.kinetra.cli.replay.RecordingsCommand;
 import io.kinetra.cli.replay.ReplayCommand;
 import io.kinetra.cli.run.RunCommand;
@@ -40,7 +41,8 @@ import picocli.CommandLine.Option;
       TraceCommand.class,
       NodeCommand.class,
       ClusterCommand.class,
-      KeyCommand.class
+      KeyCommand.class,
+      TokenCommand.class
     })
 public final class KinetraCommand {
   @Option(

@@ -7,6 +7,7 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.cluster.ControlCommand;
+import java.io.Closeable;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KinetraNode implements AutoCloseable {
   private static final long READINESS_POLL_MILLIS = 10;
+
+  private static final Duration MAX_BLOCKED_TIME = Duration.ofSeconds(30);
 
   private record PendingCall<T>(CompletableFuture<T> future, T resultAfterStop) {
     void completeAfterStop() {
@@ -140,6 +143,25 @@ public final class KinetraNode implements AutoCloseable {
   /** Returns whether this node is a leased member that is not draining. */
   public boolean isReady() {
     return runtime.isReady();
+  }
+
+  /** Returns whether this node holds a lease, so that none of its view's actors has a successor. */
+  public boolean isLeased() {
+    return runtime.clusterState.isLeased(getNanoTime());
+  }
+
+  /**
+   * Returns false if the node has stopped or its data loop has been blocked for 30 seconds. A node
+   * that only lacks a quorum is live, because a restart would cost its suspended actors.
+   */
+  public boolean isLive() {
+    return !runtime.stopRequest.isDone()
+        && runtime.watchdog.getBlockedNanos() < MAX_BLOCKED_TIME.toNanos();
+  }
+
+  /** Closes {@code resource} after the loops have stopped and before {@link #getTermination}. */
+  public void closeOnStop(Closeable resource) {
+    runtime.register(resource);
   }
 
   /** Blocks until {@link #isReady}; throws if the timeout passes or the node stops first. */

@@ -24,11 +24,11 @@ import io.kinetra.node.storage.DataDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -73,7 +73,7 @@ final class NodeRuntime {
   private final Thread dataThread;
 
   static NodeRuntime start(NodeBuilder builder, NodeSettings settings) throws IOException {
-    Deque<Closeable> resources = new ArrayDeque<>();
+    Deque<Closeable> resources = new ConcurrentLinkedDeque<>();
     try {
       NodeRuntime runtime = new NodeRuntime(builder, settings, resources);
       runtime.startThreads();
@@ -127,7 +127,7 @@ final class NodeRuntime {
             config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD));
   }
 
-  private <T extends Closeable> T register(T resource) {
+  <T extends Closeable> T register(T resource) {
     resources.push(resource);
     return resource;
   }

@@ -9,6 +9,7 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Addresses;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,11 @@ public record NodeStatus(
   }
 
   /** Returns this status as a JSON object with snake_case names. */
-  public byte[] toJson() throws IOException {
-    return Json.MAPPER.writeValueAsBytes(this);
+  public byte[] toJson() {
+    try {
+      return Json.MAPPER.writeValueAsBytes(this);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -214,7 +214,7 @@ class KinetraNodeTest {
         };
     try (TestCluster cluster = new TestCluster(1, APPLICATION)) {
       KinetraNode node =
-          cluster.startNode(0, builder -> builder.observer(Channel.CONTROL, failing));
+          cluster.startNode(0, builder -> builder.addObserver(Channel.CONTROL, failing));
       assertThatThrownBy(node.getTermination()::join).hasRootCauseMessage("planted failure");
       assertThat(node.execute(system -> {})).isFalse();
     }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "up", description = "Start a cluster on this machine, in the background.")
 final class UpCommand implements Callable<Integer> {
   private static final int MAX_NODE_COUNT = 200;
+  private static final int GATEWAY_PORT_OFFSET = 2;
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(60);
 
   @Spec CommandSpec spec;
@@ -91,6 +93,20 @@ final class UpCommand implements Callable<Integer> {
       launcher.releaseChildren();
     }
     ClusterReport.collect(client).print(spec.commandLine().getOut());
+    String scheme =
+        new Settings()
+                .addFile(cluster.getConfigFile())
+                .findPath(Setting.GATEWAY_TLS_KEY_FILE)
+                .isPresent()
+            ? "https://"
+            : "http://";
+    spec.commandLine()
+        .getOut()
+        .println(
+            "Gateways: "
+                + addresses.stream()
+                    .map(address -> scheme + Addresses.format(address + GATEWAY_PORT_OFFSET))
+                    .collect(Collectors.joining(" ")));
     return ExitStatus.SUCCESS;
   }
 
@@ -157,6 +173,8 @@ final class UpCommand implements Callable<Integer> {
             Addresses.format(address),
             "--data-directory",
             cluster.getDataDirectory(index).toString(),
+            "--gateway-bind",
+            Addresses.format(address + GATEWAY_PORT_OFFSET),
             "--machine",
             "local-" + index);
     return launcher.startDetached(KinetraCommand.class, arguments, cluster.getLogFile(index));

@@ -1,7 +1,9 @@
 package io.kinetra.cli.node;
 
+import io.kinetra.api.Application;
 import io.kinetra.cli.ExitStatus;
 import io.kinetra.config.BadInputException;
+import io.kinetra.gateway.Gateway;
 import io.kinetra.node.ApplicationLoader;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
@@ -11,6 +13,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -86,6 +89,13 @@ public final class NodeCommand implements Callable<Integer> {
       description = "Zone label for status and metrics.")
   String zone = "";
 
+  @Option(
+      names = "--gateway-bind",
+      paramLabel = "HOST:PORT",
+      description =
+          "Serve clients, health checks and metrics here. Beyond loopback it needs TLS and tokens.")
+  String gatewayBind = "";
+
   @Mixin ApplicationOptions applicationOptions;
 
   @Override
@@ -105,7 +115,15 @@ public final class NodeCommand implements Callable<Integer> {
 
   private static KinetraNode startNode(Settings settings) {
     try {
-      return configureNode(settings).start();
+      List<Application> applications =
+          ApplicationLoader.loadApplications(settings.getPaths(Setting.APP));
+      NodeBuilder builder = configureNode(settings);
+      applications.forEach(builder::addApplication);
+      Optional<Gateway.Builder> gateway =
+          settings
+              .find(Setting.GATEWAY_BIND, HostPort::parse)
+              .map(address -> configureGateway(settings, address, applications));
+      return startBoth(builder, gateway.orElse(null));
     } catch (FileSystemException e) {
       throw new BadInputException(
           "cannot use " + e.getFile() + ": " + e.getClass().getSimpleName(), e);
@@ -114,7 +132,42 @@ public final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private static NodeBuilder configureNode(Settings settings) throws IOException {
+  /**
+   * The gateway's settings are checked first, so that a bad one never makes a node join and vanish.
+   */
+  private static KinetraNode startBoth(NodeBuilder builder, Gateway.@Nullable Builder gateway)
+      throws IOException {
+    if (gateway == null) {
+      return builder.start();
+    }
+    gateway.validate();
+    KinetraNode node = builder.start();
+    try {
+      gateway.start(node);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  private static Gateway.Builder configureGateway(
+      Settings settings, HostPort address, List<Application> applications) {
+    Gateway.Builder builder =
+        Gateway.builder().bind(address.toString()).config(settings.getConfig());
+    applications.forEach(builder::addApplication);
+    settings.findPath(Setting.GATEWAY_TOKEN_KEY_FILE).ifPresent(builder::tokenKeyFile);
+    Optional<Path> certificateFile = settings.findPath(Setting.GATEWAY_TLS_CERTIFICATE_FILE);
+    Optional<Path> tlsKeyFile = settings.findPath(Setting.GATEWAY_TLS_KEY_FILE);
+    if (certificateFile.isPresent() != tlsKeyFile.isPresent()) {
+      throw new BadInputException(
+          "gateway.tls_certificate_file and gateway.tls_key_file must be set together");
+    }
+    certificateFile.ifPresent(file -> builder.tls(file, tlsKeyFile.orElseThrow()));
+    return builder;
+  }
+
+  private static NodeBuilder configureNode(Settings settings) {
     HostPort bindAddress = settings.find(Setting.BIND, HostPort::parse).orElse(HostPort.DEFAULT);
     NodeBuilder builder =
         KinetraNode.builder()
@@ -132,8 +185,7 @@ public final class NodeCommand implements Callable<Integer> {
         .find(Setting.ADVERTISE, HostPort::parse)
         .ifPresent(address -> builder.advertise(address.toString()));
     settings.findPath(Setting.KEY_FILE).ifPresent(builder::keyFile);
-    ApplicationLoader.loadApplications(settings.getPaths(Setting.APP))
-        .forEach(builder::addApplication);
+
     return builder;
   }
 }

@@ -12,7 +12,11 @@ public enum Setting {
   DATA_DIRECTORY("data_directory"),
   MACHINE("machine"),
   ZONE("zone"),
-  APP("app");
+  APP("app"),
+  GATEWAY_BIND("gateway.bind"),
+  GATEWAY_TLS_CERTIFICATE_FILE("gateway.tls_certificate_file"),
+  GATEWAY_TLS_KEY_FILE("gateway.tls_key_file"),
+  GATEWAY_TOKEN_KEY_FILE("gateway.token_key_file");
 
   private final String key;
 

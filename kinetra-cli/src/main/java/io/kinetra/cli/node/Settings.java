@@ -5,6 +5,7 @@ import io.kinetra.config.YamlReader;
 import io.kinetra.config.YamlValue;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.gateway.GatewayConfig;
 import io.kinetra.node.NodeConfig;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -27,7 +28,8 @@ import picocli.CommandLine.ParseResult;
  */
 public final class Settings {
   /** Every key that is accepted below {@code config}. */
-  public static final List<ConfigKey<?>> CONFIG_KEYS = NodeConfig.ALL_KEYS;
+  public static final List<ConfigKey<?>> CONFIG_KEYS =
+      Stream.concat(NodeConfig.ALL_KEYS.stream(), GatewayConfig.KEYS.stream()).toList();
 
   private static final String CONFIG_PREFIX = "config.";
   private static final ConfigKey<Boolean> BOOLEAN = ConfigKey.ofBoolean("", false, "");

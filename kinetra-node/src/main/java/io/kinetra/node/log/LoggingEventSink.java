@@ -11,7 +11,6 @@ import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.view.View;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,32 +24,11 @@ public final class LoggingEventSink implements EventSink {
   private static final Logger TRANSPORT = LoggerFactory.getLogger("io.kinetra.transport");
   private static final int MAX_LISTED_MEMBER_COUNT = 32;
 
-  /** Admits a burst of lines per interval. */
-  private static final class Throttle {
-    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    private final int burstLength;
-    private long intervalEndNanos;
-    private long lineCount;
-
-    Throttle(int burstLength) {
-      this.burstLength = burstLength;
-    }
-
-    boolean tryAdmit(long nowNanos) {
-      if (nowNanos >= intervalEndNanos) {
-        intervalEndNanos = nowNanos + INTERVAL_NANOS;
-        lineCount = 0;
-      }
-      return ++lineCount <= burstLength;
-    }
-  }
-
   private final long address;
   private final LogQueue queue;
-  private final Throttle failureThrottle = new Throttle(10);
-  private final Throttle lossThrottle = new Throttle(20);
-  private final Throttle rejectionThrottle = new Throttle(1);
+  private final LogThrottle failureThrottle = new LogThrottle(10);
+  private final LogThrottle lossThrottle = new LogThrottle(20);
+  private final LogThrottle rejectionThrottle = new LogThrottle(1);
 
   /** Creates the sink of one loop of the node at {@code address}. */
   public LoggingEventSink(long address, LogQueue queue) {

@@ -26,7 +26,7 @@ public final class LoopWatchdog {
   private final Supplier<@Nullable String> runningActorName;
   private final long thresholdNanos;
   private long lastIteration = -1;
-  private int busyCheckCount;
+  private volatile int busyCheckCount;
   private long nextWarningNanos = System.nanoTime();
   private volatile long blockCount;
 
@@ -68,6 +68,11 @@ public final class LoopWatchdog {
         TimeUnit.NANOSECONDS.toMillis(thresholdNanos),
         actorName == null ? "outside any actor" : "now in actor " + LogText.quote(actorName),
         frames);
+  }
+
+  /** Returns how long the current iteration has lasted, in whole check intervals. */
+  public long getBlockedNanos() {
+    return busyCheckCount * (thresholdNanos / CHECKS_PER_THRESHOLD);
   }
 
   /** Returns the number of iterations that exceeded the threshold. */

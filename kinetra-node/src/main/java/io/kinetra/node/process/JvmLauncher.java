@@ -158,9 +158,10 @@ public final class JvmLauncher implements AutoCloseable {
 
   /** Halts the calling JVM soon after its parent process has ended. */
   public static void exitWithParent() {
-    ProcessHandle.current()
-        .parent()
-        .ifPresent(parent -> parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
+    var unused =
+        ProcessHandle.current()
+            .parent()
+            .map(parent -> parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
   }
 
   private synchronized void killChildren() {

@@ -41,7 +41,8 @@ public final class ClusterKey {
     return new ClusterKey(Base64.getDecoder().decode(text.substring(PREFIX.length())));
   }
 
-  String format() {
+  /** Returns the line of a key file, which is the secret. */
+  public String format() {
     return PREFIX + Base64.getEncoder().encodeToString(secret);
   }
 

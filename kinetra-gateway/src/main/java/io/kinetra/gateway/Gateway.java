@@ -1,0 +1,128 @@
+package io.kinetra.gateway;
+
+import io.kinetra.api.Application;
+import io.kinetra.core.config.Config;
+import io.kinetra.gateway.server.GatewayServer;
+import io.kinetra.gateway.server.TlsFiles;
+import io.kinetra.node.KinetraNode;
+import io.kinetra.node.security.KeyFileWatcher;
+import io.kinetra.node.security.KeyRing;
+import io.kinetra.node.socket.HostPort;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves clients on behalf of one node, and closes when that node stops.
+ *
+ * <pre>{@code
+ * Gateway.builder().bind("127.0.0.1:7402").addApplication(game).start(node);
+ * }</pre>
+ */
+public final class Gateway implements Closeable {
+  private final GatewayServer server;
+
+  private Gateway(GatewayServer server) {
+    this.server = server;
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Tells WebSocket clients to reconnect elsewhere, and closes all connections. */
+  @Override
+  public void close() {
+    server.close();
+  }
+
+  /**
+   * The settings of a gateway. Beyond loopback, {@link #tls} and {@link #tokenKeyFile} are
+   * required.
+   */
+  public static final class Builder {
+    private final Routes routes = new Routes();
+    private HostPort bindAddress = HostPort.parse("127.0.0.1:7402");
+    private Config config = Config.DEFAULT;
+    private @Nullable TlsFiles tlsFiles;
+    private @Nullable Path tokenKeyFile;
+
+    private Builder() {}
+
+    /** Sets the {@code host:port} on which the gateway listens. */
+    public Builder bind(String hostPort) {
+      bindAddress = HostPort.parse(hostPort);
+      return this;
+    }
+
+    /** Serves HTTPS with a PEM certificate chain and a PKCS#8 key; renewed files are picked up. */
+    public Builder tls(Path certificateFile, Path keyFile) {
+      tlsFiles = new TlsFiles(certificateFile, keyFile);
+      return this;
+    }
+
+    /**
+     * Requires tokens that are signed with a key of {@code file}, which is read again regularly.
+     */
+    public Builder tokenKeyFile(Path file) {
+      tokenKeyFile = file;
+      return this;
+    }
+
+    /** Sets the values of {@link GatewayConfig#KEYS}. */
+    public Builder config(Config settings) {
+      config = settings;
+      return this;
+    }
+
+    /** Adds the routes of {@code application} if it is a {@link GatewayApplication}. */
+    public Builder addApplication(Application application) {
+      if (application instanceof GatewayApplication gatewayApplication) {
+        gatewayApplication.configureRoutes(routes);
+      }
+      return this;
+    }
+
+    /** Throws what {@link #start} would throw for an unsafe address or an unusable file. */
+    public void validate() throws IOException {
+      if (!HostPort.isLoopback(bindAddress.resolve())
+          && (tlsFiles == null || tokenKeyFile == null)) {
+        throw new IllegalArgumentException(
+            "gateway.bind="
+                + bindAddress
+                + " is beyond loopback, so"
+                + " gateway.tls_certificate_file, gateway.tls_key_file and gateway.token_key_file are required");
+      }
+      if (tlsFiles != null) {
+        tlsFiles.loadContext();
+      }
+      if (tokenKeyFile != null) {
+        KeyRing.read(tokenKeyFile);
+      }
+    }
+
+    /**
+     * Binds the port and serves clients through {@code node}.
+     *
+     * @throws IllegalArgumentException if the settings are unsafe or a key file is invalid
+     */
+    public Gateway start(KinetraNode node) throws IOException {
+      validate();
+      long address = bindAddress.resolve();
+      KeyFileWatcher tokenKeys = tokenKeyFile == null ? null : new KeyFileWatcher(tokenKeyFile);
+      if (tokenKeys != null
+          && tokenKeys.get().getFingerprints().stream()
+              .anyMatch(node.getStatus().keys()::contains)) {
+        throw new IllegalArgumentException(
+            "gateway.token_key_file="
+                + tokenKeyFile
+                + " must not hold a cluster key, or whoever signs tokens could join the cluster");
+      }
+      Gateway gateway =
+          new Gateway(new GatewayServer(node, routes, config, address, tlsFiles, tokenKeys));
+      node.closeOnStop(gateway);
+      return gateway;
+    }
+  }
+}

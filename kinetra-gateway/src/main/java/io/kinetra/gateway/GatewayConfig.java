@@ -1,0 +1,77 @@
+package io.kinetra.gateway;
+
+import io.kinetra.core.config.ConfigKey;
+import java.util.List;
+
+/** The limits of a gateway. */
+public final class GatewayConfig {
+  public static final ConfigKey<Long> MAX_REQUEST_SIZE =
+      ConfigKey.ofSize(
+          "gateway.max_request_size",
+          "64KiB",
+          "4KiB",
+          "16MiB",
+          "Limit on an HTTP body or a WebSocket message.");
+  public static final ConfigKey<Integer> MAX_CONNECTIONS =
+      ConfigKey.ofInt(
+          "gateway.max_connections", 20_000, 1, 1_000_000, "Limit on open client connections.");
+  public static final ConfigKey<Integer> MAX_CONNECTIONS_PER_PLAYER =
+      ConfigKey.ofInt(
+          "gateway.max_connections_per_player",
+          16,
+          1,
+          1_000_000,
+          "Limit on one player's WebSockets.");
+  public static final ConfigKey<Integer> MAX_PENDING_REQUESTS =
+      ConfigKey.ofInt(
+          "gateway.max_pending_requests",
+          256,
+          1,
+          65_536,
+          "Limit on one connection's unanswered requests.");
+  public static final ConfigKey<Integer> MAX_WATCHES =
+      ConfigKey.ofInt(
+          "gateway.max_watches", 64, 1, 65_536, "Limit on the actors that one WebSocket watches.");
+  public static final ConfigKey<Integer> PLAYER_REQUEST_RATE =
+      ConfigKey.ofInt(
+          "gateway.player_request_rate",
+          200,
+          1,
+          100_000_000,
+          "Requests per second of one player on this gateway; a burst may use two seconds' worth.");
+  public static final ConfigKey<Integer> SERVICE_REQUEST_RATE =
+      ConfigKey.ofInt(
+          "gateway.service_request_rate",
+          20_000,
+          1,
+          100_000_000,
+          "The same for an administrator or a monitor, and for static files per client address.");
+  public static final ConfigKey<Long> REQUEST_TIMEOUT =
+      ConfigKey.ofDuration(
+          "gateway.request_timeout",
+          "10s",
+          "100ms",
+          "10m",
+          "Time for a new connection to send its first request, and for a WebSocket to say hello.");
+  public static final ConfigKey<Long> IDLE_TIMEOUT =
+      ConfigKey.ofDuration(
+          "gateway.idle_timeout",
+          "60s",
+          "100ms",
+          "24h",
+          "Time without a complete request or a pong after which a connection is closed.");
+
+  public static final List<ConfigKey<?>> KEYS =
+      List.of(
+          MAX_REQUEST_SIZE,
+          MAX_CONNECTIONS,
+          MAX_CONNECTIONS_PER_PLAYER,
+          MAX_PENDING_REQUESTS,
+          MAX_WATCHES,
+          PLAYER_REQUEST_RATE,
+          SERVICE_REQUEST_RATE,
+          REQUEST_TIMEOUT,
+          IDLE_TIMEOUT);
+
+  private GatewayConfig() {}
+}

@@ -1,0 +1,85 @@
+package io.kinetra.gateway.auth;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.node.security.KeyRing;
+import java.time.Instant;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies clients, on one thread. Without token keys, which is possible only on loopback, a
+ * client is the player that it claims to be, or else an administrator.
+ */
+public final class Authenticator {
+  private static final int MAX_CACHED_TOKEN_BYTES = 16 << 20;
+  private static final Pattern LOOPBACK_AUTHORITY =
+      Pattern.compile(
+          "(https?://)?(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d{1,5})?",
+          Pattern.CASE_INSENSITIVE);
+  private static final Caller LOCAL_ADMIN =
+      new Caller("local", Caller.Role.ADMIN, Set.of(), Set.of(), Instant.MAX);
+
+  private record VerifiedToken(Caller caller, KeyRing keys) {}
+
+  private final @Nullable Supplier<KeyRing> tokenKeys;
+  private final Cache<String, VerifiedToken> verifiedTokens =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_TOKEN_BYTES)
+          .weigher((String token, VerifiedToken unused) -> token.length())
+          .executor(Runnable::run)
+          .build();
+
+  public Authenticator(@Nullable Supplier<KeyRing> tokenKeys) {
+    this.tokenKeys = tokenKeys;
+  }
+
+  /** Returns the caller, or throws a {@link RefusedException}; an absent argument is empty. */
+  public Caller authenticate(String token, String claimedPlayer) {
+    if (tokenKeys == null) {
+      return claimedPlayer.isEmpty() ? LOCAL_ADMIN : createLocalPlayer(claimedPlayer);
+    }
+    if (token.isEmpty()) {
+      throw new RefusedException(
+          Reason.UNAUTHENTICATED,
+          "a token is required: in the header 'Authorization: Bearer TOKEN', or in a WebSocket's hello");
+    }
+    KeyRing keys = tokenKeys.get();
+    VerifiedToken verified = verifiedTokens.getIfPresent(token);
+    if (verified == null || !verified.keys().equals(keys)) {
+      verified = new VerifiedToken(Tokens.verifyToken(keys, token), keys);
+      verifiedTokens.put(token, verified);
+    }
+    if (verified.caller().isExpired()) {
+      throw new RefusedException(
+          Reason.UNAUTHENTICATED, "the token expired at " + verified.caller().expiry());
+    }
+    return verified.caller();
+  }
+
+  private static Caller createLocalPlayer(String id) {
+    try {
+      return new Caller(id, Caller.Role.PLAYER, Set.of(), Set.of(Caller.ALL_KINDS), Instant.MAX);
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /**
+   * Checks the value of a Host or Origin header. Without tokens it must name loopback, or any web
+   * page that the user visits could reach the gateway through the browser.
+   */
+  public void checkAuthority(@Nullable String authority) {
+    if (tokenKeys == null
+        && authority != null
+        && !LOOPBACK_AUTHORITY.matcher(authority).matches()) {
+      throw new RefusedException(
+          Reason.FORBIDDEN,
+          "without gateway.token_key_file, the Host and Origin headers must name loopback");
+    }
+  }
+}

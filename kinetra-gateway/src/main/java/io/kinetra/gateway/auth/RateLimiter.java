@@ -1,0 +1,48 @@
+package io.kinetra.gateway.auth;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.github.bucket4j.Bucket;
+import io.github.bucket4j.local.SynchronizationStrategy;
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
+import java.time.Duration;
+
+/** Limits the request rate of each client id, across all its connections, on one thread. */
+public final class RateLimiter {
+  private static final int BURST_SECONDS = 2;
+  private static final int MAX_CLIENT_COUNT = 100_000;
+
+  private final int ratePerSecond;
+  private final LoadingCache<String, Bucket> buckets;
+
+  /** Allows each client {@code ratePerSecond} requests. */
+  public RateLimiter(int ratePerSecond) {
+    this.ratePerSecond = ratePerSecond;
+    buckets =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_CLIENT_COUNT)
+            .executor(Runnable::run)
+            .build(clientId -> createBucket(ratePerSecond));
+  }
+
+  private static Bucket createBucket(int ratePerSecond) {
+    return Bucket.builder()
+        .addLimit(
+            limit ->
+                limit
+                    .capacity((long) BURST_SECONDS * ratePerSecond)
+                    .refillGreedy(ratePerSecond, Duration.ofSeconds(1)))
+        .withNanosecondPrecision()
+        .withSynchronizationStrategy(SynchronizationStrategy.NONE)
+        .build();
+  }
+
+  /** Counts one request, or throws a {@link RefusedException}. */
+  public void admitRequest(String clientId) {
+    if (!buckets.get(clientId).tryConsume(1)) {
+      throw new RefusedException(
+          Reason.RATE_LIMITED, "the limit is " + ratePerSecond + " requests per second");
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.kinetra.gateway.auth;
+
+import com.auth0.jwt.JWT;
+import com.auth0.jwt.algorithms.Algorithm;
+import com.auth0.jwt.exceptions.JWTVerificationException;
+import com.auth0.jwt.exceptions.SignatureVerificationException;
+import com.auth0.jwt.interfaces.DecodedJWT;
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.node.security.ClusterKey;
+import io.kinetra.node.security.KeyRing;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Converts between a {@link Caller} and a JSON Web Token. The algorithm is HS256, and the secret is
+ * the text of one line of a key file, so any JWT library can issue tokens.
+ */
+public final class Tokens {
+  private static final String AUDIENCE = "kinetra";
+  private static final int MAX_TOKEN_LENGTH = 8_000;
+
+  /** The issuer's clock may be ahead of the gateway's by this much. */
+  private static final long CLOCK_SKEW_SECONDS = 60;
+
+  private Tokens() {}
+
+  /** Returns a token for {@code caller}, signed with the primary key. */
+  public static String issueToken(KeyRing keys, Caller caller) {
+    return JWT.create()
+        .withAudience(AUDIENCE)
+        .withSubject(caller.id())
+        .withExpiresAt(caller.expiry())
+        .withClaim("role", caller.role().name().toLowerCase(Locale.ROOT))
+        .withClaim("actors", caller.actors().stream().sorted().toList())
+        .withClaim("kinds", caller.kinds().stream().sorted().toList())
+        .sign(Algorithm.HMAC256(keys.getPrimary().format()));
+  }
+
+  /** Returns the caller of an unexpired token that any of {@code keys} signed. */
+  static Caller verifyToken(KeyRing keys, String token) {
+    if (token.length() > MAX_TOKEN_LENGTH) {
+      throw new RefusedException(
+          Reason.UNAUTHENTICATED, "the token exceeds " + MAX_TOKEN_LENGTH + " characters");
+    }
+    String problem = "no token key of this gateway matches its signature";
+    for (ClusterKey key : keys.keys()) {
+      try {
+        return readCaller(
+            JWT.require(Algorithm.HMAC256(key.format()))
+                .withAudience(AUDIENCE)
+                .acceptNotBefore(CLOCK_SKEW_SECONDS)
+                .ignoreIssuedAt()
+                .build()
+                .verify(token));
+      } catch (SignatureVerificationException e) {
+        // Another key of the ring may have signed it.
+      } catch (JWTVerificationException | IllegalArgumentException e) {
+        problem = String.valueOf(e.getMessage());
+      }
+    }
+    throw new RefusedException(Reason.UNAUTHENTICATED, "invalid token: " + problem);
+  }
+
+  private static Caller readCaller(DecodedJWT token) {
+    if (token.getSubject() == null || token.getExpiresAtAsInstant() == null) {
+      throw new IllegalArgumentException("the claims sub and exp are required");
+    }
+    String role = Objects.requireNonNullElse(token.getClaim("role").asString(), "player");
+    return new Caller(
+        token.getSubject(),
+        Caller.Role.valueOf(role.toUpperCase(Locale.ROOT)),
+        readStrings(token, "actors"),
+        readStrings(token, "kinds"),
+        token.getExpiresAtAsInstant());
+  }
+
+  private static Set<String> readStrings(DecodedJWT token, String claim) {
+    List<String> values = token.getClaim(claim).asList(String.class);
+    return values == null
+        ? Set.of()
+        : Set.copyOf(values.stream().filter(Objects::nonNull).toList());
+  }
+}

@@ -1,0 +1,101 @@
+package io.kinetra.gateway.protocol;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+
+/**
+ * One WebSocket message from a client. An absent text field is empty; unknown fields are ignored.
+ */
+public final class ClientMessage {
+  /** The id of a message that wants no result unless it is refused. */
+  public static final long NO_ID = -1;
+
+  private long id = NO_ID;
+  private String operation = "";
+  private String actor = "";
+  private String method = "";
+  private String token = "";
+  private String player = "";
+  private Payload body = Payload.EMPTY;
+
+  /** Reads {@code json}. After a {@link RefusedException}, the fields before the error are set. */
+  public void read(byte[] json) {
+    // Jackson would decode UTF-16 too, but then it has no byte offsets for the body.
+    if (json.length < 2 || json[0] <= 0 || json[1] == 0) {
+      throw new RefusedException(Reason.MALFORMED, "a message must be one JSON object in UTF-8");
+    }
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+      while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
+        readField(parser, json);
+      }
+      if (!isObject || parser.nextToken() != null) {
+        throw new RefusedException(Reason.MALFORMED, "a message must be one JSON object");
+      }
+    } catch (IOException e) {
+      throw Json.createRefusal(e);
+    }
+  }
+
+  private void readField(JsonParser parser, byte[] json) throws IOException {
+    String name = parser.currentName();
+    parser.nextToken();
+    switch (name) {
+      case "id" -> id = readId(parser);
+      case "op" -> operation = readText(parser);
+      case "actor" -> actor = readText(parser);
+      case "method" -> method = readText(parser);
+      case "token" -> token = readText(parser);
+      case "player" -> player = readText(parser);
+      case "body" -> {
+        int start = (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren().finishToken();
+        body = new Payload(json, start, (int) parser.currentLocation().getByteOffset() - start);
+      }
+      default -> parser.skipChildren();
+    }
+  }
+
+  private static long readId(JsonParser parser) throws IOException {
+    if (parser.currentToken() != JsonToken.VALUE_NUMBER_INT || parser.getLongValue() < 0) {
+      throw new RefusedException(Reason.MALFORMED, "id must be a non-negative integer");
+    }
+    return parser.getLongValue();
+  }
+
+  private static String readText(JsonParser parser) throws IOException {
+    if (parser.currentToken() != JsonToken.VALUE_STRING) {
+      throw new RefusedException(Reason.MALFORMED, parser.currentName() + " must be a string");
+    }
+    return parser.getText();
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public String getOperation() {
+    return operation;
+  }
+
+  public String getActor() {
+    return actor;
+  }
+
+  public String getMethod() {
+    return method;
+  }
+
+  public String getToken() {
+    return token;
+  }
+
+  public String getPlayer() {
+    return player;
+  }
+
+  public Payload getBody() {
+    return body;
+  }
+}

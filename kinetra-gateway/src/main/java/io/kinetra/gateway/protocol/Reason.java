@@ -1,0 +1,48 @@
+package io.kinetra.gateway.protocol;
+
+import io.kinetra.api.Refusal;
+import java.util.Locale;
+
+/**
+ * Why a client's request was certainly not handled: each {@link Refusal}, and the gateway's own.
+ */
+public enum Reason {
+  UNAVAILABLE(503, "no owner can be reached now; repeat the request"),
+  NOT_FOUND(404, "the actor does not exist"),
+  ALREADY_EXISTS(409, "the actor exists"),
+  OVERLOADED(503, "a queue is full; repeat the request later"),
+  TOO_LARGE(413, "the message exceeds actor.max_message_size"),
+  UNKNOWN_KIND(404, "the actor kind is unknown"),
+  MALFORMED(400, "the message cannot be encoded"),
+  START_FAILED(500, "the actor threw an exception while it started"),
+  UNAUTHENTICATED(401, "the token is missing or invalid"),
+  FORBIDDEN(403, "the token does not allow this"),
+  UNKNOWN_METHOD(404, "the method is unknown"),
+  RATE_LIMITED(429, "the requests are too frequent"),
+  INTERNAL_ERROR(500, "the application's route threw an exception; see the node's log");
+
+  private final int httpStatus;
+  private final String defaultMessage;
+
+  Reason(int httpStatus, String defaultMessage) {
+    this.httpStatus = httpStatus;
+    this.defaultMessage = defaultMessage;
+  }
+
+  /** Returns the reason that has the name of {@code refusal}. */
+  public static Reason of(Refusal refusal) {
+    return valueOf(refusal.name());
+  }
+
+  public int getHttpStatus() {
+    return httpStatus;
+  }
+
+  public String getDefaultMessage() {
+    return defaultMessage;
+  }
+
+  public String getWireName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,75 @@
+package io.kinetra.gateway.server;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.PrematureChannelClosureException;
+import java.io.IOException;
+
+/** What HTTP and WebSocket connections share: a deadline, back pressure and error handling. */
+abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
+  final GatewayContext gateway;
+  final Channel channel;
+  private long deadlineNanos;
+
+  Connection(Class<T> messageType, GatewayContext gateway, Channel channel) {
+    super(messageType);
+    this.gateway = gateway;
+    this.channel = channel;
+    deadlineNanos = System.nanoTime() + gateway.requestTimeoutNanos;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    gateway.connections.add(this);
+    gateway.metrics.connectionCount.set(gateway.connections.size());
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    gateway.connections.remove(this);
+    gateway.metrics.connectionCount.set(gateway.connections.size());
+  }
+
+  /** Only whole messages extend the deadline, so that a trickle of bytes holds no connection. */
+  final void setTimeout(long timeoutNanos) {
+    deadlineNanos = System.nanoTime() + timeoutNanos;
+  }
+
+  final long getRemainingNanos(long nowNanos) {
+    return deadlineNanos - nowNanos;
+  }
+
+  /** Runs about once a second. */
+  void checkDeadline(long nowNanos) {
+    if (getRemainingNanos(nowNanos) < 0) {
+      closeChannel();
+    }
+  }
+
+  /** Runs when the node stops being ready, and when the gateway closes. */
+  void handleNodeUnavailable() {}
+
+  final void closeChannel() {
+    var unused = channel.close();
+  }
+
+  /** A client that does not read its responses may send no further requests. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    boolean isCausedByClient =
+        failure instanceof IOException
+            || failure instanceof DecoderException
+            || failure instanceof PrematureChannelClosureException;
+    if (!isCausedByClient) {
+      gateway.failures.logFailure("A client connection failed", failure);
+    }
+    closeChannel();
+  }
+}

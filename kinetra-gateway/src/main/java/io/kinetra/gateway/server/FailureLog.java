@@ -1,0 +1,42 @@
+package io.kinetra.gateway.server;
+
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.gateway.protocol.Result;
+import io.kinetra.node.log.LogQueue;
+import io.kinetra.node.log.LogText;
+import io.kinetra.node.log.LogThrottle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs unexpected exceptions on the I/O thread at a bounded rate, and says what the client is told.
+ */
+final class FailureLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger("io.kinetra.gateway");
+
+  private final LogQueue queue = new LogQueue();
+  private final LogThrottle throttle = new LogThrottle(5);
+  private final long originNanos = System.nanoTime();
+
+  void logFailure(String context, Throwable failure) {
+    if (throttle.tryAdmit(System.nanoTime() - originNanos)) {
+      queue.submit(() -> LOGGER.error("{}:{}", context, LogText.formatStackTrace(failure)));
+    }
+  }
+
+  /** Converts an exception that was thrown before the request reached the data loop. */
+  Result.Refused toRefusal(RuntimeException failure) {
+    if (failure instanceof RefusedException refusal) {
+      return refusal.toResult();
+    }
+    logFailure("A request failed in the gateway", failure);
+    return new Result.Refused(Reason.INTERNAL_ERROR);
+  }
+
+  /** The actor has handled the request, so the client must not be told that it was refused. */
+  Result reportUnwritableReply(RuntimeException failure) {
+    logFailure("A reply cannot be written as JSON", failure);
+    return new Result.Unknown("the reply cannot be written as JSON; see the node's log");
+  }
+}

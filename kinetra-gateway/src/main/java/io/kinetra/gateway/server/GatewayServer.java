@@ -1,0 +1,196 @@
+package io.kinetra.gateway.server;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.gateway.Routes;
+import io.kinetra.gateway.auth.Authenticator;
+import io.kinetra.node.DaemonThreads;
+import io.kinetra.node.KinetraNode;
+import io.kinetra.node.NodeConfig;
+import io.kinetra.node.security.KeyFileWatcher;
+import io.kinetra.node.socket.HostPort;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts connections on one I/O thread; a machine with more cores runs more nodes. */
+public final class GatewayServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger("io.kinetra.gateway");
+  private static final int MAX_HEADER_SIZE = 16 << 10;
+  private static final int MAX_WRITES_PER_FLUSH = 256;
+  private static final long READINESS_CHECK_MILLIS = 50;
+  private static final long DEADLINE_CHECK_MILLIS = 1_000;
+
+  /** Connections past the limit that stay open just long enough to be told so. */
+  private static final int MAX_REFUSED_CONNECTION_COUNT = 256;
+
+  /** Small buffers keep old updates from queuing for a slow client, which should get the latest. */
+  private static final int SEND_BUFFER_SIZE = 64 << 10;
+
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(8 << 10, 32 << 10);
+
+  private final EventLoopGroup ioGroup;
+  private final ScheduledExecutorService workers =
+      Executors.newScheduledThreadPool(2, DaemonThreads.createFactory("gateway-worker"));
+  private final GatewayContext gateway;
+  private final HttpApi api;
+  private volatile @Nullable SslContext sslContext;
+
+  /** Binds {@code address} and starts to serve. */
+  public GatewayServer(
+      KinetraNode node,
+      Routes routes,
+      Config config,
+      long address,
+      @Nullable TlsFiles tlsFiles,
+      @Nullable KeyFileWatcher tokenKeys)
+      throws IOException {
+    sslContext = tlsFiles == null ? null : tlsFiles.loadContext();
+    ioGroup =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            DaemonThreads.createFactory("gateway"),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    gateway =
+        new GatewayContext(
+            node, routes, config, new Authenticator(tokenKeys), this::executeOnIoThread);
+    api = new HttpApi(gateway);
+    bindPort(address);
+    long reloadMillis = TimeUnit.NANOSECONDS.toMillis(config.get(NodeConfig.KEY_RELOAD_INTERVAL));
+    if (tokenKeys != null) {
+      scheduleTask(workers, tokenKeys::reload, reloadMillis);
+    }
+    if (tlsFiles != null) {
+      scheduleTask(workers, () -> reloadCertificate(tlsFiles), reloadMillis);
+    }
+    scheduleTask(ioGroup, this::checkReadiness, READINESS_CHECK_MILLIS);
+    scheduleTask(ioGroup, this::checkDeadlines, DEADLINE_CHECK_MILLIS);
+    LOGGER.info(
+        "The gateway listens on {}://{} {} tokens",
+        tlsFiles == null ? "http" : "https",
+        Addresses.format(address),
+        tokenKeys == null ? "without" : "and requires");
+  }
+
+  private void bindPort(long address) throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(ioGroup)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_SIZE)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(HostPort.toSocketAddress(address))
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot bind TCP " + Addresses.format(address) + ": " + binding.cause().getMessage());
+    }
+  }
+
+  private void acceptConnection(Channel channel) {
+    if (gateway.connections.size() >= gateway.maxConnectionCount + MAX_REFUSED_CONNECTION_COUNT) {
+      var unused = channel.close();
+      return;
+    }
+    SslContext tls = sslContext;
+    if (tls != null) {
+      // The workers do the handshakes' public-key operations, which take milliseconds.
+      channel.pipeline().addLast(tls.newHandler(channel.alloc(), workers));
+    }
+    HttpConnection connection = new HttpConnection(gateway, api, channel);
+    channel
+        .pipeline()
+        .addLast(
+            new FlushConsolidationHandler(
+                MAX_WRITES_PER_FLUSH, /* consolidateWhenNoReadInProgress= */ true),
+            new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_SIZE)),
+            connection.createAggregator(),
+            connection);
+  }
+
+  private void executeOnIoThread(Runnable task) {
+    try {
+      ioGroup.execute(task);
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("A result arrived after the gateway was closed");
+    }
+  }
+
+  private static void scheduleTask(
+      ScheduledExecutorService executor, Runnable task, long intervalMillis) {
+    var unused =
+        executor.scheduleWithFixedDelay(
+            task, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private void reloadCertificate(TlsFiles tlsFiles) {
+    try {
+      sslContext = tlsFiles.loadContext();
+    } catch (IOException e) {
+      LOGGER.warn("Keeping the previous certificate: {}", e.getMessage());
+    }
+  }
+
+  /** Sends WebSocket clients to another gateway when this node drains or loses its lease. */
+  private void checkReadiness() {
+    if (!gateway.node.isReady()) {
+      forEachConnection(Connection::handleNodeUnavailable);
+    }
+  }
+
+  private void checkDeadlines() {
+    long nowNanos = System.nanoTime();
+    forEachConnection(connection -> connection.checkDeadline(nowNanos));
+  }
+
+  private void forEachConnection(Consumer<Connection<?>> action) {
+    List.copyOf(gateway.connections).forEach(action);
+  }
+
+  private void shutDownIoThread() {
+    var unused = ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  /** Flushes the results that have arrived, then closes every connection and the port. */
+  public void close() {
+    executeOnIoThread(() -> forEachConnection(Connection::handleNodeUnavailable));
+    // The second round trip lets the consolidated flushes run before the channels are closed.
+    executeOnIoThread(() -> executeOnIoThread(this::shutDownIoThread));
+    ioGroup.terminationFuture().awaitUninterruptibly(2, TimeUnit.SECONDS);
+    workers.shutdownNow();
+  }
+}

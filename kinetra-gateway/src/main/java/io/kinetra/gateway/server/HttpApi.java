@@ -1,0 +1,249 @@
+package io.kinetra.gateway.server;
+
+import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.protocol.Payload;
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.gateway.protocol.Result;
+import io.kinetra.node.NodeStatus;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Maps HTTP paths to actors, administration, health, metrics and static files. */
+final class HttpApi {
+  private static final String ACTORS_PREFIX = "/v1/actors/";
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final AsciiString PLAYER_HEADER = AsciiString.cached("kinetra-player");
+  private static final AsciiString CONTENT_TYPE_OPTIONS =
+      AsciiString.cached("x-content-type-options");
+  private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+  private static final AsciiString ANY_ORIGIN = AsciiString.cached("*");
+
+  private final GatewayContext gateway;
+
+  HttpApi(GatewayContext gateway) {
+    this.gateway = gateway;
+  }
+
+  /**
+   * Either throws a {@link RefusedException} or calls {@code responder} once, on the I/O thread.
+   */
+  void handleRequest(
+      FullHttpRequest request, InetSocketAddress client, Consumer<FullHttpResponse> responder) {
+    int queryIndex = request.uri().indexOf('?');
+    String path = queryIndex < 0 ? request.uri() : request.uri().substring(0, queryIndex);
+    if (request.method().equals(HttpMethod.OPTIONS)) {
+      responder.accept(createPreflightResponse());
+    } else if (path.startsWith(ACTORS_PREFIX)) {
+      handleActorRequest(request, path, result -> responder.accept(createResponse(result)));
+    } else if (path.startsWith("/v1/") || path.equals("/metrics")) {
+      handleAdminRequest(request.method() + " " + path, authenticate(request), responder);
+    } else if (request.method().equals(HttpMethod.GET)
+        || request.method().equals(HttpMethod.HEAD)) {
+      gateway.addressLimiter.admitRequest(client.getHostString());
+      handlePublicRequest(path, responder);
+    } else {
+      throw new RefusedException(
+          Reason.UNKNOWN_METHOD, "this path accepts only GET; actors are below " + ACTORS_PREFIX);
+    }
+  }
+
+  private Caller authenticate(FullHttpRequest request) {
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    boolean isBearer =
+        authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    Caller caller =
+        gateway.authenticator.authenticate(
+            isBearer ? authorization.substring(BEARER_PREFIX.length()).strip() : "",
+            request.headers().get(PLAYER_HEADER, ""));
+    gateway.admitRequest(caller);
+    return caller;
+  }
+
+  private void handleActorRequest(FullHttpRequest request, String path, Consumer<Result> callback) {
+    Caller caller = authenticate(request);
+    String[] segments = path.substring(ACTORS_PREFIX.length()).split("/", -1);
+    HttpMethod method = request.method();
+    boolean isCall = segments.length == 3 && method.equals(HttpMethod.POST);
+    if (!isCall
+        && !(segments.length == 2
+            && (method.equals(HttpMethod.GET) || method.equals(HttpMethod.PUT)))) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "expected POST "
+              + ACTORS_PREFIX
+              + "KIND/NAME/METHOD, or GET or PUT "
+              + ACTORS_PREFIX
+              + "KIND/NAME");
+    }
+    Target<?, ?> target =
+        Target.authorize(gateway.routes, caller, segments[0] + "/" + decodeName(segments[1]));
+    if (isCall) {
+      byte[] body = ByteBufUtil.getBytes(request.content());
+      gateway.calls.ask(caller, target, segments[2], new Payload(body, 0, body.length), callback);
+    } else if (method.equals(HttpMethod.PUT)) {
+      gateway.calls.create(caller, target, callback);
+    } else {
+      gateway.calls.lookup(caller, target, callback);
+    }
+  }
+
+  /**
+   * Refuses what is not percent-encoded UTF-8, because a replacement character would merge names.
+   */
+  private static String decodeName(String segment) {
+    String name = "\uFFFD";
+    try {
+      if (segment.chars().allMatch(character -> character < 0x80)) {
+        name =
+            segment.indexOf('%') < 0 ? segment : URI.create("/" + segment).getPath().substring(1);
+      }
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(Reason.MALFORMED, "invalid actor name: " + e.getMessage());
+    }
+    if (name.indexOf('\uFFFD') >= 0) {
+      throw new RefusedException(Reason.MALFORMED, "the actor name must be percent-encoded UTF-8");
+    }
+    return name;
+  }
+
+  private void handleAdminRequest(
+      String requestLine, Caller caller, Consumer<FullHttpResponse> responder) {
+    if (caller.role() == Caller.Role.PLAYER
+        || (caller.role() == Caller.Role.MONITOR && !requestLine.startsWith("GET "))) {
+      throw new RefusedException(Reason.FORBIDDEN, "the token does not allow administration");
+    }
+    switch (requestLine) {
+      case "GET /metrics" ->
+          respondWithStatus(
+              responder,
+              status ->
+                  createResponse(
+                      200,
+                      GatewayMetrics.CONTENT_TYPE,
+                      gateway.metrics.scrape(status).getBytes(StandardCharsets.UTF_8)));
+      case "GET /v1/admin/status" ->
+          respondWithStatus(
+              responder,
+              status -> createResponse(200, HttpHeaderValues.APPLICATION_JSON, status.toJson()));
+      case "POST /v1/admin/init" -> startCommand(gateway.node::initialize, responder);
+      case "POST /v1/admin/recover" -> startCommand(gateway.node::recover, responder);
+      case "POST /v1/admin/drain" ->
+          startCommand(
+              () -> {
+                var unused = gateway.node.drain();
+              },
+              responder);
+      default ->
+          throw new RefusedException(
+              Reason.UNKNOWN_METHOD,
+              "expected GET /metrics, GET /v1/admin/status, or POST /v1/admin/init, recover or drain");
+    }
+  }
+
+  private void startCommand(Runnable command, Consumer<FullHttpResponse> responder) {
+    try {
+      command.run();
+    } catch (IllegalStateException e) {
+      throw new RefusedException(Reason.UNAVAILABLE, String.valueOf(e.getMessage()));
+    }
+    responder.accept(createResponse(Result.DONE).setStatus(HttpResponseStatus.ACCEPTED));
+  }
+
+  private void handlePublicRequest(String path, Consumer<FullHttpResponse> responder) {
+    switch (path) {
+      case "/health/ready" -> responder.accept(createHealthResponse(gateway.node.isReady()));
+      case "/health/live" -> responder.accept(createHealthResponse(gateway.node.isLive()));
+      default -> {
+        StaticFiles.File file = gateway.staticFiles.getFile(path);
+        FullHttpResponse response = createResponse(200, file.getContentType(), file.getContent());
+        response.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
+        responder.accept(response);
+      }
+    }
+  }
+
+  private static FullHttpResponse createHealthResponse(boolean isHealthy) {
+    return createResponse(
+        isHealthy ? 200 : 503,
+        HttpHeaderValues.TEXT_PLAIN,
+        (isHealthy ? "ok\n" : "unavailable\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Formats the status off the I/O thread, because it may list thousands of members. */
+  private void respondWithStatus(
+      Consumer<FullHttpResponse> responder, Function<NodeStatus, FullHttpResponse> formatter) {
+    var unused =
+        gateway
+            .node
+            .requestStatus()
+            .thenApplyAsync(formatter)
+            .whenCompleteAsync(
+                (response, failure) ->
+                    responder.accept(
+                        response != null
+                            ? response
+                            : createResponse(
+                                new Result.Refused(
+                                    Reason.UNAVAILABLE, "the node reports no status: " + failure))),
+                gateway.ioThread);
+  }
+
+  private static FullHttpResponse createPreflightResponse() {
+    FullHttpResponse response = createResponse(200, HttpHeaderValues.TEXT_PLAIN, new byte[0]);
+    response
+        .headers()
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT")
+        .set(
+            HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+            "authorization, content-type, " + PLAYER_HEADER)
+        .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 3_600);
+    return response;
+  }
+
+  FullHttpResponse createResponse(Result result) {
+    FullHttpResponse response =
+        gateway.encodeResult(
+            result,
+            value ->
+                createResponse(
+                    value.getHttpStatus(),
+                    HttpHeaderValues.APPLICATION_JSON,
+                    gateway.writer.writeResult(value)));
+    switch (response.status().code()) {
+      case 401 -> response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+      case 429, 503 -> response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+      default -> {}
+    }
+    return response;
+  }
+
+  /** Any origin may read a response, because no browser adds a token by itself. */
+  private static FullHttpResponse createResponse(
+      int status, CharSequence contentType, byte[] body) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, ANY_ORIGIN)
+        .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+    return response;
+  }
+}

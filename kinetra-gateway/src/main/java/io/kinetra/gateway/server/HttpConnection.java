@@ -1,0 +1,178 @@
+package io.kinetra.gateway.server;
+
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.gateway.protocol.Result;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * One client's HTTP connection. It answers pipelined requests in order, and upgrades to WebSocket.
+ */
+final class HttpConnection extends Connection<FullHttpRequest> {
+  private static final String WEB_SOCKET_PATH = "/v1/websocket";
+  private static final int MAX_PIPELINED_REQUEST_COUNT = 32;
+
+  private final HttpApi api;
+  private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
+  private final Queue<FullHttpRequest> retainedRequests = new ArrayDeque<>();
+  private final boolean isOverLimit;
+  private boolean isBusy;
+  private boolean isClosing;
+
+  HttpConnection(GatewayContext gateway, HttpApi api, Channel channel) {
+    super(FullHttpRequest.class, gateway, channel);
+    this.api = api;
+    isOverLimit = gateway.connections.size() >= gateway.maxConnectionCount;
+  }
+
+  /** Returns the handler that precedes this one, and answers an oversized body in JSON. */
+  HttpObjectAggregator createAggregator() {
+    return new HttpObjectAggregator(gateway.maxRequestSize, /* closeOnExpectationFailed= */ true) {
+      @Override
+      protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage message) {
+        // The aggregator discards the body. Closing now would reset the connection before the
+        // client has read the response.
+        Result refusal =
+            new Result.Refused(
+                Reason.TOO_LARGE, "the limit is " + gateway.maxRequestSize + " bytes per request");
+        queueRequest(
+            () -> {
+              FullHttpResponse response = api.createResponse(refusal);
+              HttpUtil.setKeepAlive(response, false);
+              var unused = channel.writeAndFlush(response);
+              isClosing = true;
+              setTimeout(gateway.requestTimeoutNanos);
+            });
+      }
+    };
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    if (!isClosing) {
+      retainedRequests.add(request.retain());
+      queueRequest(this::handleNextRequest);
+    }
+  }
+
+  private void queueRequest(Runnable handler) {
+    if (waitingRequests.size() >= MAX_PIPELINED_REQUEST_COUNT) {
+      isClosing = true;
+      closeChannel();
+    } else {
+      waitingRequests.add(handler);
+      runWaitingRequests();
+    }
+  }
+
+  private void runWaitingRequests() {
+    while (!isBusy && !isClosing && !waitingRequests.isEmpty()) {
+      waitingRequests.remove().run();
+    }
+  }
+
+  private void handleNextRequest() {
+    FullHttpRequest request = retainedRequests.remove();
+    boolean isKeptAlive =
+        HttpUtil.isKeepAlive(request) && request.decoderResult().isSuccess() && !isOverLimit;
+    boolean needsKeepAliveHeader = !request.protocolVersion().isKeepAliveDefault();
+    isBusy = true;
+    setTimeout(gateway.idleTimeoutNanos);
+    try {
+      checkRequest(request);
+      if (request.uri().equals(WEB_SOCKET_PATH)) {
+        upgradeToWebSocket(request);
+      } else {
+        api.handleRequest(
+            request,
+            (InetSocketAddress) channel.remoteAddress(),
+            response -> sendResponse(response, isKeptAlive, needsKeepAliveHeader));
+      }
+    } catch (RuntimeException e) {
+      Result.Refused refusal = gateway.failures.toRefusal(e);
+      sendResponse(
+          api.createResponse(refusal),
+          isKeptAlive && refusal.reason() != Reason.UNAUTHENTICATED,
+          needsKeepAliveHeader);
+    } finally {
+      request.release();
+    }
+  }
+
+  private void checkRequest(FullHttpRequest request) {
+    if (request.decoderResult().isFailure()) {
+      Throwable cause = request.decoderResult().cause();
+      throw new RefusedException(
+          cause instanceof TooLongFrameException ? Reason.TOO_LARGE : Reason.MALFORMED,
+          "invalid HTTP request: " + cause.getMessage());
+    }
+    if (isOverLimit) {
+      throw new RefusedException(
+          Reason.OVERLOADED, "the limit is " + gateway.maxConnectionCount + " connections");
+    }
+    gateway.authenticator.checkAuthority(request.headers().get(HttpHeaderNames.HOST));
+    gateway.authenticator.checkAuthority(request.headers().get(HttpHeaderNames.ORIGIN));
+  }
+
+  private void upgradeToWebSocket(FullHttpRequest request) {
+    WebSocketDecoderConfig config =
+        WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(gateway.maxRequestSize)
+            .closeOnProtocolViolation(false)
+            .build();
+    try {
+      var unused =
+          new WebSocketServerHandshaker13(WEB_SOCKET_PATH, null, config)
+              .handshake(channel, request);
+    } catch (WebSocketHandshakeException e) {
+      throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new WebSocketFrameAggregator(gateway.maxRequestSize),
+            new WebSocketConnection(gateway, channel))
+        .remove(this);
+  }
+
+  private void sendResponse(
+      FullHttpResponse response, boolean isKeptAlive, boolean needsKeepAliveHeader) {
+    if (isKeptAlive) {
+      if (needsKeepAliveHeader) {
+        response.headers().set(HttpHeaderNames.CONNECTION, "keep-alive");
+      }
+      var unused = channel.writeAndFlush(response, channel.voidPromise());
+      isBusy = false;
+      runWaitingRequests();
+    } else {
+      isClosing = true;
+      HttpUtil.setKeepAlive(response, false);
+      channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    super.handlerRemoved(context);
+    isClosing = true;
+    while (!retainedRequests.isEmpty()) {
+      retainedRequests.remove().release();
+    }
+  }
+}
