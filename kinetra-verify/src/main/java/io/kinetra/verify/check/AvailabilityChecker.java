@@ -20,9 +20,10 @@ final class AvailabilityChecker {
   private static final long DEMAND_NANOS = 3 * Limits.SECOND;
 
   /**
-   * After this time since an eviction, a new failure of the evicted host's names has a new cause.
+   * From this long after an eviction, a later fault is the cause of new failures of the host's
+   * names.
    */
-  private static final long AFTERMATH_NANOS = 10 * Limits.SECOND;
+  private static final long AFTERMATH_NANOS = 5 * Limits.SECOND;
 
   /**
    * A failure that violates {@code invariant} unless the cluster was overloaded from {@code
@@ -127,10 +128,7 @@ final class AvailabilityChecker {
     boolean isReplacement =
         newest != null && newest.state == ActorEvent.STARTED && newest.stateNanos > startNanos;
     Activation owner = newest != null && isReplacement ? newest.previous : newest;
-    if (owner != null
-        && !owner.hasEnded()
-        && startNanos - AFTERMATH_NANOS
-            < views.getRemovalNanos(owner.getHost(), owner.generation)) {
+    if (owner != null && !owner.hasEnded() && !isRecovered(owner, startNanos)) {
       if (owner.process.getEndNanos() <= startNanos) {
         return owner.process.getEndNanos();
       }
@@ -142,6 +140,12 @@ final class AvailabilityChecker {
     return context.getMeasurement().hasStarted(disturbanceNanos) && !truth.isSettled(startNanos)
         ? disturbanceNanos
         : Limits.NEVER;
+  }
+
+  private boolean isRecovered(Activation owner, long timeNanos) {
+    long removalNanos = views.getRemovalNanos(owner.getHost(), owner.generation);
+    return timeNanos - AFTERMATH_NANOS >= removalNanos
+        && (truth.findLastDisturbance(timeNanos) > removalNanos || truth.isSettled(timeNanos));
   }
 
   private void checkRoutable(NameEvent.Call call, Outage outage, @Nullable Activation owner) {

@@ -1,6 +1,5 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.core.event.MemberStatus;
 import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RunManifest;
@@ -50,9 +49,11 @@ final class ClusterStage {
       apply(event);
     }
     advance(endNanos);
+    falseDeaths.closeRemovals(endNanos);
   }
 
   void finish(long endNanos) {
+    falseDeaths.closeRemovals(Limits.NEVER);
     for (int node = 0; node < nodeCount; node++) {
       detection.onObserverEnd(endNanos, node);
     }
@@ -104,6 +105,7 @@ final class ClusterStage {
       if (views.install(nowNanos, node, view.change())) {
         truth.invalidate();
       }
+      views.drainRemovals(falseDeaths::onRemoval);
     } else if (event instanceof ClusterEvent.Suspension suspension) {
       convergence.onSuspension(node, suspension.hasSuspended());
     } else if (event instanceof ClusterEvent.LateRequest late) {
@@ -142,9 +144,7 @@ final class ClusterStage {
     }
     tables.apply(observer, change);
     detection.onTableChange(nowNanos, observer, change.member());
-    if (change.status() == MemberStatus.DEAD) {
-      falseDeaths.onDead(nowNanos, observer, change);
-    }
+    falseDeaths.onMember(nowNanos, observer, change);
   }
 
   private void applyProcess(long nowNanos, int node, ProcessEvent event) {

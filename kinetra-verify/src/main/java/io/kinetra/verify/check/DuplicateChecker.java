@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.report.Overlap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +14,13 @@ final class DuplicateChecker {
    * Two activations of one name, in the order in which they began to run. Activations are equal
    * only to themselves.
    */
-  private record Overlap(Activation older, Activation newer) {}
+  private record Pair(Activation older, Activation newer) {}
 
   private final GroundTruth truth;
   private final Violations violations;
-  private final Long2ObjectLinkedOpenHashMap<List<Overlap>> openOverlaps =
+  private final Long2ObjectLinkedOpenHashMap<List<Pair>> openOverlaps =
       new Long2ObjectLinkedOpenHashMap<>();
+  private final List<Overlap> firstOverlaps = new ArrayList<>();
   private long overlapCount;
   private long convergenceNanos;
   private long nextCheckNanos = Limits.LONG_AGO;
@@ -29,14 +31,16 @@ final class DuplicateChecker {
   }
 
   /** Notes that two activations run at once; returns false if that is known already. */
-  boolean addOverlap(Activation activation, Activation other) {
-    Overlap overlap = new Overlap(other, activation);
-    List<Overlap> overlaps =
+  boolean addOverlap(long timeNanos, Activation activation, Activation other) {
+    Pair overlap = new Pair(other, activation);
+    List<Pair> overlaps =
         openOverlaps.computeIfAbsent(activation.nameId, unused -> new ArrayList<>(1));
-    if (overlaps.contains(overlap) || overlaps.contains(new Overlap(activation, other))) {
+    if (overlaps.contains(overlap) || overlaps.contains(new Pair(activation, other))) {
       return false;
     }
-    overlapCount++;
+    if (overlapCount++ < Violations.MAX_LISTED_COUNT) {
+      firstOverlaps.add(new Overlap(timeNanos, activation.getName(), activation.getHost()));
+    }
     return overlaps.add(overlap);
   }
 
@@ -57,6 +61,10 @@ final class DuplicateChecker {
     }
   }
 
+  List<Overlap> getFirstOverlaps() {
+    return firstOverlaps;
+  }
+
   long getOverlapCount() {
     return overlapCount;
   }
@@ -66,7 +74,7 @@ final class DuplicateChecker {
     return convergenceNanos;
   }
 
-  private boolean isClosed(Overlap overlap, long nowNanos) {
+  private boolean isClosed(Pair overlap, long nowNanos) {
     long endNanos =
         Math.min(getEndNanos(overlap.older(), nowNanos), getEndNanos(overlap.newer(), nowNanos));
     long lastNanos = Math.min(nowNanos, endNanos) - 1;

@@ -1,8 +1,9 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
 import io.kinetra.verify.trace.Records;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,14 +20,18 @@ final class FalseDeathChecker {
   /** Covers a proposal that was accepted during a fault and can only be decided after it. */
   private static final long EVICTION_WINDOW_NANOS = 10 * Limits.SECOND;
 
+  /** A removal that may yet turn out to be a graceful stop. */
+  private record OpenRemoval(ViewHistory.Removal removal, boolean wasHealthy) {}
+
   private final GroundTruth truth;
   private final ProcessTable processes;
   private final ViewHistory views;
   private final Violations violations;
   private final long evictionWindowNanos;
-  private final LongOpenHashSet evictedGenerations = new LongOpenHashSet();
+  private final ArrayDeque<OpenRemoval> openRemovals = new ArrayDeque<>();
   private final Set<List<Integer>> falselyDeadIncarnations = new HashSet<>();
 
+  private long evictionCount;
   private long healthyEvictionCount;
 
   FalseDeathChecker(
@@ -43,21 +48,56 @@ final class FalseDeathChecker {
     evictionWindowNanos = isExclusive ? EVICTION_WINDOW_NANOS : Limits.CONVERGENCE_NANOS;
   }
 
-  void onDead(long nowNanos, int observer, Records.MemberChange change) {
+  void onMember(long nowNanos, int observer, Records.MemberChange change) {
     int member = change.member();
-    long removalNanos = views.getRemovalNanos(member, change.generation());
-    if (change.cause() == MemberCause.VIEW) {
-      if (observer != member
-          && evictedGenerations.add(ViewHistory.toKey(member, change.generation()))) {
-        checkEviction(Math.min(nowNanos, removalNanos), observer, change);
-      }
-    } else if (observer != member && nowNanos < removalNanos) {
+    if (change.status() == MemberStatus.LEFT) {
+      openRemovals.removeIf(
+          open ->
+              open.removal().node() == member
+                  && open.removal().generation() == change.generation());
+    } else if (change.status() == MemberStatus.DEAD
+        && change.cause() != MemberCause.VIEW
+        && observer != member
+        && nowNanos < views.getRemovalNanos(member, change.generation())) {
       checkVerdict(nowNanos, observer, change);
     }
   }
 
+  void onRemoval(ViewHistory.Removal removal) {
+    boolean wasHealthy =
+        processes.getGeneration(removal.node()) == removal.generation()
+            && truth.holdsThroughout(
+                removal.timeNanos() - evictionWindowNanos,
+                removal.timeNanos() - 1,
+                situation -> situation.healthy().get(removal.node()));
+    openRemovals.add(new OpenRemoval(removal, wasHealthy));
+  }
+
+  /** Counts as evictions the removals that no table has reported as a graceful stop in time. */
+  void closeRemovals(long nowNanos) {
+    while (!openRemovals.isEmpty()
+        && openRemovals.getFirst().removal().timeNanos() < nowNanos - Limits.SECOND) {
+      OpenRemoval open = openRemovals.removeFirst();
+      ViewHistory.Removal removal = open.removal();
+      evictionCount++;
+      if (open.wasHealthy()) {
+        healthyEvictionCount++;
+        falselyDeadIncarnations.add(List.of(removal.node(), removal.generation()));
+        violations.add(
+            "S2",
+            removal.timeNanos(),
+            removal.node(),
+            "node=%d generation=%d was evicted by view number=%d although it had been healthy for %d s",
+            removal.node(),
+            removal.generation(),
+            removal.viewNumber(),
+            evictionWindowNanos / Limits.SECOND);
+      }
+    }
+  }
+
   long getEvictionCount() {
-    return evictedGenerations.size();
+    return evictionCount;
   }
 
   long getHealthyEvictionCount() {
@@ -67,27 +107,6 @@ final class FalseDeathChecker {
   /** Returns the number of incarnations that were falsely marked dead or evicted. */
   long getFalseDeathCount() {
     return falselyDeadIncarnations.size();
-  }
-
-  private void checkEviction(long timeNanos, int observer, Records.MemberChange change) {
-    int member = change.member();
-    if (isOwnGeneration(change)
-        && truth.holdsThroughout(
-            timeNanos - evictionWindowNanos,
-            timeNanos - 1,
-            situation -> situation.healthy().get(member))) {
-      healthyEvictionCount++;
-      addIncarnation(change);
-      violations.add(
-          "S2",
-          timeNanos,
-          member,
-          "node=%d generation=%d was evicted (first seen by node=%d) although it had been healthy for %d s",
-          member,
-          change.generation(),
-          observer,
-          evictionWindowNanos / Limits.SECOND);
-    }
   }
 
   private void checkVerdict(long nowNanos, int observer, Records.MemberChange change) {

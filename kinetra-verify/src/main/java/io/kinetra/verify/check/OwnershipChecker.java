@@ -94,7 +94,7 @@ final class OwnershipChecker {
     Activation activation = transition.activation();
     String action = Records.formatConstant(transition.event());
     if (other.isRunning(nowNanos)) {
-      if (duplicates.addOverlap(activation, other) && isExclusive) {
+      if (duplicates.addOverlap(transition.timeNanos(), activation, other) && isExclusive) {
         report(
             "S1",
             transition.timeNanos(),

@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.report.Overlap;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.trace.NodeRanges;
@@ -78,6 +79,7 @@ final class ReportBuilder {
                 findMax(stage -> stage.getDuplicates().getConvergenceNanos()))),
         cluster.getFalseDeaths().getFalseDeathCount(),
         sum(stage -> stage.getDuplicates().getOverlapCount()),
+        listOverlaps(),
         traffic.summarizeRefusals(),
         traffic.summarizeLookups(),
         summarizeMembership(durationSeconds),
@@ -109,6 +111,14 @@ final class ReportBuilder {
         countTransitions(ActorEvent.RESUMED),
         countTransitions(ActorEvent.LOST) - lostUntakenCount,
         lostUntakenCount);
+  }
+
+  private List<Overlap> listOverlaps() {
+    return nameStages.stream()
+        .flatMap(stage -> stage.getDuplicates().getFirstOverlaps().stream())
+        .sorted(Comparator.comparingLong(Overlap::timeNanos).thenComparing(Overlap::name))
+        .limit(Violations.MAX_LISTED_COUNT)
+        .toList();
   }
 
   private List<String> listWarnings() {

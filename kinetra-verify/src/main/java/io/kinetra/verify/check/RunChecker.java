@@ -1,6 +1,9 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.config.BadInputException;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.verify.history.IndexBuilder;
+import io.kinetra.verify.history.TraceIndex;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.RunManifest;
@@ -9,8 +12,11 @@ import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.verify.trace.TraceReader;
 import io.kinetra.verify.trace.TraceWriter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the stored trace of a finished run, from one directory or from one for each machine. */
 public final class RunChecker {
@@ -23,24 +29,77 @@ public final class RunChecker {
   private final HistoryChecker checker;
   private final BatchedStreams streams;
 
-  private RunChecker(Trace trace, TaskPool pool) {
+  private final @Nullable IndexBuilder index;
+  private final TaskPool pool;
+
+  private RunChecker(Trace trace, TaskPool pool, @Nullable IndexBuilder index) {
     this.trace = trace;
+    this.pool = pool;
+    this.index = index;
     long clockErrorNanos =
         trace.getManifests().stream().mapToLong(RunManifest::clockErrorNanos).max().orElse(0);
     manifest = trace.getManifest().withHost(0, 0, clockErrorNanos);
     partitionCount = Math.min(MAX_PARTITION_COUNT, manifest.nodeCount());
     checker = new HistoryChecker(manifest, partitionCount, pool);
-    streams = new BatchedStreams(partitionCount, pool, checker::process);
+    streams = new BatchedStreams(partitionCount, pool, this::processBatch);
   }
 
-  /** Returns the report; throws {@link BadInputException} unless the paths hold one run. */
+  /**
+   * Returns the report; throws {@link BadInputException} unless the paths hold one run. It also
+   * writes the viewer's index to the first machine's directory, if that lacks one and is writable.
+   */
   public static Report check(List<Path> directories) throws IOException {
-    try (TaskPool pool = new TaskPool(Runtime.getRuntime().availableProcessors())) {
-      return new RunChecker(Trace.open(directories), pool).run(pool);
+    Trace trace = Trace.open(directories);
+    Path indexPath = trace.getDirectories().get(0).getHistoryPath();
+    return check(
+        trace,
+        isWritable(trace) && TraceIndex.tryOpen(trace, indexPath) == null ? indexPath : null);
+  }
+
+  /** Opens the index of a run. If there is none, it calls {@code onBuild} and builds one. */
+  public static TraceIndex openIndex(List<Path> directories, Runnable onBuild) throws IOException {
+    Trace trace = Trace.open(directories);
+    Path indexPath = trace.getDirectories().get(0).getHistoryPath();
+    TraceIndex index = TraceIndex.tryOpen(trace, indexPath);
+    if (index != null) {
+      return index;
+    }
+    onBuild.run();
+    if (!isWritable(trace)) {
+      indexPath = Files.createTempFile("kinetra-", ".index");
+      indexPath.toFile().deleteOnExit();
+    }
+    check(trace, indexPath);
+    return Objects.requireNonNull(TraceIndex.tryOpen(trace, indexPath));
+  }
+
+  private static boolean isWritable(Trace trace) {
+    return Files.isWritable(trace.getDirectories().get(0).path());
+  }
+
+  private static Report check(Trace trace, @Nullable Path indexPath) throws IOException {
+    try (IndexBuilder index =
+            indexPath == null
+                ? null
+                : new IndexBuilder(indexPath, trace.getManifest().nodeCount());
+        TaskPool pool = new TaskPool(Runtime.getRuntime().availableProcessors())) {
+      return new RunChecker(trace, pool, index).run();
+    } catch (MalformedMessageException e) {
+      throw new BadInputException("the trace has a damaged record: " + e.getMessage());
     }
   }
 
-  private Report run(TaskPool pool) {
+  private void processBatch(List<TraceWriter.Chunk> chunks, long endNanos, boolean isFinal) {
+    pool.runAll(
+        () -> checker.process(chunks, endNanos, isFinal),
+        () -> {
+          if (index != null) {
+            index.add(chunks, false);
+          }
+        });
+  }
+
+  private Report run() throws IOException {
     GapInference gaps = new GapInference(trace, this::getWriter);
     TraceReader reader = trace.read();
     long nowNanos = 0;
@@ -51,10 +110,17 @@ public final class RunChecker {
       nowNanos = event.getTimeNanos();
       gaps.inspect(event, reader.getHostPosition());
       getWriter(event.getNode()).copy(event);
+      if (index != null) {
+        index.noteSource(reader.getSourceIndex(), event.getNode());
+      }
     }
     streams.submit(nowNanos + 1, true);
     pool.drain();
-    return checker.summarize().build(nowNanos + 1, reader.formatDigest(), sumUsage());
+    Report report = checker.summarize().build(nowNanos + 1, reader.formatDigest(), sumUsage());
+    if (index != null) {
+      index.finish(report, trace.computeLength(), nowNanos + 1);
+    }
+    return report;
   }
 
   private TraceWriter getWriter(int node) {

@@ -43,6 +43,11 @@ final class TaskPool implements AutoCloseable {
     (workers == null ? indexes : indexes.parallel()).forEach(task);
   }
 
+  /** From within a batch, runs independent tasks. */
+  void runAll(Runnable... tasks) {
+    run(tasks.length, index -> tasks[index].run());
+  }
+
   @Override
   public void close() {
     latestBatch.exceptionally(failure -> null).join();

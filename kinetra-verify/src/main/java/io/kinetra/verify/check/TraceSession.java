@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.history.IndexBuilder;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.trace.BlockFileWriter;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,9 @@ public final class TraceSession implements AutoCloseable {
   private final TraceDigest digest;
   private final List<BlockFileWriter> files = new ArrayList<>();
   private final long wallStartNanos = System.nanoTime();
+  private final @Nullable IndexBuilder index;
   private long completedNanos;
+  private long traceLength;
 
   /**
    * Starts a session.
@@ -48,6 +50,10 @@ public final class TraceSession implements AutoCloseable {
       String streamName = i == 0 ? "faults" : String.format(Locale.ROOT, "partition-%04d", i - 1);
       files.add(new BlockFileWriter(directory, streamName));
     }
+    index =
+        directory == null
+            ? null
+            : new IndexBuilder(directory.getHistoryPath(), manifest.nodeCount());
     pool = new TaskPool(threadCount);
     streams = new BatchedStreams(partitionCount, pool, this::processBatch);
     checker = new HistoryChecker(manifest, partitionCount, pool);
@@ -82,33 +88,43 @@ public final class TraceSession implements AutoCloseable {
   public Report finish(long endNanos, double cpuSeconds) throws IOException {
     streams.submit(endNanos, true);
     pool.drain();
-    close();
-    RunManifest finished =
-        manifest.withUsage(Limits.toSeconds(System.nanoTime() - wallStartNanos), cpuSeconds);
-    if (directory != null) {
-      directory.writeManifest(finished);
+    closeFiles();
+    double wallSeconds = Limits.toSeconds(System.nanoTime() - wallStartNanos);
+    Report report =
+        checker
+            .summarize()
+            .build(endNanos, digest.format(), new RunManifest.Usage(wallSeconds, cpuSeconds));
+    if (directory != null && index != null) {
+      index.finish(report, traceLength, endNanos);
+      directory.writeManifest(manifest.withUsage(wallSeconds, cpuSeconds));
     }
-    return checker
-        .summarize()
-        .build(endNanos, digest.format(), Objects.requireNonNull(finished.usage()));
+    close();
+    return report;
   }
 
   @Override
   public void close() throws IOException {
     pool.close();
+    closeFiles();
+    if (index != null) {
+      index.close();
+    }
+  }
+
+  private void closeFiles() throws IOException {
     while (!files.isEmpty()) {
       files.remove(files.size() - 1).close();
     }
   }
 
   private void processBatch(List<TraceWriter.Chunk> chunks, long endNanos, boolean isFinal) {
-    pool.run(
-        2,
-        task -> {
-          if (task == 0) {
-            checker.process(chunks, endNanos, isFinal);
-          } else {
-            pool.run(chunks.size(), index -> store(index, chunks.get(index)));
+    traceLength += chunks.stream().mapToLong(chunk -> chunk.bytes().getLength()).sum();
+    pool.runAll(
+        () -> checker.process(chunks, endNanos, isFinal),
+        () -> pool.run(chunks.size(), streamIndex -> store(streamIndex, chunks.get(streamIndex))),
+        () -> {
+          if (index != null) {
+            index.add(chunks, true);
           }
         });
   }

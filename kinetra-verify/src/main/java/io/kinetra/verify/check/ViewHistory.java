@@ -6,10 +6,16 @@ import io.kinetra.verify.trace.RunManifest;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The members of the views that any node has installed, and when each generation was removed. */
 final class ViewHistory {
+  /** The first view without a generation. */
+  record Removal(long timeNanos, int node, int generation, int viewNumber) {}
+
   private record Entry(int number, int[] generations) {}
 
   private final Violations violations;
@@ -17,6 +23,7 @@ final class ViewHistory {
   private final Long2ObjectOpenHashMap<Entry> viewsById = new Long2ObjectOpenHashMap<>();
   private final Int2LongOpenHashMap idsByNumber = new Int2LongOpenHashMap();
   private final Long2LongOpenHashMap removalTimes = new Long2LongOpenHashMap();
+  private final List<Removal> newRemovals = new ArrayList<>();
   private Entry latest;
 
   ViewHistory(RunManifest manifest, Violations violations) {
@@ -75,6 +82,12 @@ final class ViewHistory {
     return removalTimes.get(toKey(node, generation));
   }
 
+  /** Passes the removals since the last call to {@code consumer}. */
+  void drainRemovals(Consumer<Removal> consumer) {
+    newRemovals.forEach(consumer);
+    newRemovals.clear();
+  }
+
   int getViewCount() {
     return viewsById.size();
   }
@@ -102,8 +115,11 @@ final class ViewHistory {
         after.number() > before.number() && node < before.generations().length;
         node++) {
       int generation = before.generations()[node];
-      if (generation != 0 && generation != after.generations()[node]) {
-        removalTimes.putIfAbsent(toKey(node, generation), nowNanos);
+      if (generation != 0
+          && generation != after.generations()[node]
+          && getRemovalNanos(node, generation) == Limits.NEVER) {
+        removalTimes.put(toKey(node, generation), nowNanos);
+        newRemovals.add(new Removal(nowNanos, node, generation, after.number()));
       }
     }
   }

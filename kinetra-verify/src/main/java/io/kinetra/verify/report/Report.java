@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param violations the earliest violations of each invariant, in time order
  * @param violationCount the number of violations, listed or not
+ * @param firstOverlaps the earliest overlaps, which violate S1 only under the exclusive policy
  * @param warnings the limits of this check, such as missing events
  */
 public record Report(
@@ -36,6 +37,7 @@ public record Report(
     @JsonProperty("convergence_max_s") double convergenceMaxSeconds,
     long falseDeathCount,
     long overlapCount,
+    List<Overlap> firstOverlaps,
     Map<String, Long> refusals,
     Lookups lookups,
     Membership membership,

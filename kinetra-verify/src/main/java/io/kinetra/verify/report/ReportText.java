@@ -91,6 +91,14 @@ public final class ReportText {
   }
 
   private void addVerdict(Report report) {
+    if (!report.firstOverlaps().isEmpty()) {
+      Overlap first = report.firstOverlaps().get(0);
+      addRow(
+          "overlap",
+          "the first began at %.6f s, for name=%s",
+          first.timeNanos() / 1e9,
+          first.name());
+    }
     for (String warning : report.warnings()) {
       addRow("warning", "%s", warning);
     }

@@ -100,7 +100,7 @@ public record RunDirectory(Path path) {
 
   /** Returns the file of the derived index that the viewer and {@code trace explain} read. */
   public Path getHistoryPath() {
-    return getTracePath().resolve("history.index");
+    return path.resolve("history.index");
   }
 
   Path getStreamPath(String streamName) {

@@ -1,12 +1,9 @@
 package io.kinetra.verify.trace;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.kinetra.config.BadInputException;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,12 +67,11 @@ final class StreamFile {
   byte[] readBlock(Block block) throws IOException {
     if (block.compressedLength() == 0) {
       try (FileChannel file = FileChannel.open(tailPath)) {
-        return read(file, block.offset(), block.length()).array();
+        return FileRanges.read(file, block.offset(), block.length()).array();
       }
     }
     try (FileChannel file = FileChannel.open(path)) {
-      return Zstd.decompress(
-          read(file, block.offset(), block.compressedLength()).array(), block.length());
+      return FileRanges.decompress(file, block.offset(), block.compressedLength(), block.length());
     } catch (ZstdException e) {
       throw new BadInputException(
           path + ": the block at offset=" + block.offset() + " is damaged: " + e.getMessage());
@@ -87,14 +83,14 @@ final class StreamFile {
     if (size < BlockFileWriter.FILE_HEADER_LENGTH) {
       return;
     }
-    ByteBuffer header = read(file, 0, BlockFileWriter.FILE_HEADER_LENGTH);
+    ByteBuffer header = FileRanges.read(file, 0, BlockFileWriter.FILE_HEADER_LENGTH);
     if (header.getInt() != BlockFileWriter.MAGIC || header.getInt() != RunManifest.FORMAT_VERSION) {
       throw new BadInputException(
           path + " is not a trace stream of format version " + RunManifest.FORMAT_VERSION);
     }
     long offset = BlockFileWriter.FILE_HEADER_LENGTH;
     while (offset + BlockFileWriter.BLOCK_HEADER_LENGTH <= size) {
-      header = read(file, offset, BlockFileWriter.BLOCK_HEADER_LENGTH);
+      header = FileRanges.read(file, offset, BlockFileWriter.BLOCK_HEADER_LENGTH);
       offset += BlockFileWriter.BLOCK_HEADER_LENGTH;
       Block block =
           new Block(offset, header.getInt(), header.getInt(), header.getLong(), header.getLong());
@@ -119,7 +115,7 @@ final class StreamFile {
     for (long offset = 0;
         offset + DurableStream.SEGMENT_LENGTH <= file.size();
         offset += DurableStream.SEGMENT_LENGTH) {
-      ByteBuffer header = read(file, offset, DurableStream.SEGMENT_HEADER_LENGTH);
+      ByteBuffer header = FileRanges.read(file, offset, DurableStream.SEGMENT_HEADER_LENGTH);
       long ordinal = header.getLong();
       long baseNanos = header.getLong();
       int length = header.getInt();
@@ -139,15 +135,5 @@ final class StreamFile {
       blocks.add(next);
       next = segmentsByOrdinal.get((long) blocks.size());
     }
-  }
-
-  private static ByteBuffer read(FileChannel file, long offset, int length) throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-    while (buffer.hasRemaining()) {
-      if (file.read(buffer, offset + buffer.position()) < 0) {
-        throw new EOFException("a trace file shrank below offset=" + offset + " while it was read");
-      }
-    }
-    return buffer.flip();
   }
 }

@@ -5,14 +5,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** The stored streams of one run, from one directory or from one per machine. It is immutable. */
 public final class Trace {
   /** A stream, and the index of its directory's manifest. */
   record Source(StreamFile file, int hostPosition, long clockOffsetNanos) {}
+
+  private record Part(RunDirectory directory, RunManifest manifest) {}
 
   private final List<RunDirectory> directories = new ArrayList<>();
   private final List<RunManifest> manifests = new ArrayList<>();
@@ -20,26 +25,26 @@ public final class Trace {
 
   private Trace() {}
 
-  /** Indexes the directories; throws {@link BadInputException} unless they are parts of one run. */
+  /**
+   * Indexes the directories, and those of other machines that were gathered below their {@code
+   * hosts/}. Throws {@link BadInputException} unless they are parts of one run.
+   */
   public static Trace open(List<Path> paths) throws IOException {
-    Trace trace = new Trace();
-    Map<Integer, RunDirectory> directoriesByHost = new TreeMap<>();
+    Map<Path, Part> partsByPath = new TreeMap<>();
     for (Path path : paths) {
-      RunDirectory directory = new RunDirectory(path);
-      int hostIndex = directory.readManifest().hostIndex();
-      RunDirectory other = directoriesByHost.put(hostIndex, directory);
-      if (other != null) {
-        throw new BadInputException(
-            other.path()
-                + " and "
-                + path
-                + " both have host_index="
-                + hostIndex
-                + "; expected one directory for each machine of one run");
+      for (RunDirectory directory : new RunDirectory(path).listParts()) {
+        RunManifest manifest = directory.readManifest();
+        partsByPath.put(directory.path().toRealPath(), new Part(directory, manifest));
       }
     }
-    for (RunDirectory directory : directoriesByHost.values()) {
-      trace.addDirectory(directory);
+    // The first part supplies the faults, so it must be one that ran to the end.
+    List<Part> parts = new ArrayList<>(partsByPath.values());
+    parts.sort(
+        Comparator.comparing((Part part) -> part.manifest().usage() == null)
+            .thenComparing(part -> part.manifest().hostIndex()));
+    Trace trace = new Trace();
+    for (Part part : parts) {
+      trace.addDirectory(part.directory(), part.manifest());
     }
     return trace;
   }
@@ -49,12 +54,12 @@ public final class Trace {
     return manifests.get(0);
   }
 
-  /** Returns each machine's manifest, by ascending host index. */
+  /** Returns each machine's manifest, finished ones first. */
   public List<RunManifest> getManifests() {
     return Collections.unmodifiableList(manifests);
   }
 
-  /** Returns each machine's directory, by ascending host index. */
+  /** Returns each machine's directory, finished ones first. */
   public List<RunDirectory> getDirectories() {
     return Collections.unmodifiableList(directories);
   }
@@ -90,11 +95,31 @@ public final class Trace {
 
   /** Returns a reader of the events at and after {@code timeNanos}. */
   public TraceReader readFrom(long timeNanos) {
-    return new TraceReader(sources, timeNanos, null);
+    return readFrom(timeNanos, source -> true);
   }
 
-  private void addDirectory(RunDirectory directory) throws IOException {
-    RunManifest manifest = directory.readManifest();
+  /** The same for the streams whose index {@code isSelected} accepts. */
+  public TraceReader readFrom(long timeNanos, IntPredicate isSelected) {
+    return new TraceReader(
+        IntStream.range(0, sources.size()).filter(isSelected).mapToObj(sources::get).toList(),
+        timeNanos,
+        null);
+  }
+
+  private void addDirectory(RunDirectory directory, RunManifest manifest) throws IOException {
+    // A machine that rejoins a run has one directory for each attempt, of which only the last
+    // finishes.
+    for (int i = 0; manifest.usage() != null && i < manifests.size(); i++) {
+      if (manifests.get(i).hostIndex() == manifest.hostIndex()) {
+        throw new BadInputException(
+            directories.get(i).path()
+                + " and "
+                + directory.path()
+                + " both have host_index="
+                + manifest.hostIndex()
+                + "; expected one directory for each machine of one run");
+      }
+    }
     if (!manifests.isEmpty() && !describe(manifest).equals(describe(getManifest()))) {
       throw new BadInputException(
           directory.path()

@@ -83,6 +83,28 @@ public final class TraceEvent {
     return body.wrap(records.getBuffer(), bodyOffset, bodyLength);
   }
 
+  /** Returns this record as an event that stays valid when the cursor moves. */
+  public TraceEvent copy() {
+    TraceEvent copy = new TraceEvent();
+    copy.records.wrap(Arrays.copyOfRange(records.getBuffer(), bodyOffset, bodyOffset + bodyLength));
+    copy.type = type;
+    copy.timeNanos = timeNanos;
+    copy.offsetNanos = offsetNanos;
+    copy.node = node;
+    copy.bodyLength = bodyLength;
+    return copy;
+  }
+
+  /**
+   * Appends this record to a list whose last record has the time {@code previousNanos}, which may
+   * be later.
+   */
+  public void copyRecordTo(WireWriter target, long previousNanos) {
+    int recordOffset = target.getLength();
+    copyBodyTo(TraceWriter.writeHeader(target, type, getTimeNanos() - previousNanos, node));
+    TraceWriter.completeHeader(target, recordOffset);
+  }
+
   boolean hasSameContent(TraceEvent other) {
     return type == other.type
         && getTimeNanos() == other.getTimeNanos()

@@ -50,6 +50,11 @@ public final class TraceReader {
     return Objects.requireNonNull(current).source.hostPosition();
   }
 
+  /** Returns the index of the latest event's stream among those that are read. */
+  public int getSourceIndex() {
+    return Objects.requireNonNull(current).index;
+  }
+
   /** Returns the digest, once a reader from {@link Trace#read} has reached the end. */
   public String formatDigest() {
     return Objects.requireNonNull(digest).format();

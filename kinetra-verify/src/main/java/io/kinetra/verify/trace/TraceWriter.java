@@ -173,6 +173,12 @@ public final class TraceWriter {
 
   /** Appends the record at which {@code event} stands, with the time {@code event} reports. */
   public void copy(TraceEvent event) {
+    if (event.getType() == EventType.GAP) {
+      // Its end is the only absolute time in a body, so it must move to the run's clock too.
+      Records.Gap gap = Records.Gap.read(event);
+      recordGap(event.getTimeNanos(), event.getNode(), gap.endNanos(), gap.cause());
+      return;
+    }
     event.copyBodyTo(begin(event.getType(), event.getTimeNanos(), event.getNode()));
     commit();
   }
@@ -199,7 +205,22 @@ public final class TraceWriter {
     long elapsedNanos = Math.max(0, timeNanos - lastNanos);
     lastNanos += elapsedNanos;
     recordOffset = buffer.getLength();
-    return buffer.writeInt(type.ordinal()).writeVarLong(elapsedNanos).writeVarLong(node + 1L);
+    return writeHeader(buffer, type, elapsedNanos, node);
+  }
+
+  static WireWriter writeHeader(WireWriter target, EventType type, long elapsedNanos, int node) {
+    return target.writeInt(type.ordinal()).writeVarLong(elapsedNanos).writeVarLong(node + 1L);
+  }
+
+  /**
+   * Stores the length of the record that begins at {@code recordOffset} and ends {@code target}.
+   */
+  static void completeHeader(WireWriter target, int recordOffset) {
+    byte[] bytes = target.getBuffer();
+    int length = target.getLength() - recordOffset - RECORD_HEADER_LENGTH;
+    bytes[recordOffset + 1] = (byte) length;
+    bytes[recordOffset + 2] = (byte) (length >>> 8);
+    bytes[recordOffset + 3] = (byte) (length >>> 16);
   }
 
   /** Returns the time of the record that {@link #begin} started last. */
@@ -208,11 +229,7 @@ public final class TraceWriter {
   }
 
   void commit() {
-    byte[] bytes = buffer.getBuffer();
-    int length = buffer.getLength() - recordOffset - RECORD_HEADER_LENGTH;
-    bytes[recordOffset + 1] = (byte) length;
-    bytes[recordOffset + 2] = (byte) (length >>> 8);
-    bytes[recordOffset + 3] = (byte) (length >>> 16);
+    completeHeader(buffer, recordOffset);
     if (listener != null) {
       listener.onCommit(buffer, recordOffset);
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.trace.ProcessEvent;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FalseDeathCheckerTest {
@@ -22,6 +24,13 @@ class FalseDeathCheckerTest {
     Report report =
         history.evictLastNode(20).assertRejected(25, "S2", "node=4 generation=1 was evicted");
     assertThat(report.membership().healthyEvictionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void countsAnEvictionButNotAGracefulStop() {
+    history.evictLastNode(20).member(20, 0, 4, 1, 0, MemberStatus.LEFT, MemberCause.VIEW);
+    history.process(21, 3, ProcessEvent.CRASH).changeView(24, List.of(0, 1, 2), List.of(0, 1, 2));
+    assertThat(history.assertAccepted(30).membership().evictionCount()).isEqualTo(1);
   }
 
   @Test
