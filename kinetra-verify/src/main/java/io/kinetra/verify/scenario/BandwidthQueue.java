@@ -9,6 +9,7 @@ public final class BandwidthQueue {
 
   private final long capacityBytes;
   private long idleAtNanos = Long.MIN_VALUE;
+  private long previousBitsPerSecond;
 
   public BandwidthQueue(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -21,6 +22,13 @@ public final class BandwidthQueue {
 
   /** Returns the time at which the datagram has been transmitted, or {@link #DROPPED}. */
   public long enqueue(long nowNanos, int sizeBytes, long bitsPerSecond) {
+    if (bitsPerSecond != previousBitsPerSecond && idleAtNanos > nowNanos) {
+      // The backlog drains at the new rate; otherwise a bandwidth fault would outlast its end.
+      idleAtNanos =
+          nowNanos
+              + (long) ((double) (idleAtNanos - nowNanos) * previousBitsPerSecond / bitsPerSecond);
+    }
+    previousBitsPerSecond = bitsPerSecond;
     long departureNanos =
         computeDepartureNanos(nowNanos, idleAtNanos, sizeBytes, bitsPerSecond, capacityBytes);
     idleAtNanos = Math.max(idleAtNanos, departureNanos);

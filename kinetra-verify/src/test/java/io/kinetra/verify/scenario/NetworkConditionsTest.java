@@ -84,6 +84,13 @@ class NetworkConditionsTest {
     assertThat(queue.enqueue(1_000_000, 1_000, 8_000_000)).isEqualTo(3_000_000);
   }
 
+  @Test
+  void drainsTheBacklogAtANewRate() {
+    BandwidthQueue queue = new BandwidthQueue(2_000);
+    assertThat(queue.enqueue(0, 1_000, 8_000)).isEqualTo(1_000_000_000);
+    assertThat(queue.enqueue(0, 1_000, 8_000_000)).isEqualTo(2_000_000);
+  }
+
   private static NetworkConditions createSender(int node, String... faults) {
     return NetworkConditions.forSender(FaultTimelineTest.resolve(faults), node, Channel.DATA);
   }
