@@ -103,6 +103,22 @@ public record RunDirectory(Path path) {
     return path.resolve("history.index");
   }
 
+  /** Returns this directory and each run directory below its {@code hosts/}. */
+  List<RunDirectory> listParts() throws IOException {
+    Path hostsPath = path.resolve("hosts");
+    if (!Files.isDirectory(hostsPath)) {
+      return List.of(this);
+    }
+    try (Stream<Path> descendants = Files.walk(hostsPath)) {
+      return Stream.concat(
+              Stream.of(this),
+              descendants
+                  .map(RunDirectory::new)
+                  .filter(part -> Files.isRegularFile(part.getManifestPath())))
+          .toList();
+    }
+  }
+
   Path getStreamPath(String streamName) {
     return getTracePath().resolve(streamName + STREAM_SUFFIX);
   }
