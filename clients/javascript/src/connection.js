@@ -1,0 +1,145 @@
+/** @import { Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
+
+/**
+ * @typedef {object} ConnectionListener
+ * @property {() => void} onOpen
+ * @property {(message: WatchMessage) => void} onWatchMessage
+ * @property {(refusal: Refused) => void} onRefused A refusal that belongs to no pending request.
+ * @property {() => void} onClose Runs once, last.
+ */
+
+const CHECKS_PER_SILENCE_TIMEOUT = 4;
+
+/** One WebSocket: it matches results to requests, and closes itself when the gateway is silent. */
+export class Connection {
+  #socket;
+  #listener;
+  #heartbeat;
+  /** @type {Map<number, (outcome: Outcome<unknown>) => void>} */
+  #resolversById = new Map();
+  #nextId = 1;
+  #silentCheckCount = 0;
+  #isOpen = false;
+  #isClosed = false;
+
+  /**
+   * @param {Socket} socket
+   * @param {number} silenceTimeoutMillis
+   * @param {ConnectionListener} listener
+   */
+  constructor(socket, silenceTimeoutMillis, listener) {
+    this.#socket = socket;
+    this.#listener = listener;
+    this.#heartbeat = setInterval(
+      () => this.#checkSilence(),
+      silenceTimeoutMillis / CHECKS_PER_SILENCE_TIMEOUT,
+    );
+    socket.addEventListener("open", () => {
+      this.#isOpen = true;
+      this.#silentCheckCount = 0;
+      listener.onOpen();
+    });
+    socket.addEventListener("message", (event) => this.#handleMessage(String(event.data)));
+    socket.addEventListener("close", (event) => this.close(`close code ${event.code}`));
+    socket.addEventListener("error", () => this.close("a network error"));
+  }
+
+  /**
+   * Sends a message that has no result unless it is refused.
+   *
+   * @param {object} message
+   */
+  send(message) {
+    this.#socket.send(JSON.stringify(message));
+  }
+
+  /**
+   * Sends a request. `callback` runs once, in the order of the gateway's messages.
+   *
+   * @param {object} message
+   * @param {number} timeoutMillis
+   * @param {(outcome: Outcome<unknown>) => void} callback
+   */
+  sendRequest(message, timeoutMillis, callback) {
+    const id = this.#nextId++;
+    this.send({ id, ...message });
+    /** @param {Outcome<unknown>} outcome */
+    const resolve = (outcome) => {
+      clearTimeout(timer);
+      this.#resolversById.delete(id);
+      callback(outcome);
+    };
+    const timer = setTimeout(
+      () => resolve({ outcome: "unknown", message: `no result within ${timeoutMillis} ms` }),
+      timeoutMillis,
+    );
+    this.#resolversById.set(id, resolve);
+  }
+
+  /** @param {string} cause */
+  close(cause) {
+    if (this.#isClosed) {
+      return;
+    }
+    this.#isClosed = true;
+    clearInterval(this.#heartbeat);
+    if (this.#socket.terminate) {
+      this.#socket.terminate();
+    } else {
+      this.#socket.close();
+    }
+    for (const resolve of [...this.#resolversById.values()]) {
+      resolve({ outcome: "unknown", message: `the connection ended: ${cause}` });
+    }
+    this.#listener.onClose();
+  }
+
+  /** Counts checks instead of time, so that a paused page does not blame the gateway. */
+  #checkSilence() {
+    this.#silentCheckCount++;
+    if (this.#silentCheckCount > CHECKS_PER_SILENCE_TIMEOUT) {
+      this.close("the gateway is silent");
+    } else if (this.#silentCheckCount === 2 && this.#isOpen) {
+      this.send({ op: "ping", id: 0 });
+    }
+  }
+
+  /** @param {string} text */
+  #handleMessage(text) {
+    if (this.#isClosed) {
+      return;
+    }
+    this.#silentCheckCount = 0;
+    /** @type {ResultMessage | WatchMessage} */
+    const message = JSON.parse(text);
+    if (message.op === "update" || message.op === "detached") {
+      this.#listener.onWatchMessage(message);
+    } else if (message.op === "result") {
+      const outcome = toOutcome(message);
+      if (message.id !== undefined) {
+        this.#resolversById.get(message.id)?.(outcome);
+      } else if (outcome.outcome === "refused") {
+        this.#listener.onRefused(outcome);
+      }
+    }
+  }
+}
+
+/**
+ * @param {ResultMessage} message
+ * @returns {Outcome<unknown>}
+ */
+function toOutcome(message) {
+  switch (message.outcome) {
+    case "ok":
+      return {
+        outcome: "ok",
+        value: message.value,
+        fencingToken: BigInt(message.fencing_token ?? 0),
+      };
+    case "refused":
+      return { outcome: "refused", reason: message.reason, message: message.message };
+    default:
+      return { outcome: "unknown", message: message.message };
+  }
+}

@@ -1,0 +1,336 @@
+import { Connection } from "./connection.js";
+import { Fence, UpdateFilter } from "./fence.js";
+
+/**
+ * @template T
+ * @typedef {import("./types.js").Outcome<T>} Outcome
+ */
+/**
+ * @template T
+ * @typedef {import("./types.js").Update<T>} Update
+ */
+/**
+ * @template T
+ * @typedef {import("./types.js").WatchListener<T>} WatchListener
+ */
+/** @typedef {import("./types.js").Refused} Refused */
+/** @typedef {import("./types.js").ClientOptions} ClientOptions */
+
+const MIN_RECONNECT_DELAY_MILLIS = 20;
+const MAX_RECONNECT_DELAY_MILLIS = 2_000;
+const WATCH_RETRY_DELAY_MILLIS = 500;
+const MAX_WAITING_REQUEST_COUNT = 256;
+const TRANSIENT_REASONS = ["unavailable", "overloaded", "rate_limited"];
+
+/**
+ * Calls and watches actors, which are named `kind/name`. It connects to one gateway at a time,
+ * moves to the next when that one fails, and renews its watches there. Once it has heard from an
+ * activation, it accepts nothing from an earlier activation of that name.
+ */
+export class KinetraClient {
+  #options;
+  #urls;
+  #urlIndex = 0;
+  #failureCount = 0;
+  #isClosed = false;
+  #fence = new Fence();
+  /** @type {Connection | undefined} */
+  #connection;
+  /** @type {Connection | undefined} The same connection, once the gateway has accepted its hello. */
+  #readyConnection;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #reconnectTimer;
+  /** @type {Set<() => void>} */
+  #waitingRequests = new Set();
+  /** @type {Map<string, UpdateFilter<unknown>>} */
+  #filtersByActor = new Map();
+
+  /** @param {ClientOptions} options */
+  constructor(options) {
+    this.#options = {
+      ...options,
+      WebSocket: options.WebSocket ?? globalThis.WebSocket,
+      requestTimeoutMillis: options.requestTimeoutMillis ?? 5_000,
+      silenceTimeoutMillis: options.silenceTimeoutMillis ?? 3_000,
+    };
+    if (options.urls.length === 0) {
+      throw new RangeError("options.urls must contain at least one gateway");
+    }
+    if (this.#options.WebSocket === undefined) {
+      throw new TypeError("this runtime has no WebSocket; set options.WebSocket to the ws package");
+    }
+    this.#urls = options.urls.map(toWebSocketUrl);
+    void this.#connect();
+  }
+
+  get isConnected() {
+    return this.#readyConnection !== undefined;
+  }
+
+  /**
+   * Calls a method of an actor. While the client is disconnected, the call waits for a connection.
+   *
+   * @template [T=unknown]
+   * @param {string} actor
+   * @param {string} method
+   * @param {unknown} [body]
+   * @returns {Promise<Outcome<T>>}
+   */
+  call(actor, method, body) {
+    return /** @type {Promise<Outcome<T>>} */ (this.#request({ op: "call", actor, method, body }));
+  }
+
+  /**
+   * Sends a one-way message. Returns false, and sends nothing, while the client is disconnected.
+   *
+   * @param {string} actor
+   * @param {string} method
+   * @param {unknown} [body]
+   */
+  tell(actor, method, body) {
+    this.#readyConnection?.send({ op: "tell", actor, method, body });
+    return this.isConnected;
+  }
+
+  /**
+   * Starts an actor; the reason `already_exists` refuses all callers but one.
+   *
+   * @param {string} actor
+   */
+  create(actor) {
+    return this.#request({ op: "create", actor });
+  }
+
+  /**
+   * Finds the fencing token of an actor's current activation, without starting one.
+   *
+   * @param {string} actor
+   */
+  lookup(actor) {
+    return this.#request({ op: "lookup", actor });
+  }
+
+  /**
+   * Receives the states that an actor and its successors publish, until `cancel` is called.
+   *
+   * @template [T=unknown]
+   * @param {string} actor
+   * @param {WatchListener<T>} listener
+   * @returns {{ cancel(): void }}
+   */
+  watch(actor, listener) {
+    if (this.#filtersByActor.has(actor)) {
+      throw new Error(`actor=${actor} is already watched by this client`);
+    }
+    const filter = new UpdateFilter(/** @type {WatchListener<unknown>} */ (listener));
+    this.#filtersByActor.set(actor, filter);
+    this.#sendWatch(actor, filter);
+    return {
+      cancel: () => {
+        if (this.#filtersByActor.get(actor) === filter) {
+          this.#filtersByActor.delete(actor);
+          this.#sendUntilAccepted({ op: "unwatch", actor }, () => !this.#filtersByActor.has(actor));
+        }
+      },
+    };
+  }
+
+  /** Ends the connection, every watch and every pending request. */
+  close() {
+    this.#isClosed = true;
+    this.#filtersByActor.clear();
+    clearTimeout(this.#reconnectTimer);
+    this.#connection?.close("the client was closed");
+    this.#releaseWaitingRequests();
+  }
+
+  /**
+   * @param {{ op: string, actor: string, method?: string, body?: unknown }} message
+   * @returns {Promise<Outcome<unknown>>}
+   */
+  #request(message) {
+    const timeoutMillis = this.#options.requestTimeoutMillis;
+    // A copy, so that a waiting request sends the body as it was at the time of the call.
+    const request = this.isConnected ? message : JSON.parse(JSON.stringify(message));
+    return new Promise((resolve) => {
+      const send = () => {
+        if (this.#readyConnection === undefined) {
+          resolve({
+            outcome: "refused",
+            reason: "unavailable",
+            message: "no gateway is connected",
+          });
+        } else {
+          this.#readyConnection.sendRequest(request, timeoutMillis, (outcome) =>
+            resolve(this.#applyFence(message.actor, outcome)),
+          );
+        }
+      };
+      if (
+        this.isConnected ||
+        this.#isClosed ||
+        this.#waitingRequests.size >= MAX_WAITING_REQUEST_COUNT
+      ) {
+        send();
+      } else {
+        this.#waitForConnection(send, timeoutMillis);
+      }
+    });
+  }
+
+  /**
+   * @param {() => void} send
+   * @param {number} timeoutMillis
+   */
+  #waitForConnection(send, timeoutMillis) {
+    const release = () => {
+      clearTimeout(timer);
+      this.#waitingRequests.delete(release);
+      send();
+    };
+    const timer = setTimeout(release, timeoutMillis);
+    this.#waitingRequests.add(release);
+  }
+
+  #releaseWaitingRequests() {
+    [...this.#waitingRequests].forEach((release) => release());
+  }
+
+  /**
+   * @param {string} actor
+   * @param {Outcome<unknown>} outcome
+   * @returns {Outcome<unknown>}
+   */
+  #applyFence(actor, outcome) {
+    return outcome.outcome !== "ok" || this.#fence.tryAccept(actor, outcome.fencingToken)
+      ? outcome
+      : { outcome: "unknown", message: "the reply came from an activation that has been replaced" };
+  }
+
+  /**
+   * @param {string} actor
+   * @param {UpdateFilter<unknown>} filter
+   */
+  #sendWatch(actor, filter) {
+    const isRequired = () => this.#filtersByActor.get(actor) === filter;
+    this.#sendUntilAccepted({ op: "watch", actor }, isRequired, (refusal) => {
+      this.#filtersByActor.delete(actor);
+      (filter.listener.onRefused ?? this.#options.onRefused)?.(refusal);
+    });
+  }
+
+  /**
+   * Repeats an idempotent request after transient failures, for as long as this connection lasts.
+   *
+   * @param {object} message
+   * @param {() => boolean} isRequired
+   * @param {(refusal: Refused) => void} [onRefused]
+   */
+  #sendUntilAccepted(message, isRequired, onRefused) {
+    const connection = this.#readyConnection;
+    connection?.sendRequest(message, this.#options.requestTimeoutMillis, (outcome) => {
+      if (outcome.outcome === "ok" || !isRequired()) {
+        return;
+      }
+      if (outcome.outcome === "refused" && !TRANSIENT_REASONS.includes(outcome.reason)) {
+        onRefused?.(outcome);
+        return;
+      }
+      setTimeout(() => {
+        if (connection === this.#readyConnection && isRequired()) {
+          this.#sendUntilAccepted(message, isRequired, onRefused);
+        }
+      }, WATCH_RETRY_DELAY_MILLIS);
+    });
+  }
+
+  async #connect() {
+    const { token, player, silenceTimeoutMillis, WebSocket } = this.#options;
+    try {
+      const hello = {
+        op: "hello",
+        player,
+        token: typeof token === "function" ? await token() : token,
+      };
+      if (this.#isClosed) {
+        return;
+      }
+      const socket = new WebSocket(this.#urls[this.#urlIndex] ?? "");
+      const connection = new Connection(socket, silenceTimeoutMillis, {
+        onOpen: () =>
+          connection.sendRequest(hello, silenceTimeoutMillis, (outcome) =>
+            this.#handleHelloResult(connection, outcome),
+          ),
+        onWatchMessage: (message) => this.#handleWatchMessage(message),
+        onRefused: (refusal) => this.#options.onRefused?.(refusal),
+        onClose: () => this.#handleClose(),
+      });
+      this.#connection = connection;
+    } catch (error) {
+      this.#handleClose();
+      const message = `cannot connect: ${error}`;
+      this.#options.onRefused?.({ outcome: "refused", reason: "unavailable", message });
+    }
+  }
+
+  /**
+   * @param {Connection} connection
+   * @param {Outcome<unknown>} outcome
+   */
+  #handleHelloResult(connection, outcome) {
+    if (outcome.outcome === "ok") {
+      this.#readyConnection = connection;
+      this.#failureCount = 0;
+      this.#filtersByActor.forEach((filter, actor) => this.#sendWatch(actor, filter));
+      this.#releaseWaitingRequests();
+      this.#options.onConnectionChange?.(true);
+    } else {
+      connection.close("the hello failed");
+      if (outcome.outcome === "refused") {
+        this.#options.onRefused?.(outcome);
+      }
+    }
+  }
+
+  /** @param {import("./types.js").WatchMessage} message */
+  #handleWatchMessage(message) {
+    const filter = this.#filtersByActor.get(message.actor);
+    if (message.op === "detached") {
+      filter?.detach();
+      return;
+    }
+    const fencingToken = BigInt(message.fencing_token);
+    if (this.#fence.tryAccept(message.actor, fencingToken)) {
+      filter?.offerUpdate({ value: message.value, fencingToken, sequence: message.sequence });
+    }
+  }
+
+  #handleClose() {
+    const wasConnected = this.isConnected;
+    this.#connection = undefined;
+    this.#readyConnection = undefined;
+    if (!this.#isClosed) {
+      // The delay doubles once every gateway has been tried; jitter spreads a reconnecting crowd.
+      const roundCount = Math.floor(this.#failureCount++ / this.#urls.length);
+      const delayMillis = Math.min(
+        MAX_RECONNECT_DELAY_MILLIS,
+        MIN_RECONNECT_DELAY_MILLIS * 2 ** roundCount,
+      );
+      this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+      this.#reconnectTimer = setTimeout(
+        () => this.#connect(),
+        delayMillis * (0.5 + Math.random() / 2),
+      );
+    }
+    if (wasConnected) {
+      this.#filtersByActor.forEach((filter) => filter.detach());
+      this.#options.onConnectionChange?.(false);
+    }
+  }
+}
+
+/** @param {string} gatewayUrl */
+function toWebSocketUrl(gatewayUrl) {
+  const url = new URL("v1/websocket", gatewayUrl.replace(/\/?$/, "/"));
+  return url.href.replace(/^http/, "ws");
+}

@@ -1,0 +1,81 @@
+/**
+ * The request was handled. `fencingToken` is that of the activation, or 0 if none took part.
+ *
+ * @template T
+ * @typedef {{ outcome: "ok", value: T, fencingToken: bigint }} Ok
+ */
+
+/**
+ * @typedef {"unavailable" | "not_found" | "already_exists" | "overloaded" | "too_large"
+ *   | "unknown_kind" | "malformed" | "start_failed" | "unauthenticated" | "forbidden"
+ *   | "unknown_method" | "rate_limited" | "internal_error"} RefusalReason
+ */
+
+/**
+ * The request was certainly not handled, so it is safe to repeat.
+ *
+ * @typedef {{ outcome: "refused", reason: RefusalReason, message: string }} Refused
+ */
+
+/**
+ * The request may or may not have been handled. The client never repeats it by itself.
+ *
+ * @typedef {{ outcome: "unknown", message: string }} Unknown
+ */
+
+/**
+ * @template T
+ * @typedef {Ok<T> | Refused | Unknown} Outcome
+ */
+
+/**
+ * One published state. The pair of `fencingToken` and `sequence` increases from update to update.
+ *
+ * @template T
+ * @typedef {{ value: T, fencingToken: bigint, sequence: number }} Update
+ */
+
+/**
+ * @template T
+ * @typedef {object} WatchListener
+ * @property {(update: Update<T>) => void} onUpdate
+ * @property {() => void} [onDetached] The actor or the connection is gone for now. The watch
+ *   continues, and the next `onUpdate` ends this state; it may repeat the latest update.
+ * @property {(refusal: Refused) => void} [onRefused] The watch has ended for good.
+ */
+
+/**
+ * The part of the WebSocket standard that the client uses.
+ *
+ * @typedef {object} Socket
+ * @property {(data: string) => void} send
+ * @property {() => void} close
+ * @property {() => void} [terminate] Closes without a handshake; the `ws` package has it.
+ * @property {(type: "open" | "message" | "close" | "error",
+ *   listener: (event: { type: string, data?: unknown, code?: number }) => void) => void
+ * } addEventListener
+ */
+
+/**
+ * @typedef {object} ClientOptions
+ * @property {string[]} urls The gateways, such as `https://game.example`; one is used at a time.
+ * @property {string | (() => string | Promise<string>)} [token] A function is called for every
+ *   connection, so it can supply a new token after the previous one has expired.
+ * @property {string} [player] The player id, for a gateway on loopback that requires no tokens.
+ * @property {new (url: string) => Socket} [WebSocket] Needed before Node.js 22: pass `ws`.
+ * @property {number} [requestTimeoutMillis] Default 5,000.
+ * @property {number} [silenceTimeoutMillis] How long a gateway may leave a hello or a ping
+ *   unanswered before the client tries the next one. Default 3,000.
+ * @property {(isConnected: boolean) => void} [onConnectionChange]
+ * @property {(refusal: Refused) => void} [onRefused] Refusals of a hello or a one-way message.
+ */
+
+/**
+ * @typedef {{ op: "result", id?: number }
+ *   & ({ outcome: "ok", value?: unknown, fencing_token?: string } | Refused | Unknown)
+ * } ResultMessage
+ * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
+ *   | { op: "detached", actor: string }} WatchMessage
+ */
+
+export {};

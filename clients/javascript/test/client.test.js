@@ -1,0 +1,189 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { WebSocket, WebSocketServer } from "ws";
+import { KinetraClient } from "../src/index.js";
+
+/** @typedef {{ op: string, id?: number, token?: string, body?: unknown }} Request */
+
+/** Above 2^53, where neighbouring integers are equal as JavaScript numbers. */
+const TOKEN = 2n ** 60n;
+
+/** A server whose messages the test chooses. It accepts hellos and pings unless it is silent. */
+class ScriptedGateway {
+  server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  /** @type {Request[]} */
+  requests = [];
+  isSilent = false;
+  url = "";
+
+  /** @param {import("node:test").TestContext} context */
+  static async start(context) {
+    const gateway = new ScriptedGateway();
+    gateway.server.on("connection", (socket) =>
+      socket.on("message", (data) => gateway.#handleRequest(JSON.parse(String(data)))),
+    );
+    await once(gateway.server, "listening");
+    const address = /** @type {import("node:net").AddressInfo} */ (gateway.server.address());
+    gateway.url = `http://127.0.0.1:${address.port}`;
+    context.after(() => gateway.stop());
+    return gateway;
+  }
+
+  /** @param {Request} request */
+  #handleRequest(request) {
+    if (this.isSilent) {
+      return;
+    }
+    if (request.op === "hello" && request.token === "expired") {
+      this.sendResult(request, { outcome: "refused", reason: "unauthenticated", message: "" });
+    } else if (request.op === "hello" || request.op === "ping") {
+      this.sendResult(request, { outcome: "ok" });
+    } else {
+      this.requests.push(request);
+    }
+  }
+
+  async takeRequest() {
+    await waitUntil(() => this.requests.length > 0);
+    return /** @type {Request} */ (this.requests.shift());
+  }
+
+  /** @param {object} message */
+  send(message) {
+    this.server.clients.forEach((socket) => socket.send(JSON.stringify(message)));
+  }
+
+  /**
+   * @param {Request} request
+   * @param {object} fields
+   */
+  sendResult(request, fields) {
+    this.send({ op: "result", id: request.id, ...fields });
+  }
+
+  /**
+   * @param {bigint} token
+   * @param {number} sequence
+   * @param {string} value
+   */
+  sendUpdate(token, sequence, value) {
+    this.send({ op: "update", actor: "match/a", fencing_token: String(token), sequence, value });
+  }
+
+  stop() {
+    this.server.clients.forEach((socket) => socket.terminate());
+    this.server.close();
+  }
+}
+
+/** @param {() => boolean} condition */
+async function waitUntil(condition) {
+  for (let attempt = 0; !condition(); attempt++) {
+    assert.ok(attempt < 4_000, `timeout while waiting for ${condition}`);
+    await sleep(5);
+  }
+}
+
+/**
+ * @param {import("node:test").TestContext} context
+ * @param {Partial<import("../src/index.js").ClientOptions>} [options]
+ */
+async function startFixture(context, options) {
+  const first = await ScriptedGateway.start(context);
+  const second = await ScriptedGateway.start(context);
+  const client = new KinetraClient({ urls: [first.url, second.url], WebSocket, ...options });
+  context.after(() => client.close());
+  return { first, second, client };
+}
+
+/** @param {KinetraClient} client */
+function recordWatch(client) {
+  /** @type {unknown[]} */
+  const events = [];
+  client.watch("match/a", {
+    onUpdate: (update) => events.push(update.value),
+    onDetached: () => events.push("detached"),
+    onRefused: (refusal) => events.push(refusal.reason),
+  });
+  return events;
+}
+
+test("renews a watch on the next gateway and never goes back", async (context) => {
+  const { first, second, client } = await startFixture(context);
+  const events = recordWatch(client);
+  first.sendResult(await first.takeRequest(), { outcome: "ok" });
+  first.sendUpdate(TOKEN, 9, "old activation");
+  first.sendUpdate(TOKEN + 1n, 2, "successor");
+  first.sendUpdate(TOKEN + 1n, 2, "duplicate");
+  await waitUntil(() => events.includes("successor"));
+  first.stop();
+
+  assert.equal((await second.takeRequest()).op, "watch");
+  second.sendUpdate(TOKEN, 10, "replaced");
+  second.sendUpdate(TOKEN + 1n, 1, "earlier");
+  second.sendUpdate(TOKEN + 1n, 3, "later");
+  await waitUntil(() => events.includes("later"));
+  assert.deepEqual(events, ["old activation", "successor", "detached", "later"]);
+});
+
+test("fences updates by replies, and replies by updates", async (context) => {
+  const { first, client } = await startFixture(context);
+  const events = recordWatch(client);
+  await first.takeRequest();
+  const call = client.call("match/a", "move");
+  const lateCall = client.call("match/a", "move");
+  const reply = { outcome: "ok", fencing_token: String(TOKEN + 1n), value: 7 };
+  first.sendResult(await first.takeRequest(), reply);
+  first.sendUpdate(TOKEN, 1, "replaced");
+  first.sendUpdate(TOKEN + 2n, 1, "current");
+  first.sendResult(await first.takeRequest(), reply);
+
+  assert.deepEqual(await call, { outcome: "ok", value: 7, fencingToken: TOKEN + 1n });
+  assert.equal((await lateCall).outcome, "unknown");
+  assert.deepEqual(events, ["current"]);
+});
+
+test("leaves a silent gateway, and reports its calls as unknown without repeating them", async (context) => {
+  const { first, second, client } = await startFixture(context, { silenceTimeoutMillis: 1_000 });
+  const lostCall = client.call("match/a", "move", 1);
+  await first.takeRequest();
+  first.isSilent = true;
+  assert.equal((await lostCall).outcome, "unknown");
+
+  void client.call("match/a", "move", 2);
+  assert.equal((await second.takeRequest()).body, 2);
+});
+
+test("refuses what it could not send", async (context) => {
+  const { client } = await startFixture(context, { token: "expired", requestTimeoutMillis: 50 });
+  assert.equal(client.tell("match/a", "move"), false);
+  assert.deepEqual(await client.call("match/a", "move"), {
+    outcome: "refused",
+    reason: "unavailable",
+    message: "no gateway is connected",
+  });
+});
+
+test("asks for a new token after a refused hello", async (context) => {
+  const tokens = ["expired", "valid"];
+  /** @type {string[]} */
+  const reasons = [];
+  const { client } = await startFixture(context, {
+    token: async () => tokens.shift() ?? "",
+    onRefused: (refusal) => reasons.push(refusal.reason),
+  });
+  await waitUntil(() => client.isConnected);
+  assert.deepEqual(reasons, ["unauthenticated"]);
+});
+
+test("repeats a watch after a transient refusal and ends it after a permanent one", async (context) => {
+  const { first, client } = await startFixture(context);
+  const events = recordWatch(client);
+  for (const reason of ["rate_limited", "forbidden"]) {
+    first.sendResult(await first.takeRequest(), { outcome: "refused", reason, message: "" });
+  }
+  await waitUntil(() => events.length > 0);
+  assert.deepEqual(events, ["forbidden"]);
+});
