@@ -22,7 +22,9 @@ final class AdmissionService {
 
   private static final long INVITATION_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
   private static final long SWEEP_INTERVAL_NANOS = 2 * Durations.SECOND;
-  private static final int MAX_SWEEP_COUNT = 1_024;
+  private static final long SWEEP_RETRY_NANOS = 50 * Durations.MILLISECOND;
+  private static final int SWEEP_COUNT = 3;
+  private static final int MAX_SWEEP_ADDRESS_COUNT = 1_024;
 
   private final ControlContext context;
   private final ViewHistory history;
@@ -30,6 +32,7 @@ final class AdmissionService {
   private final int selfSlot;
   private long nextInvitationNanos;
   private long nextSweepNanos;
+  private int remainingSweepCount;
   private int lostCursor;
   private int seedCursor;
 
@@ -64,8 +67,9 @@ final class AdmissionService {
     int slot = view.findSlot(request.address());
     boolean isAdmitted = slot >= 0 && view.getJoinId(slot) == request.joinId();
     ViewRef admittingView = isAdmitted ? history.findRef(view.getGeneration(slot)) : null;
-    if (admittingView != null) {
-      context.send(request.address(), new Welcome(admittingView, request.joinId()));
+    FencedView parent = admittingView == null ? null : history.findParent(admittingView);
+    if (admittingView != null && parent != null) {
+      sendWelcome(request.address(), request.joinId(), parent.view(), admittingView);
     } else if (!isAdmitted) {
       sendNotice(request.address(), request.isPadded());
     }
@@ -74,7 +78,7 @@ final class AdmissionService {
   /**
    * Welcomes this member's share of the joiners of the current view, which spreads the snapshots.
    */
-  void welcomeJoiners(ViewDelta delta) {
+  void welcomeJoiners(View parent, ViewDelta delta) {
     if (delta.admissions().isEmpty()) {
       return;
     }
@@ -89,7 +93,7 @@ final class AdmissionService {
       int joinerIndex = (index + offset * (continuingCount / 2)) % continuingCount;
       if (joinerIndex < delta.admissions().size()) {
         ViewDelta.Admission admission = delta.admissions().get(joinerIndex);
-        context.send(admission.address(), new Welcome(view.getRef(), admission.joinId()));
+        sendWelcome(admission.address(), admission.joinId(), parent, view.getRef());
       }
     }
   }
@@ -116,8 +120,10 @@ final class AdmissionService {
     if (nowNanos < nextInvitationNanos) {
       return;
     }
-    nextInvitationNanos = nowNanos + INVITATION_INTERVAL_NANOS;
-    inviteEvictedAddresses(1);
+    boolean isSweep = remainingSweepCount > 0;
+    remainingSweepCount -= isSweep ? 1 : 0;
+    nextInvitationNanos = nowNanos + (isSweep ? SWEEP_RETRY_NANOS : INVITATION_INTERVAL_NANOS);
+    inviteEvictedAddresses(isSweep ? MAX_SWEEP_ADDRESS_COUNT : 1);
     LongList seeds = memory.getSeeds();
     for (int i = 0; i < seeds.size(); i++) {
       seedCursor = (seedCursor + 1) % seeds.size();
@@ -134,8 +140,19 @@ final class AdmissionService {
     int slot = view.findLastSlot(address);
     if (nowNanos >= nextSweepNanos && slot >= 0 && view.getEvictedAddress(slot) == address) {
       nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
-      inviteEvictedAddresses(MAX_SWEEP_COUNT);
+      remainingSweepCount = SWEEP_COUNT;
+      nextInvitationNanos = nowNanos;
     }
+  }
+
+  private void sendWelcome(long address, int joinId, View parent, ViewRef admittingView) {
+    int slot = parent.findLastSlot(address);
+    int generation = slot < 0 ? 0 : parent.getLastGeneration(slot);
+    int removalViewNumber =
+        slot < 0 || parent.isOccupied(slot)
+            ? admittingView.number()
+            : parent.getRemovalViewNumber(slot);
+    context.send(address, new Welcome(admittingView, joinId, generation, removalViewNumber));
   }
 
   private void inviteEvictedAddresses(int maxCount) {

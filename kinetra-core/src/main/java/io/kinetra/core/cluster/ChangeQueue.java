@@ -25,6 +25,7 @@ final class ChangeQueue {
   private static final long QUIET_NANOS = 100 * Durations.MILLISECOND;
   private static final long MAX_BATCH_NANOS = Durations.SECOND;
   private static final long JOIN_EXPIRY_NANOS = 1_600 * Durations.MILLISECOND;
+  private static final int CROWD_SIZE = 8;
   private static final int ADMISSION_LENGTH = 18;
   private static final int MIN_ADMISSION_LIMIT = 64;
   private static final int MAX_ADMISSION_LIMIT = 1_024;
@@ -102,7 +103,10 @@ final class ChangeQueue {
     if (firstChangeNanos == Durations.NEVER || joins.size() >= getAdmissionLimit()) {
       return firstChangeNanos;
     }
-    return Math.min(lastChangeNanos + QUIET_NANOS, firstChangeNanos + MAX_BATCH_NANOS);
+    // A crowd of joiners is a healed split or a deploy, and each further view would move shards
+    // again.
+    long quietNanos = joins.size() > CROWD_SIZE ? 3 * QUIET_NANOS : QUIET_NANOS;
+    return Math.min(lastChangeNanos + quietNanos, firstChangeNanos + MAX_BATCH_NANOS);
   }
 
   /**

@@ -88,9 +88,14 @@ final class ClusterMemory {
     return evictionViewNumber;
   }
 
+  /** Records that a view with {@code viewNumber} may come to exist. */
+  void raiseHighestViewNumber(int viewNumber) {
+    highestViewNumber = Math.max(highestViewNumber, viewNumber);
+  }
+
   void recordView(View view, SeededRandom random) {
     isBound = true;
-    highestViewNumber = Math.max(highestViewNumber, view.getNumber());
+    raiseHighestViewNumber(view.getNumber());
     contacts = new LongArrayList();
     int stride = Math.max(1, view.getSlotCount() / CONTACT_COUNT);
     for (int slot = random.nextInt(stride); slot < view.getSlotCount(); slot += stride) {
@@ -108,7 +113,7 @@ final class ClusterMemory {
     evictionViewNumber = lowerBound;
   }
 
-  /** Records that {@code generation} was, or will be, removed by {@code viewNumber} or later. */
+  /** Records that the view {@code viewNumber} removed {@code generation}. */
   void recordRemoval(int generation, int viewNumber) {
     if (generation == previousGeneration && generation != 0) {
       evictionViewNumber = Math.max(evictionViewNumber, viewNumber);

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class Joiner {
   private static final long REQUEST_INTERVAL_NANOS = 400 * Durations.MILLISECOND;
   private static final long SLOW_REQUEST_INTERVAL_NANOS = Durations.SECOND;
+  private static final long PREFERENCE_NANOS = 2 * Durations.SECOND;
+
+  /** The first requests after a contact repeat quickly, so that a loss does not miss the batch. */
+  private static final long FAST_REQUEST_INTERVAL_NANOS = 90 * Durations.MILLISECOND;
+
+  private static final int FAST_REQUEST_COUNT = 3;
   private static final long PAGE_TIMEOUT_NANOS = 80 * Durations.MILLISECOND;
   private static final int PAGE_RETRIES_PER_SOURCE = 5;
 
@@ -36,8 +42,10 @@ final class Joiner {
   private int requestCount;
   private int seenViewNumber;
   private long lastNoticeNanos;
+  private long preferenceEndNanos;
+  private int fastRequestCount;
   private long deadlineNanos;
-  private @Nullable ViewRef admittingView;
+  private @Nullable Welcome welcome;
   private @Nullable SnapshotAssembler assembler;
   private int pageRetryCount;
 
@@ -63,7 +71,7 @@ final class Joiner {
     }
     memory.setClusterId(clusterId);
     seenViewNumber = 0;
-    admittingView = null;
+    welcome = null;
     return true;
   }
 
@@ -72,15 +80,23 @@ final class Joiner {
     contact = address;
   }
 
+  /**
+   * Asks only {@code informer}, which has reported this node's removal, for two seconds. Under
+   * {@code available}, the rest of the losing side would otherwise admit it again.
+   */
+  void preferContact(long nowNanos, long informer) {
+    contact = informer;
+    preferenceEndNanos = nowNanos + PREFERENCE_NANOS;
+  }
+
   void handleNotice(long nowNanos, long source, ViewNotice notice) {
+    if (nowNanos < preferenceEndNanos && source != contact && context.config().isAvailable()) {
+      return;
+    }
     lastNoticeNanos = nowNanos;
     int viewNumber = notice.view().number();
     boolean isRemoved = notice.removalViewNumber() != 0;
-    if (isRemoved || !context.config().isAvailable()) {
-      memory.recordRemoval(
-          notice.subjectGeneration(), isRemoved ? notice.removalViewNumber() : viewNumber + 1);
-    }
-    if (admittingView != null && isDownloading()) {
+    if (welcome != null && isDownloading()) {
       return;
     }
     int requiredViewNumber =
@@ -92,29 +108,31 @@ final class Joiner {
     }
     if (wasRefused && (seenViewNumber > 0 || !hasContactAnswered || source != contact)) {
       sendRequest(source);
+      deadlineNanos = Math.min(deadlineNanos, nowNanos + FAST_REQUEST_INTERVAL_NANOS);
     }
     contact = source;
     hasContactAnswered = true;
   }
 
-  void handleWelcome(long nowNanos, long source, Welcome welcome) {
-    boolean isNewer = admittingView == null || welcome.view().number() > admittingView.number();
-    if (welcome.joinId() != joinId || welcome.view().number() <= memory.getHighestViewNumber()) {
+  void handleWelcome(long nowNanos, long source, Welcome received) {
+    if (received.joinId() != joinId || received.view().number() <= memory.getHighestViewNumber()) {
       return;
     }
     lastNoticeNanos = nowNanos;
-    if (isNewer || (!isDownloading() && welcome.view().equals(admittingView))) {
-      assembler = isNewer ? null : assembler;
-      admittingView = welcome.view();
+    boolean isSameView = welcome != null && received.view().equals(welcome.view());
+    if (welcome == null || !isDownloading() || received.view().number() > welcome.view().number()) {
+      assembler = isSameView ? assembler : null;
+      welcome = received;
       contact = source;
       pageRetryCount = 0;
-      requestPage(nowNanos, admittingView);
+      requestPage(nowNanos, received.view());
     }
   }
 
   /** Stores a page, and returns the admitting view once it is complete. */
   @Nullable FencedView handlePage(long nowNanos, SnapshotPage page) {
-    if (!page.view().equals(admittingView)) {
+    Welcome accepted = welcome;
+    if (accepted == null || !page.view().equals(accepted.view())) {
       return null;
     }
     if (assembler == null) {
@@ -131,12 +149,13 @@ final class Joiner {
     }
     SnapshotAssembler complete = assembler;
     assembler = null;
-    admittingView = null;
+    welcome = null;
     View view = complete.build();
     int slot = view.findSlot(context.selfAddress());
     if (view.getGeneration(slot) != view.getNumber() || view.getJoinId(slot) != joinId) {
       return null;
     }
+    memory.recordRemoval(accepted.previousGeneration(), accepted.removalViewNumber());
     long fenceNanos = nowNanos + context.config().getUpperBound(page.fenceRemainingNanos());
     return new FencedView(view, page.hasFence() ? fenceNanos : ClusterState.NO_FENCE);
   }
@@ -145,8 +164,8 @@ final class Joiner {
     if (nowNanos < deadlineNanos) {
       return;
     }
-    if (admittingView != null && ++pageRetryCount < PAGE_RETRIES_PER_SOURCE) {
-      requestPage(nowNanos, admittingView);
+    if (welcome != null && ++pageRetryCount < PAGE_RETRIES_PER_SOURCE) {
+      requestPage(nowNanos, welcome.view());
       return;
     }
     requestCount++;
@@ -161,6 +180,10 @@ final class Joiner {
     hasContactAnswered = false;
     long intervalNanos =
         isClusterUnreachable(nowNanos) ? SLOW_REQUEST_INTERVAL_NANOS : REQUEST_INTERVAL_NANOS;
+    if ((seenViewNumber > 0 || nowNanos < preferenceEndNanos)
+        && fastRequestCount++ < FAST_REQUEST_COUNT) {
+      intervalNanos = FAST_REQUEST_INTERVAL_NANOS;
+    }
     deadlineNanos = nowNanos + intervalNanos - context.random().nextLong(intervalNanos / 4);
   }
 

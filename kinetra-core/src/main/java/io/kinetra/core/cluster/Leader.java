@@ -6,10 +6,12 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.JoinMessages.JoinRequest;
 import io.kinetra.core.control.Report;
+import io.kinetra.core.view.Quorums;
 import io.kinetra.core.view.View;
 import io.kinetra.core.view.ViewDelta;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntLists;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,21 +123,26 @@ final class Leader {
     return Math.min(Math.min(deadlineNanos, ballotNanos), detector.getNextDeadlineNanos());
   }
 
-  /** Under {@code available}, a ballot must be replaced when the quorum is lost or regained. */
+  /** Under {@code available}, a ballot must be replaced when its side changes. */
   private boolean isObsolete(Proposer ballot) {
     return switch (ballot.getState()) {
       case PREEMPTED -> true;
       case DECIDED -> false;
-      default -> absentSlots.isEmpty() == isSeceding();
+      default -> !absentSlots.equals(listAbsentSlots());
     };
   }
 
-  private boolean isSeceding() {
-    return context.config().isAvailable() && detector.isIsolated() && detector.isEvictionDue();
+  /** Returns the silent members if this side decides without them and without a quorum. */
+  private IntList listAbsentSlots() {
+    if (!context.config().isAvailable() || !detector.isEvictionDue()) {
+      return IntLists.EMPTY_LIST;
+    }
+    IntList silentSlots = detector.listSilentSlots();
+    return Quorums.remainsQuorum(view, silentSlots) ? IntLists.EMPTY_LIST : silentSlots;
   }
 
   private long getBallotDueNanos(long nowNanos, Settlement settlement) {
-    if (!isSeceding() && !detector.hasRecentQuorum(nowNanos)) {
+    if (!detector.hasRecentQuorum(nowNanos) && listAbsentSlots().isEmpty()) {
       return Durations.NEVER;
     }
     long settledNanos =
@@ -154,7 +161,7 @@ final class Leader {
   }
 
   private void startBallot(long nowNanos) {
-    absentSlots = isSeceding() ? detector.listSilentSlots() : new IntArrayList();
+    absentSlots = listAbsentSlots();
     proposer = new Proposer(nowNanos, context.messenger(), view, selfSlot, acceptor, absentSlots);
     confirmationPollCount = 0;
     deadlineNanos = Durations.NEVER;
@@ -168,13 +175,23 @@ final class Leader {
   }
 
   private void chooseValue(long nowNanos, Proposer ballot) {
+    ViewDelta adopted = ballot.getValue();
+    if (adopted != null
+        && context.config().isAvailable()
+        && (!absentSlots.isEmpty() || !Quorums.remainsQuorum(view, adopted.evictedSlots()))) {
+      // The sides of a split decide independently, so neither completes the other's proposal.
+      ballot.discardValue();
+    }
     if (ballot.getValue() == null && !confirmSilence(nowNanos)) {
       return;
     }
     deadlineNanos = Durations.NEVER;
+    detector.reassess(nowNanos);
     ViewDelta delta =
         changes.createDelta(nowNanos, detector.listSilentSlots(), detector.countQuietMembers());
-    boolean isNeeded = delta.countChanges() > 0 || stalledAcceptorNanos != Durations.NEVER;
+    boolean isNeeded =
+        (delta.countChanges() > 0 || stalledAcceptorNanos != Durations.NEVER)
+            && !isObsolete(ballot);
     if (ballot.getValue() != null || (isNeeded && delta.number() <= View.MAX_NUMBER)) {
       ballot.propose(nowNanos, delta);
     } else {

@@ -3,6 +3,7 @@ package io.kinetra.core.cluster;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.view.View;
 import io.kinetra.core.view.ViewHistory.FencedView;
 import io.kinetra.core.view.ViewRef;
@@ -94,6 +95,15 @@ final class Lifecycle {
     }
   }
 
+  /**
+   * Ends this process's part in every view up to {@code viewNumber}, which a recovery may found.
+   */
+  void seal(long nowNanos, int viewNumber) {
+    memory.raiseHighestViewNumber(viewNumber);
+    output.storeHint(memory.encodeHint());
+    restartJoining(nowNanos);
+  }
+
   /** Ends the present generation or join attempt, and stays silent. */
   void deactivate(long nowNanos) {
     joiner = null;
@@ -119,7 +129,11 @@ final class Lifecycle {
   /** Starts to rejoin if the session has learned of its removal. */
   void checkSession(long nowNanos) {
     if (session != null && session.hasEnded()) {
+      long informer = session.getInformer();
       restartJoining(nowNanos);
+      if (joiner != null && informer != Addresses.NONE) {
+        joiner.preferContact(nowNanos, informer);
+      }
     }
   }
 
@@ -134,6 +148,7 @@ final class Lifecycle {
     int viewNumber = memory.getHighestViewNumber() + RECOVERY_NUMBER_GAP;
     if (context.config().isAvailable()
         && memory.getHighestViewNumber() > 0
+        && memory.getClusterId() != 0
         && viewNumber <= View.MAX_NUMBER
         && joiner.isClusterUnreachable(nowNanos)) {
       foundView(nowNanos, memory.getClusterId(), viewNumber);
@@ -153,9 +168,8 @@ final class Lifecycle {
     session = null;
     View view = ended.getView();
     // Under `available`, this node's own view numbers say nothing about the side that it rejoins.
-    int lowerBound = context.config().isAvailable() ? 0 : view.getNumber() + 1;
-    memory.recordDeparture(
-        ended.getGeneration(), Math.max(lowerBound, ended.getRemovalViewNumber()));
+    int lowerBound = Math.max(view.getNumber() + 1, ended.getRemovalViewNumber());
+    memory.recordDeparture(ended.getGeneration(), context.config().isAvailable() ? 0 : lowerBound);
     LongSet leftAddresses = new LongOpenHashSet();
     if (ended.getVoter().getIntent() == Intent.LEAVE) {
       leftAddresses.add(context.selfAddress());

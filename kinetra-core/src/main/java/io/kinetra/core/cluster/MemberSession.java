@@ -23,6 +23,7 @@ import io.kinetra.core.control.ViewMessage;
 import io.kinetra.core.lease.Lease;
 import io.kinetra.core.lease.Relay;
 import io.kinetra.core.lease.Voter;
+import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.view.Quorums;
 import io.kinetra.core.view.View;
 import io.kinetra.core.view.ViewDelta;
@@ -52,6 +53,7 @@ final class MemberSession {
   private boolean isImpaired;
   private boolean hasEnded;
   private int removalViewNumber;
+  private long informer = Addresses.NONE;
 
   MemberSession(
       long nowNanos,
@@ -99,6 +101,11 @@ final class MemberSession {
     return removalViewNumber;
   }
 
+  /** Returns the member whose notice ended this generation, or {@code NONE}. */
+  long getInformer() {
+    return informer;
+  }
+
   /** Tells a sender whose generation is not in the view about its removal, or follows it. */
   void handleStranger(long nowNanos, long source, int generation) {
     if (generation > getView().getNumber()) {
@@ -144,6 +151,7 @@ final class MemberSession {
     } else if (context.config().isAvailable()
         ? yieldsTo(source, notice)
         : number > getView().getNumber()) {
+      informer = source;
       end(isOwnEntry ? notice.removalViewNumber() : 0);
     }
   }
@@ -174,7 +182,8 @@ final class MemberSession {
     }
     boolean needsNoView =
         voter.getIntent() == Intent.LEAVE
-            && (getView().getMemberCount() == 1 || nowNanos >= lease.getExpiryNanos());
+            && ((getView().getMemberCount() == 1 && !learner.isAnnouncing())
+                || nowNanos >= lease.getExpiryNanos());
     if (needsNoView || (learner.hasFailed() && !context.config().isAvailable())) {
       end(0);
     }
@@ -334,11 +343,9 @@ final class MemberSession {
     View previous = getView();
     View view = delta.applyTo(previous);
     if (view.getGeneration(selfSlot) != getGeneration()) {
-      int continuingCount = previous.getMemberCount() - delta.evictedSlots().size();
-      boolean keepsOldest = !delta.evictedSlots().contains(previous.getOldestSlot());
       // Under `available`, a side without a quorum cannot remove the members of the other side.
       if (!context.config().isAvailable()
-          || Quorums.isQuorum(continuingCount, keepsOldest, previous.getMemberCount())) {
+          || Quorums.remainsQuorum(previous, delta.evictedSlots())) {
         end(view.getNumber());
       }
       return;
@@ -358,7 +365,7 @@ final class MemberSession {
     if (leader != null) {
       leader.enterView(nowNanos, view, acceptor);
     }
-    admissions.welcomeJoiners(delta);
+    admissions.welcomeJoiners(previous, delta);
   }
 
   private void announceView(long nowNanos, LongSet leftAddresses) {

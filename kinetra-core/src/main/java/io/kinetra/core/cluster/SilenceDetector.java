@@ -17,7 +17,8 @@ import java.util.Arrays;
  * The leader's own evidence for evictions. Every member votes at the leader, so members that fail
  * together go quiet within one renewal interval. The leader then polls each in rounds, directly and
  * through three helpers. Silence is measured in rounds, which a pause of the leader does not
- * advance, and only while the leader keeps hearing a quorum, so its own isolation accuses nobody.
+ * advance. When the answering members grow from less than a quorum by half, it was the leader that
+ * was cut off, and all counts restart.
  */
 final class SilenceDetector {
   private static final int HELPER_COUNT = 3;
@@ -27,6 +28,7 @@ final class SilenceDetector {
   private final ControlContext context;
   private final int selfSlot;
   private final Broadcast directPolls;
+  private final long startNanos;
   private final long renewNanos;
   private final long roundNanos;
   private final int requiredRoundCount;
@@ -36,22 +38,30 @@ final class SilenceDetector {
   /** When the polls of each slot begin, unless it is heard first. */
   private long[] quietNanos = new long[0];
 
-  /** Unanswered rounds since the leader last lacked a quorum. */
+  /** Unanswered rounds since the leader was last cut off. */
   private int[] consecutiveRoundCounts = new int[0];
 
-  /** All unanswered rounds. They count half, so that an intermittent quorum also evicts. */
-  private int[] totalRoundCounts = new int[0];
+  /**
+   * Unanswered rounds in which a quorum answered. They count half, but never restart: in a small
+   * cluster, each pause of a member looks like a cut.
+   */
+  private int[] quorumRoundCounts = new int[0];
 
   private IntList quietSlots = new IntArrayList();
   private long quorumNanos;
-  private long quorumAdvanceNanos = Durations.DISTANT_PAST;
-  private int stalledRoundCount;
+  private int isolatedRoundCount;
+
+  /** The fewest answering members during a recent lack of a quorum, and that minimum's lifetime. */
+  private int minAnsweringCount;
+
+  private int minAnsweringRoundCount;
   private boolean isEvictionDue;
   private long nextRoundNanos;
 
   SilenceDetector(long nowNanos, ControlContext context, View view, int selfSlot) {
     this.context = context;
     this.selfSlot = selfSlot;
+    startNanos = nowNanos;
     directPolls = new Broadcast(context.messenger());
     renewNanos = context.config().getRenewNanos();
     long timeoutNanos = context.config().evictionTimeoutNanos();
@@ -77,9 +87,9 @@ final class SilenceDetector {
     return quorumNanos > 0 && nowNanos - quorumNanos < 6 * renewNanos;
   }
 
-  /** Returns whether this node has run for three renewal intervals without hearing a quorum. */
+  /** Returns whether too few members have answered for more than a renewal interval. */
   boolean isIsolated() {
-    return stalledRoundCount * roundNanos >= renewNanos * 3 / 2;
+    return isolatedRoundCount * roundNanos > renewNanos;
   }
 
   /** Returns whether, at the last round, members were silent and no others were about to be. */
@@ -96,6 +106,12 @@ final class SilenceDetector {
       }
     }
     return slots;
+  }
+
+  /** Takes the answers since the last round into account, just before a proposal. */
+  void reassess(long nowNanos) {
+    assessAnswers(nowNanos);
+    isEvictionDue &= isBatchComplete();
   }
 
   int countQuietMembers() {
@@ -124,7 +140,7 @@ final class SilenceDetector {
     heardNanos = Arrays.copyOf(heardNanos, slotCount);
     quietNanos = Arrays.copyOf(quietNanos, slotCount);
     consecutiveRoundCounts = Arrays.copyOf(consecutiveRoundCounts, slotCount);
-    totalRoundCounts = Arrays.copyOf(totalRoundCounts, slotCount);
+    quorumRoundCounts = Arrays.copyOf(quorumRoundCounts, slotCount);
     for (int slot = 0; slot < slotCount; slot++) {
       if (newView.getGeneration(slot) != view.getGeneration(slot)) {
         heardNanos[slot] = 0;
@@ -132,53 +148,59 @@ final class SilenceDetector {
       }
     }
     view = newView;
-    quietSlots.removeIf(slot -> totalRoundCounts[slot] == 0);
+    quietSlots.removeIf(slot -> consecutiveRoundCounts[slot] == 0);
+    minAnsweringRoundCount = 0;
     isEvictionDue = false;
   }
 
   private void resetSlot(int slot, long newQuietNanos) {
     quietNanos[slot] = newQuietNanos;
     consecutiveRoundCounts[slot] = 0;
-    totalRoundCounts[slot] = 0;
+    quorumRoundCounts[slot] = 0;
   }
 
   private void runRound(long nowNanos) {
-    boolean wasIsolated = isIsolated();
-    boolean hasQuorum = updateQuorum(nowNanos);
-    if (!hasQuorum) {
-      Arrays.fill(consecutiveRoundCounts, 0);
-    } else if (wasIsolated && context.config().isAvailable()) {
-      // Rounds that were counted without a quorum must not evict anyone from a side that has one.
-      Arrays.fill(totalRoundCounts, 0);
+    heardNanos[selfSlot] = nowNanos;
+    quorumNanos = Math.max(quorumNanos, Quorums.findQuorumNanos(view, heardNanos));
+    minAnsweringRoundCount--;
+    boolean isQuorumAnswering = assessAnswers(nowNanos);
+    isolatedRoundCount = isQuorumAnswering ? 0 : isolatedRoundCount + 1;
+    // A side that cannot evict does not poll; the votes of returning members revive it.
+    boolean canEvict =
+        hasRecentQuorum(nowNanos)
+            || nowNanos - startNanos < 6 * renewNanos
+            || context.config().isAvailable();
+    for (int slot : quietSlots) {
+      consecutiveRoundCounts[slot] = canEvict ? consecutiveRoundCounts[slot] + 1 : 0;
+      quorumRoundCounts[slot] =
+          canEvict ? quorumRoundCounts[slot] + (isQuorumAnswering ? 1 : 0) : 0;
     }
+    isEvictionDue = isBatchComplete();
+    if (canEvict) {
+      sendPolls(nowNanos, quietSlots);
+    }
+  }
+
+  /** Lists the quiet members, detects the end of a cut, and returns whether a quorum answers. */
+  private boolean assessAnswers(long nowNanos) {
     quietSlots = new IntArrayList();
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
       if (nowNanos >= quietNanos[slot] && slot != selfSlot && view.isOccupied(slot)) {
         quietSlots.add(slot);
       }
     }
-    isEvictionDue = false;
-    if (hasQuorum || context.config().isAvailable()) {
-      for (int slot : quietSlots) {
-        consecutiveRoundCounts[slot] += hasQuorum ? 1 : 0;
-        totalRoundCounts[slot]++;
-      }
-      isEvictionDue = isBatchComplete();
-      sendPolls(nowNanos, quietSlots);
+    int answeringCount = view.getMemberCount() - quietSlots.size();
+    if (minAnsweringRoundCount > 0 && answeringCount * 2 >= minAnsweringCount * 3) {
+      Arrays.fill(consecutiveRoundCounts, 0);
+      minAnsweringRoundCount = 0;
     }
-  }
-
-  /** Returns whether the time since which a quorum has been heard is still advancing. */
-  private boolean updateQuorum(long nowNanos) {
-    heardNanos[selfSlot] = nowNanos;
-    long latestNanos = Quorums.findQuorumNanos(view, heardNanos);
-    if (latestNanos > quorumNanos) {
-      quorumNanos = latestNanos;
-      quorumAdvanceNanos = nowNanos;
+    boolean isQuorum = Quorums.remainsQuorum(view, quietSlots);
+    if (!isQuorum) {
+      minAnsweringCount =
+          minAnsweringRoundCount > 0 ? Math.min(minAnsweringCount, answeringCount) : answeringCount;
+      minAnsweringRoundCount = requiredRoundCount;
     }
-    boolean hasQuorum = nowNanos - quorumAdvanceNanos < renewNanos * 3 / 2;
-    stalledRoundCount = hasQuorum ? 0 : stalledRoundCount + 1;
-    return hasQuorum;
+    return isQuorum;
   }
 
   /**
@@ -200,7 +222,7 @@ final class SilenceDetector {
   private int countRemainingRounds(int slot) {
     return Math.min(
         requiredRoundCount - consecutiveRoundCounts[slot],
-        2 * requiredRoundCount - totalRoundCounts[slot]);
+        2 * requiredRoundCount - quorumRoundCounts[slot]);
   }
 
   private void sendPolls(long nowNanos, IntList slots) {

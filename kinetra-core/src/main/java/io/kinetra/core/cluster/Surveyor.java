@@ -46,9 +46,6 @@ final class Surveyor {
   /** The pass that sealed this process; its retransmissions do not count as a later pass. */
   private long sealPassNonce;
 
-  /** The highest view that this process had been a member of when it was sealed. */
-  private int sealedViewNumber;
-
   private long sealNanos = Durations.DISTANT_PAST;
 
   Surveyor(
@@ -197,14 +194,11 @@ final class Surveyor {
       joiner.suggestContact(source);
     }
     ClusterState state = lifecycle.getState();
-    // Counting a seal as a nearly known view puts the next attempt just above it.
-    int highestNumber =
-        Math.max(memory.getHighestViewNumber(), sealNumber - Lifecycle.RECOVERY_NUMBER_GAP + 1);
     return new SurveyReply(
         received.nonce(),
         memory.getClusterId(),
         memory.isBound(),
-        highestNumber,
+        memory.getHighestViewNumber(),
         state.isMember() ? state.view().getNumber() : 0,
         state.view().getMemberCount(),
         state.isMember() && state.selfSlot() == state.view().getOldestSlot(),
@@ -230,23 +224,21 @@ final class Surveyor {
 
   /** Ends this process's membership, unless it is past the seal or has accepted a higher one. */
   private boolean acceptSeal(long nowNanos, long source, SurveyRequest seal) {
-    boolean isLower =
-        seal.sealNumber() < sealNumber
-            || (seal.sealNumber() == sealNumber && source < sealCoordinator);
-    if (isLower || seal.sealNumber() <= memory.getHighestViewNumber()) {
+    boolean precedesRival =
+        seal.sealNumber() == sealNumber && source >= sealCoordinator && !hasJoinedSinceSeal();
+    if (seal.sealNumber() <= memory.getHighestViewNumber() && !precedesRival) {
       return false;
     }
     if (source != context.selfAddress()) {
       stop(nowNanos);
     }
-    if (!isSealedBy(source, seal) || hasJoinedSinceSeal()) {
+    if (!isSealedBy(source, seal)) {
       sealPassNonce = seal.nonce();
     }
     sealNumber = seal.sealNumber();
     sealCoordinator = source;
     sealNanos = nowNanos;
-    sealedViewNumber = memory.getHighestViewNumber();
-    lifecycle.restartJoining(nowNanos);
+    lifecycle.seal(nowNanos, sealNumber);
     return true;
   }
 
@@ -255,6 +247,7 @@ final class Surveyor {
   }
 
   private boolean hasJoinedSinceSeal() {
-    return memory.getHighestViewNumber() != sealedViewNumber;
+    return memory.getHighestViewNumber() != sealNumber
+        || lifecycle.getState().view().getNumber() == sealNumber;
   }
 }

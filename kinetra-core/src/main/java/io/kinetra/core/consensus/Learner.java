@@ -80,6 +80,10 @@ public final class Learner {
     announcement.poll(nowNanos);
   }
 
+  public boolean isAnnouncing() {
+    return !announcement.isAcknowledged();
+  }
+
   public void enterView(long nowNanos) {
     catchUp.enterView(nowNanos, history.getView());
   }

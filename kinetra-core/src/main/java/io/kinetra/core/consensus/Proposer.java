@@ -69,6 +69,11 @@ public final class Proposer {
     return value;
   }
 
+  /** Forgets the value that phase 1 found, which gives up agreement with its proposer. */
+  public void discardValue() {
+    value = null;
+  }
+
   public void handlePromise(long nowNanos, int slot, Promise promise) {
     if (!isCurrentBallot(nowNanos, promise.promisedBallot()) || state != State.PREPARING) {
       return;

@@ -101,10 +101,21 @@ public final class JoinMessages {
     }
   }
 
-  /** States that {@code view} admitted the request {@code joinId}, and that the sender has it. */
-  public record Welcome(ViewRef view, int joinId) implements ControlMessage {
+  /**
+   * States that {@code view} admitted the request {@code joinId}, and that the sender has that
+   * view.
+   *
+   * @param previousGeneration the generation that preceded the joiner at its address, or 0
+   * @param removalViewNumber the view that removed that generation
+   */
+  public record Welcome(ViewRef view, int joinId, int previousGeneration, int removalViewNumber)
+      implements ControlMessage {
     static Welcome read(WireReader reader) {
-      return new Welcome(ViewRef.read(reader), reader.readInt());
+      return new Welcome(
+          ViewRef.read(reader),
+          reader.readInt(),
+          ViewRef.readNumber(reader),
+          ViewRef.readNumber(reader));
     }
 
     @Override
@@ -115,7 +126,7 @@ public final class JoinMessages {
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
-      writer.writeInt(joinId);
+      writer.writeInt(joinId).writeVarLong(previousGeneration).writeVarLong(removalViewNumber);
     }
   }
 

@@ -199,6 +199,9 @@ public final class Voter {
   private long chooseCycleNanos(long nowNanos, boolean isLapsed) {
     boolean isAwaitingNews =
         !lease.hasEvidence() || completedViewNumber > lease.getSettledViewNumber();
+    if (!isLapsed && isOlderThan(nowNanos, 5)) {
+      return renewNanos / (isOlderThan(nowNanos, 6) ? 4 : 2);
+    }
     if (nowNanos - lastNewsNanos < 2 * renewNanos) {
       long maxNanos = isAwaitingNews ? renewNanos / 2 : renewNanos;
       return maxNanos - context.random().nextLong(maxNanos / 2);

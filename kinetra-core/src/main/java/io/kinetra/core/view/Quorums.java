@@ -1,5 +1,6 @@
 package io.kinetra.core.view;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 
 /** A quorum is more than half of a view, or exactly half including its oldest member. */
@@ -8,6 +9,14 @@ public final class Quorums {
 
   public static boolean isQuorum(int count, boolean includesOldest, int memberCount) {
     return count * 2 > memberCount || (count * 2 == memberCount && includesOldest);
+  }
+
+  /** Returns whether the members of {@code view} other than {@code absentSlots} are a quorum. */
+  public static boolean remainsQuorum(View view, IntList absentSlots) {
+    return isQuorum(
+        view.getMemberCount() - absentSlots.size(),
+        !absentSlots.contains(view.getOldestSlot()),
+        view.getMemberCount());
   }
 
   /**

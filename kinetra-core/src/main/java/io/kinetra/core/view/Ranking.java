@@ -28,13 +28,18 @@ public final class Ranking {
     Arrays.fill(bestKeys, Long.MAX_VALUE);
     long oldestKey = Long.MAX_VALUE;
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      if (view.isOccupied(slot) && isEligible.test(slot)) {
+      if (view.isOccupied(slot)) {
         long base = (view.isDraining(slot) ? DRAINING_PENALTY : 0) | slot;
         oldestKey = Math.min(oldestKey, base | (long) view.getGeneration(slot) << Integer.SIZE);
-        insertKey(bestKeys, base | (SeededRandom.mix(view.getAddress(slot)) >>> 2 & ~SLOT_MASK));
+        if (isEligible.test(slot)) {
+          insertKey(bestKeys, base | (SeededRandom.mix(view.getAddress(slot)) >>> 2 & ~SLOT_MASK));
+        }
       }
     }
-    return orderByMachine(view, (int) oldestKey & SLOT_MASK, bestKeys);
+    // The next oldest must not displace a member that has taken over from a dead oldest one.
+    int oldestSlot = (int) oldestKey & SLOT_MASK;
+    int[] slots = orderByMachine(view, oldestSlot, bestKeys);
+    return isEligible.test(oldestSlot) ? slots : Arrays.copyOfRange(slots, 1, slots.length);
   }
 
   private static void insertKey(long[] sortedKeys, long key) {

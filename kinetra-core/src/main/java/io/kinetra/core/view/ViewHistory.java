@@ -86,6 +86,15 @@ public final class ViewHistory {
     return step == null ? null : step.parent;
   }
 
+  /** Reconstructs the view that preceded {@code child}, if it is logged. */
+  public @Nullable FencedView findParent(ViewRef child) {
+    ViewRef parent = null;
+    for (Step step : steps) {
+      parent = step.parent.number() < child.number() ? step.parent : parent;
+    }
+    return parent == null ? null : findView(parent);
+  }
+
   /** Returns the current view or reconstructs a logged one. */
   public @Nullable FencedView findView(ViewRef ref) {
     if (ref.equals(getView().getRef())) {

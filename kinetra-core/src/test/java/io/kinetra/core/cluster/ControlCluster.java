@@ -4,10 +4,12 @@ import static io.kinetra.core.control.Durations.MILLISECOND;
 import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.kinetra.core.DatagramDescriber;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.transport.Channel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,10 +33,10 @@ final class ControlCluster {
   private record Event(long timeNanos, long sequence, Runnable action) {}
 
   final SeededRandom random;
-  final Config config;
-  final SafetyMonitor monitor;
+
   final List<NetworkRule> rules = new ArrayList<>();
-  final long[] sentByteCounts;
+  Config config;
+  SafetyMonitor monitor;
   List<Long> seeds;
   boolean isSeedListComplete;
   double lossRate;
@@ -55,7 +57,7 @@ final class ControlCluster {
     random = new SeededRandom(seed);
     monitor = new SafetyMonitor(seed, ControlConfig.from(config).isAvailable());
     processes = new ControlProcess[nodeCount];
-    sentByteCounts = new long[nodeCount];
+
     seeds =
         IntStream.range(0, Math.min(3, nodeCount)).mapToObj(ControlCluster::getAddress).toList();
   }
@@ -68,6 +70,14 @@ final class ControlCluster {
     return Addresses.of(0x0A000000 + index, 7400);
   }
 
+  static String describeType(byte[] datagram) {
+    return String.valueOf(
+        DatagramDescriber.describe(Channel.CONTROL, datagram, 0, datagram.length)
+            .messages()
+            .get(0)
+            .get("type"));
+  }
+
   ControlCluster withCompleteSeedList() {
     seeds = IntStream.range(0, size()).mapToObj(ControlCluster::getAddress).toList();
     isSeedListComplete = true;
@@ -76,10 +86,14 @@ final class ControlCluster {
 
   /** Starts every node, founds the cluster at node 0 and waits until it has converged. */
   ControlCluster form() {
-    IntStream.range(0, size()).forEach(index -> start(index, new byte[0]));
+    startAll();
     get(0).submit(new ControlCommand.Initialize());
     waitUntilConverged(20 * SECOND);
     return this;
+  }
+
+  void startAll() {
+    IntStream.range(0, size()).forEach(index -> start(index, new byte[0]));
   }
 
   int size() {
@@ -90,13 +104,13 @@ final class ControlCluster {
     return nowNanos;
   }
 
-  long getEventCount() {
-    return eventCount;
-  }
-
   /** Returns the latest process of a node, which may have crashed. */
   ControlProcess get(int index) {
     return processes[index];
+  }
+
+  List<ControlProcess> listRunning() {
+    return listRunning(index -> true);
   }
 
   List<ControlProcess> listRunning(IntPredicate isSelected) {
@@ -162,7 +176,7 @@ final class ControlCluster {
             seed,
             description,
             timeoutNanos / MILLISECOND,
-            listRunning(index -> true).stream().limit(12).toList());
+            listRunning().stream().limit(12).toList());
       }
       runFor(10 * MILLISECOND);
     }
@@ -194,7 +208,7 @@ final class ControlCluster {
   }
 
   void send(int from, long destination, byte[] datagram) {
-    sentByteCounts[from] += datagram.length;
+
     int to = Addresses.getIpv4(destination) - Addresses.getIpv4(getAddress(0));
     long extraNanos = 0;
     for (NetworkRule rule : rules) {
