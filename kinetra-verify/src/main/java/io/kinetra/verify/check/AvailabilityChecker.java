@@ -20,6 +20,14 @@ final class AvailabilityChecker {
   private static final long DEMAND_NANOS = 3 * Limits.SECOND;
 
   /**
+   * An answer later than this after the last failure measures the callers' rate, not the failover.
+   */
+  private static final long RETRY_NANOS = Limits.SECOND / 2;
+
+  /** A fault this soon after the start of a call may have hit it in flight. */
+  private static final long FLIGHT_NANOS = Limits.SECOND;
+
+  /**
    * From this long after an eviction, a later fault is the cause of new failures of the host's
    * names.
    */
@@ -71,7 +79,12 @@ final class AvailabilityChecker {
       return;
     }
     Outage outage = findOutage(call.nameId(), call.timeNanos());
-    long faultNanos = outage != null ? outage.faultNanos : findFault(newest, call.startNanos());
+    boolean isContinued =
+        outage != null
+            && outage.faultNanos != Limits.NEVER
+            && outage.owner == newest
+            && (newest == null || newest.handledCount == outage.ownerHandledCount);
+    long faultNanos = outage != null && isContinued ? outage.faultNanos : findFault(newest, call);
     // A request that timed out shows only that the name did not answer when it was sent.
     noteUnanswered(
         faultNanos, call.result() == RequestResult.UNKNOWN ? call.startNanos() : call.timeNanos());
@@ -80,8 +93,14 @@ final class AvailabilityChecker {
     }
     if (outage == null) {
       outage = new Outage();
-      outage.faultNanos = faultNanos;
     }
+    if (outage.owner != newest
+        || (newest != null && newest.handledCount != outage.ownerHandledCount)) {
+      outage.owner = newest;
+      outage.ownerHandledCount = newest == null ? 0 : newest.handledCount;
+      outage.unroutableNanos = Limits.NEVER;
+    }
+    outage.faultNanos = faultNanos;
     outage.lastNanos = call.timeNanos();
     outages.putAndMoveToLast(call.nameId(), outage);
     checkRoutable(call, outage, newest);
@@ -91,10 +110,10 @@ final class AvailabilityChecker {
   void onAnswer(long nameId, long nowNanos, boolean isNewlyRunning) {
     Outage outage = findOutage(nameId, nowNanos);
     if (outage != null) {
-      if (isNewlyRunning) {
+      if (isNewlyRunning && nowNanos - outage.lastNanos <= RETRY_NANOS) {
         noteUnanswered(outage.faultNanos, nowNanos);
       }
-      outage.unroutableNanos = Limits.NEVER;
+      outages.remove(nameId);
     }
   }
 
@@ -124,20 +143,23 @@ final class AvailabilityChecker {
   }
 
   /** Returns the time of the fault that made a call fail, or {@link Limits#NEVER} if none did. */
-  private long findFault(@Nullable Activation newest, long startNanos) {
+  private long findFault(@Nullable Activation newest, NameEvent.Call call) {
+    long timeNanos = Math.min(call.timeNanos(), call.startNanos() + FLIGHT_NANOS);
     boolean isReplacement =
-        newest != null && newest.state == ActorEvent.STARTED && newest.stateNanos > startNanos;
+        newest != null
+            && newest.state == ActorEvent.STARTED
+            && newest.stateNanos > call.startNanos();
     Activation owner = newest != null && isReplacement ? newest.previous : newest;
-    if (owner != null && !owner.hasEnded() && !isRecovered(owner, startNanos)) {
-      if (owner.process.getEndNanos() <= startNanos) {
+    if (owner != null && !owner.hasEnded() && !isRecovered(owner, timeNanos)) {
+      if (owner.process.getEndNanos() <= timeNanos) {
         return owner.process.getEndNanos();
       }
-      if (!truth.getSituation(startNanos).healthy().get(owner.getHost())) {
-        return truth.findLastDisturbance(truth.findUnhealthyStart(owner.getHost(), startNanos));
+      if (!truth.getSituation(timeNanos).healthy().get(owner.getHost())) {
+        return truth.findLastDisturbance(truth.findUnhealthyStart(owner.getHost(), timeNanos));
       }
     }
-    long disturbanceNanos = truth.findLastDisturbance(startNanos);
-    return context.getMeasurement().hasStarted(disturbanceNanos) && !truth.isSettled(startNanos)
+    long disturbanceNanos = truth.findLastDisturbance(timeNanos);
+    return context.getMeasurement().hasStarted(disturbanceNanos) && !truth.isSettled(timeNanos)
         ? disturbanceNanos
         : Limits.NEVER;
   }
@@ -154,13 +176,7 @@ final class AvailabilityChecker {
         || !truth.getSituation(call.timeNanos()).network().canReach(call.node(), owner.getHost())) {
       return;
     }
-    if (outage.owner != owner
-        || outage.ownerHandledCount != owner.handledCount
-        || outage.unroutableNanos == Limits.NEVER) {
-      outage.owner = owner;
-      outage.ownerHandledCount = owner.handledCount;
-      outage.unroutableNanos = call.timeNanos();
-    }
+    outage.unroutableNanos = Math.min(outage.unroutableNanos, call.timeNanos());
     long startNanos = outage.unroutableNanos;
     if (call.startNanos() - startNanos > Limits.UNROUTABLE_NANOS) {
       outage.unroutableNanos = Limits.NEVER;

@@ -2,6 +2,7 @@ package io.kinetra.verify.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.verify.trace.ProcessEvent;
@@ -15,6 +16,16 @@ class AvailabilityCheckerTest {
   void measuresFailoverUntilTheSuccessorStarts() {
     history.actor(1, 4, 1, ActorEvent.STARTED).actor(20.5, 1, 2, ActorEvent.STARTED);
     assertThat(refuseEachSecond(11, 20).assertAccepted(60).failoverMaxSeconds()).isEqualTo(10.5);
+  }
+
+  @Test
+  void attributesACallInFlightToTheFaultThatHitIt() {
+    history
+        .pause(1, 2, 1)
+        .actor(1, 4, 1, ActorEvent.STARTED)
+        .endRequest(9.999, 11.999, 0, new Outcome.Unknown<>("timeout"), 0);
+    assertThat(history.refuse(13, 1, Refusal.UNAVAILABLE).assertAccepted(60).failoverMaxSeconds())
+        .isEqualTo(3);
   }
 
   @Test
