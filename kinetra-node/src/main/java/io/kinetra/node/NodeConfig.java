@@ -15,6 +15,11 @@ public final class NodeConfig {
           "64KiB",
           "1GiB",
           "Kernel buffer of each UDP socket and direction; Linux caps it at net.core.rmem_max and wmem_max.");
+  public static final ConfigKey<Boolean> NATIVE_SOCKET =
+      ConfigKey.ofBoolean(
+          "node.native_socket",
+          true,
+          "Whether the data socket batches system calls through native code, where Linux allows it.");
   public static final ConfigKey<Integer> TASK_QUEUE_CAPACITY =
       ConfigKey.ofInt(
           "node.task_queue_capacity",
@@ -60,6 +65,7 @@ public final class NodeConfig {
   public static final List<ConfigKey<?>> KEYS =
       List.of(
           SOCKET_BUFFER_SIZE,
+          NATIVE_SOCKET,
           TASK_QUEUE_CAPACITY,
           EFFECT_THREAD_COUNT,
           EFFECT_QUEUE_CAPACITY,

@@ -19,6 +19,8 @@ import io.kinetra.node.loop.DataDriver;
 import io.kinetra.node.loop.LoopWatchdog;
 import io.kinetra.node.recording.Recorder;
 import io.kinetra.node.security.KeyFileWatcher;
+import io.kinetra.node.socket.JdkUdpSocket;
+import io.kinetra.node.socket.LinuxUdpSocket;
 import io.kinetra.node.socket.UdpSocket;
 import io.kinetra.node.storage.DataDirectory;
 import java.io.Closeable;
@@ -134,7 +136,15 @@ final class NodeRuntime {
 
   private ChannelStack createStack(NodeBuilder builder, Channel channel) throws IOException {
     int bufferSize = Math.toIntExact(config.get(NodeConfig.SOCKET_BUFFER_SIZE));
-    UdpSocket socket = register(new UdpSocket(settings.bindAddress(), channel, bufferSize));
+    boolean isNative =
+        channel == Channel.DATA
+            && config.get(NodeConfig.NATIVE_SOCKET)
+            && LinuxUdpSocket.isAvailable();
+    UdpSocket socket =
+        register(
+            isNative
+                ? new LinuxUdpSocket(settings.bindAddress(), channel, bufferSize)
+                : new JdkUdpSocket(settings.bindAddress(), channel, bufferSize));
     if (channel == Channel.DATA && socket.getReceiveBufferSize() < bufferSize) {
       LOGGER.info(
           "The kernel limits receive buffers to {} bytes; under heavy load, raise"

@@ -33,7 +33,7 @@ public final class EventLoop {
   private final Queue<LongConsumer> tasks;
   private final AtomicBoolean isSleeping = new AtomicBoolean();
   private final byte[] datagram = new byte[UdpSocket.BUFFER_LENGTH];
-  private long lastReceiveNanos;
+  private long receiveStartNanos;
   private volatile boolean isStopped;
   private volatile long iterationCount;
 
@@ -83,11 +83,12 @@ public final class EventLoop {
       runQueuedInputs();
       boolean isSocketEmpty = receiveDatagrams(loop);
       long nowNanos = clock.getAsLong();
-      if (nowNanos - lastReceiveNanos > PAUSE_THRESHOLD_NANOS) {
+      if (nowNanos - receiveStartNanos > PAUSE_THRESHOLD_NANOS) {
         isSocketEmpty = receiveDatagrams(loop);
         nowNanos = clock.getAsLong();
       }
       loop.poll(nowNanos);
+      socket.flush();
       iterationCount = iteration;
       if (isSocketEmpty) {
         sleepUntil(loop.getNextDeadlineNanos());
@@ -114,15 +115,14 @@ public final class EventLoop {
 
   /** Returns whether the socket is empty. */
   private boolean receiveDatagrams(Loop loop) throws IOException {
-    lastReceiveNanos = clock.getAsLong();
+    receiveStartNanos = clock.getAsLong();
     for (int i = 0; i < maxDatagramBatch; i++) {
       int length = socket.receive(datagram);
       if (length < 0) {
         return true;
       }
-      lastReceiveNanos = clock.getAsLong();
       loop.handleDatagram(
-          lastReceiveNanos, Envelope.readSource(datagram, 0, length), datagram, 0, length);
+          clock.getAsLong(), Envelope.readSource(datagram, 0, length), datagram, 0, length);
     }
     return false;
   }

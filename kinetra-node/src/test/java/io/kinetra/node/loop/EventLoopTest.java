@@ -6,6 +6,7 @@ import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.node.process.FreePorts;
+import io.kinetra.node.socket.JdkUdpSocket;
 import io.kinetra.node.socket.UdpSocket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +28,7 @@ class EventLoopTest {
 
   EventLoopTest() throws IOException {
     address = Addresses.parse("127.0.0.1:" + FreePorts.findNodePorts(1).get(0));
-    socket = new UdpSocket(address, Channel.CONTROL, 1 << 16);
+    socket = new JdkUdpSocket(address, Channel.CONTROL, 1 << 16);
   }
 
   @AfterEach

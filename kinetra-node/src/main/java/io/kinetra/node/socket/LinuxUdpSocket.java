@@ -1,0 +1,144 @@
+package io.kinetra.node.socket;
+
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.transport.Channel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** A socket that batches system calls and datagrams, and whose waits have nanosecond timeouts. */
+public final class LinuxUdpSocket implements UdpSocket {
+  private static final boolean IS_AVAILABLE = Libc.tryLoad();
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+  // The layout of waitArguments: two pollfd, a timespec, and two eventfd counters.
+  private static final int SOCKET_POLLFD = 0;
+  private static final int EVENT_POLLFD = 8;
+  private static final int POLLFD_EVENTS = 4;
+  private static final int POLLFD_REVENTS = 6;
+  private static final int TIMEOUT = 16;
+  private static final int READ_COUNTER = 32;
+  private static final int WRITTEN_COUNTER = 40;
+
+  private final int portOffset;
+  private final int socketDescriptor;
+  private final int eventDescriptor;
+  private final SendBatch sendBatch;
+  private final ReceiveBatch receiveBatch;
+  private final ByteBuffer waitArguments = Libc.allocateBuffer(WRITTEN_COUNTER + Long.BYTES);
+  private final long waitArgumentsAddress = Libc.getAddress(waitArguments);
+  private volatile boolean isClosed;
+
+  /**
+   * Binds the port of {@code channel} for the node at {@code bindAddress}; needs {@link
+   * #isAvailable}.
+   *
+   * @param bufferSize the kernel buffer size to request in each direction
+   */
+  public LinuxUdpSocket(long bindAddress, Channel channel, int bufferSize) throws IOException {
+    portOffset = channel == Channel.DATA ? 1 : 0;
+    socketDescriptor =
+        Libc.checkResult(
+            Libc.socket(Libc.AF_INET, Libc.SOCK_DGRAM | Libc.O_NONBLOCK | Libc.O_CLOEXEC, 0));
+    try {
+      Libc.checkResult(setOption(Libc.SOL_SOCKET, Libc.SO_RCVBUF, bufferSize));
+      Libc.checkResult(setOption(Libc.SOL_SOCKET, Libc.SO_SNDBUF, bufferSize));
+      ByteBuffer socketAddress = Libc.allocateBuffer(Libc.SOCKADDR_LENGTH);
+      Libc.putSocketAddress(socketAddress, 0, bindAddress + portOffset);
+      Libc.checkResult(Libc.bind(socketDescriptor, socketAddress, Libc.SOCKADDR_LENGTH));
+      eventDescriptor = Libc.checkResult(Libc.eventfd(0, Libc.O_NONBLOCK | Libc.O_CLOEXEC));
+    } catch (IOException e) {
+      Libc.close(socketDescriptor);
+      throw new IOException(
+          "cannot bind UDP " + Addresses.format(bindAddress + portOffset) + ": " + e.getMessage(),
+          e);
+    }
+    // Kernels before 4.18 and 5.0 refuse these options, and the socket works without them.
+    sendBatch = new SendBatch(socketDescriptor, setOption(Libc.SOL_UDP, Libc.UDP_SEGMENT, 0) == 0);
+    setOption(Libc.SOL_UDP, Libc.UDP_GRO, 1);
+    receiveBatch = new ReceiveBatch(socketDescriptor);
+    waitArguments
+        .putInt(SOCKET_POLLFD, socketDescriptor)
+        .putShort(SOCKET_POLLFD + POLLFD_EVENTS, Libc.POLLIN);
+    waitArguments
+        .putInt(EVENT_POLLFD, eventDescriptor)
+        .putShort(EVENT_POLLFD + POLLFD_EVENTS, Libc.POLLIN);
+    waitArguments.putLong(WRITTEN_COUNTER, 1);
+  }
+
+  /** Returns whether this is Linux on x86-64 or AArch64, and native code may be loaded. */
+  public static boolean isAvailable() {
+    return IS_AVAILABLE;
+  }
+
+  @Override
+  public void send(long destination, byte[] buffer, int offset, int length) {
+    if (!isClosed) {
+      sendBatch.addDatagram(destination + portOffset, buffer, offset, length);
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (!isClosed) {
+      sendBatch.flush();
+    }
+  }
+
+  @Override
+  public int receive(byte[] buffer) throws IOException {
+    checkOpen();
+    return receiveBatch.readDatagram(buffer);
+  }
+
+  @Override
+  public void awaitInput(long timeoutNanos) throws IOException {
+    checkOpen();
+    waitArguments.putLong(TIMEOUT, timeoutNanos / NANOS_PER_SECOND);
+    waitArguments.putLong(TIMEOUT + Long.BYTES, timeoutNanos % NANOS_PER_SECOND);
+    int readyCount = Libc.ppoll(waitArgumentsAddress, 2, waitArgumentsAddress + TIMEOUT, 0);
+    if (readyCount > 0 && waitArguments.getShort(EVENT_POLLFD + POLLFD_REVENTS) != 0 && !isClosed) {
+      Libc.read(eventDescriptor, waitArgumentsAddress + READ_COUNTER, Long.BYTES);
+    }
+  }
+
+  @Override
+  public synchronized void wakeUp() {
+    if (!isClosed) {
+      Libc.write(eventDescriptor, waitArgumentsAddress + WRITTEN_COUNTER, Long.BYTES);
+    }
+  }
+
+  @Override
+  public int getReceiveBufferSize() throws IOException {
+    int[] size = new int[1];
+    Libc.checkResult(
+        Libc.getsockopt(
+            socketDescriptor, Libc.SOL_SOCKET, Libc.SO_RCVBUF, size, new int[] {Integer.BYTES}));
+    return size[0] / 2; // The kernel doubles the size to allow for its own bookkeeping.
+  }
+
+  @Override
+  public long getSendFailureCount() {
+    return sendBatch.getFailureCount();
+  }
+
+  /** Releases the descriptors. A loop that was stuck meanwhile never uses their numbers again. */
+  @Override
+  public synchronized void close() {
+    if (!isClosed) {
+      isClosed = true;
+      Libc.close(socketDescriptor);
+      Libc.close(eventDescriptor);
+    }
+  }
+
+  private void checkOpen() throws IOException {
+    if (isClosed) {
+      throw new IOException("the socket is closed");
+    }
+  }
+
+  private int setOption(int level, int name, int value) {
+    return Libc.setsockopt(socketDescriptor, level, name, new int[] {value}, Integer.BYTES);
+  }
+}

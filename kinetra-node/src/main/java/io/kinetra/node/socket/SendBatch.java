@@ -1,0 +1,95 @@
+package io.kinetra.node.socket;
+
+import com.sun.jna.Native;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Collects datagrams for one {@code sendmmsg}. A run of equally long ones to one destination
+ * becomes one message, which crosses the kernel's network stack once and is split last (UDP GSO).
+ */
+final class SendBatch {
+  private static final int MAX_MESSAGE_COUNT = 64;
+  private static final int PAYLOAD_CAPACITY = 128 << 10;
+
+  // The kernel's limits on one segmented message.
+  private static final int MAX_SEGMENT_COUNT = 64;
+  private static final int MAX_MESSAGE_LENGTH = 65_507;
+
+  private final int descriptor;
+  private final MessageVector messages = new MessageVector(MAX_MESSAGE_COUNT, PAYLOAD_CAPACITY);
+  private final AtomicLong failureCount = new AtomicLong();
+  private boolean isSegmentationEnabled;
+  private int messageCount;
+  private int payloadEnd;
+
+  // The last message.
+  private long runDestination;
+  private int runOffset;
+  private int runSegmentLength;
+  private int runSegmentCount;
+
+  SendBatch(int descriptor, boolean isSegmentationEnabled) {
+    this.descriptor = descriptor;
+    this.isSegmentationEnabled = isSegmentationEnabled;
+  }
+
+  long getFailureCount() {
+    return failureCount.get();
+  }
+
+  void addDatagram(long destination, byte[] buffer, int offset, int length) {
+    if (messageCount == MAX_MESSAGE_COUNT || payloadEnd + length > PAYLOAD_CAPACITY) {
+      flush();
+    }
+    if (canExtendRun(destination, length)) {
+      messages.setSegmentLength(messageCount - 1, runSegmentLength);
+      runSegmentCount++;
+    } else {
+      messages.setDestination(messageCount, destination);
+      messages.setSegmentLength(messageCount++, 0);
+      runDestination = destination;
+      runOffset = payloadEnd;
+      runSegmentLength = length;
+      runSegmentCount = 1;
+    }
+    messages.payloads.put(payloadEnd, buffer, offset, length);
+    payloadEnd += length;
+    messages.setPayload(messageCount - 1, runOffset, payloadEnd - runOffset);
+  }
+
+  void flush() {
+    int index = 0;
+    while (index < messageCount) {
+      int sentCount =
+          Libc.sendmmsg(descriptor, messages.getHeaderAddress(index), messageCount - index, 0);
+      if (sentCount <= 0) {
+        handleFailure(index, Native.getLastError());
+      }
+      index += Math.max(sentCount, 1);
+    }
+    messageCount = 0;
+    payloadEnd = 0;
+  }
+
+  /** Only the last datagram of a run may be shorter than its first. */
+  private boolean canExtendRun(long destination, int length) {
+    int runLength = payloadEnd - runOffset;
+    return isSegmentationEnabled
+        && messageCount > 0
+        && destination == runDestination
+        && length > 0
+        && length <= runSegmentLength
+        && runLength == runSegmentCount * runSegmentLength
+        && runSegmentCount < MAX_SEGMENT_COUNT
+        && runLength + length <= MAX_MESSAGE_LENGTH;
+  }
+
+  private void handleFailure(int index, int error) {
+    failureCount.incrementAndGet();
+    // The device lacks checksum offload, or the path's MTU requires IP fragmentation.
+    if (messages.isSegmented(index)
+        && (error == Libc.EIO || error == Libc.EINVAL || error == Libc.EMSGSIZE)) {
+      isSegmentationEnabled = false;
+    }
+  }
+}
