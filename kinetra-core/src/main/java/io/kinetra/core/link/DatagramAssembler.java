@@ -10,6 +10,9 @@ final class DatagramAssembler {
   /** The datagrams that one link sends before the other links take their turns. */
   private static final int TURN_DATAGRAM_COUNT = 40;
 
+  /** Gives the datagrams of a burst one length, so that a socket can send them as one message. */
+  private static final byte[] PADDING = new byte[Records.MAX_BODY_LENGTH / 3];
+
   private final LinkTable table;
   private final OutgoingStreams outgoing;
   private final PathRouter router;
@@ -152,6 +155,7 @@ final class DatagramAssembler {
     header.timestamp = StreamHeader.toTicks(nowNanos);
     header.echo = header.timestamp + link.echoOffsetTicks;
     WireWriter writer = router.beginStream(link);
+    int fullLength = writer.getLength() + Records.MAX_BODY_LENGTH;
     header.write(writer);
     SendQueue queue = link.queue;
     for (int i = 0; queue != null && i < segmentCount; i++) {
@@ -160,6 +164,8 @@ final class DatagramAssembler {
     }
     if (segmentCount == 0) {
       table.counters.ackOnlyDatagramCount++;
+    } else if (fullLength - writer.getLength() <= PADDING.length && hasSendableSegment(link)) {
+      writer.writeRawBytes(PADDING, 0, fullLength - writer.getLength());
     }
     link.ackDeadlineNanos = Link.NEVER;
     link.isUrgentAckPending = false;

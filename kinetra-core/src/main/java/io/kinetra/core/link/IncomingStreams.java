@@ -42,12 +42,14 @@ final class IncomingStreams {
               + " is outside the window");
     }
     segmentReader.wrap(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
-    while (segmentReader.getRemaining() > 0) {
+    for (int length = Records.readSegmentLength(segmentReader);
+        length > 0;
+        length = Records.readSegmentLength(segmentReader)) {
       int age = header.endSequence - segmentReader.readInt();
       if (age < 1 || age > StreamHeader.MAX_WINDOW_SEGMENT_COUNT) {
         throw new MalformedMessageException("segment age=" + age + " is outside the window");
       }
-      int length = segmentReader.readVarInt();
+
       Records.validate(reader.getBuffer(), segmentReader.skip(length), length);
     }
   }
@@ -61,9 +63,10 @@ final class IncomingStreams {
     }
     link.echoOffsetTicks = header.timestamp - StreamHeader.toTicks(nowNanos);
     int previousSequence = link.nextReceiveSequence;
-    while (reader.getRemaining() > 0) {
+    for (int length = Records.readSegmentLength(reader);
+        length > 0;
+        length = Records.readSegmentLength(reader)) {
       int sequence = reader.readInt();
-      int length = reader.readVarInt();
       handleSegment(link, sequence, reader.getBuffer(), reader.skip(length), length);
     }
     if (hasSegments) {

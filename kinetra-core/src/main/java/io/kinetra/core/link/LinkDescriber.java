@@ -53,9 +53,10 @@ public final class LinkDescriber {
     fields.put("ack", Integer.toUnsignedLong(header.ackSequence));
     fields.put("ack_mode", header.ackMode.name().toLowerCase(Locale.ROOT));
     fields.put("is_gap_report", header.isGapReport);
-    while (reader.getRemaining() > 0) {
+    for (int length = Records.readSegmentLength(reader);
+        length > 0;
+        length = Records.readSegmentLength(reader)) {
       int sequence = reader.readInt();
-      int length = reader.readVarInt();
       describeSegment(sequence, reader.getBuffer(), reader.skip(length), length);
     }
   }

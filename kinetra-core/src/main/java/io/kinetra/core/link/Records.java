@@ -1,14 +1,16 @@
 package io.kinetra.core.link;
 
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.transport.Transport;
 
 /**
  * The format of segments and of the records in them.
  *
- * <p>A segment is its sequence number (int32), its length (varint) and whole records. A record is a
- * uint16 that holds its payload length times four plus its type, then the payload. A message that
- * exceeds one record starts with a {@link #START} record, which fills a segment.
+ * <p>A segment is its length (varint), its sequence number (int32) and whole records; a length of 0
+ * starts padding that fills the datagram. A record is a uint16 that holds its payload length times
+ * four plus its type, then the payload. A message that exceeds one record starts with a {@link
+ * #START} record, which fills a segment.
  */
 final class Records {
   /** A complete message. */
@@ -36,6 +38,13 @@ final class Records {
   static final int START_DATA_LENGTH = MAX_SEGMENT_LENGTH - START_HEADER_LENGTH;
 
   private Records() {}
+
+  /**
+   * Reads the length of the next segment; returns 0 at the end of the datagram or at its padding.
+   */
+  static int readSegmentLength(WireReader reader) {
+    return reader.getRemaining() == 0 ? 0 : reader.readVarInt();
+  }
 
   static int getType(byte[] buffer, int offset) {
     return buffer[offset] & 3;

@@ -121,7 +121,7 @@ final class SendQueue {
   void writeSegment(int index, int sequence, int nowTicks, WireWriter writer) {
     int entryOffset = getEntryOffset(index);
     int length = segments[entryOffset + LENGTH];
-    writer.writeInt(sequence).writeVarLong(length);
+    writer.writeVarLong(length).writeInt(sequence);
     writer.writeRawBytes(buffer, segments[entryOffset + POSITION] - basePosition, length);
     segments[entryOffset + SENT_TICKS] = nowTicks;
     if (segments[entryOffset + STATE] == LOST) {
