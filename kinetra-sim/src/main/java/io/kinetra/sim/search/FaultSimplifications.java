@@ -25,7 +25,7 @@ final class FaultSimplifications {
     if (fault.everyNanos() > 0) {
       simpler.add(new Fault(fault.atNanos(), Fault.UNBOUNDED, 0, fault.effect()));
     }
-    listSimplerEffects(fault.effect()).forEach(effect -> simpler.add(replaceEffect(fault, effect)));
+    listSimplerEffects(fault.effect()).forEach(effect -> simpler.add(fault.withEffect(effect)));
     listSimplerLengths(fault.forNanos())
         .forEach(
             forNanos ->
@@ -41,8 +41,7 @@ final class FaultSimplifications {
 
   /** Returns the fault for the cluster that consists of the sorted nodes {@code kept}. */
   static Fault renumberNodes(Fault fault, ClusterSpec cluster, List<Integer> kept) {
-    return replaceEffect(
-        fault,
+    return fault.withEffect(
         mapSelections(
             fault.effect(),
             selection ->
@@ -101,10 +100,6 @@ final class FaultSimplifications {
     return LongStream.of(SECOND, 100 * MILLISECOND)
         .map(unit -> (nanos + unit / 2) / unit * unit)
         .filter(rounded -> rounded != nanos);
-  }
-
-  private static Fault replaceEffect(Fault fault, FaultEffect effect) {
-    return new Fault(fault.atNanos(), fault.forNanos(), fault.everyNanos(), effect);
   }
 
   private static FaultEffect mapSelections(FaultEffect effect, UnaryOperator<Selection> mapper) {

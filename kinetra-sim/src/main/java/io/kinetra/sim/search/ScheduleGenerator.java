@@ -54,9 +54,11 @@ public final class ScheduleGenerator {
     long endNanos = added.stream().mapToLong(ScheduleGenerator::getLastChangeNanos).max().orElse(0);
     long durationNanos = (endNanos / SECOND + 1) * SECOND + SETTLE_NANOS;
     List<Fault> sorted = added.stream().sorted(Comparator.comparingLong(Fault::atNanos)).toList();
-    return scenario
-        .withFaults(Stream.concat(scenario.faults().stream(), sorted.stream()).toList())
-        .withDuration(Math.max(scenario.durationNanos(), durationNanos));
+    Scenario extended =
+        scenario
+            .withFaults(Stream.concat(scenario.faults().stream(), sorted.stream()).toList())
+            .withDuration(Math.max(scenario.durationNanos(), durationNanos));
+    return DiskAssumption.enforce(extended, scenario.faults().size());
   }
 
   /** Returns an upper bound on the time of the fault's last step; a permanent part has none. */

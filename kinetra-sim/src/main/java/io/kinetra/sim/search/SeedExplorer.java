@@ -34,6 +34,9 @@ public final class SeedExplorer {
       Fault aimed = new AimedFaultGenerator(scenario, log, draws).generateFault(earliestNanos);
       earliestNanos = aimed.atNanos();
       scenario = ScheduleGenerator.addFaults(scenario, List.of(aimed));
+      // An aimed fault changes later random selections, and so which disks the earlier faults
+      // damage.
+      scenario = DiskAssumption.enforce(scenario, space.base().faults().size());
     }
   }
 

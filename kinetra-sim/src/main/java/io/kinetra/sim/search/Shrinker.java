@@ -3,6 +3,7 @@ package io.kinetra.sim.search;
 import io.kinetra.api.Application;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.config.Config;
+import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioReader;
 import io.kinetra.verify.scenario.ScenarioWriter;
@@ -16,15 +17,15 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Reduces a failing scenario until no single simplification keeps its invariant violated. It takes
- * the first such simplification in a fixed order, so the result does not depend on the thread
- * count.
+ * Reduces a failing scenario until no single simplification keeps its violation. It takes the first
+ * such simplification in a fixed order, so the result does not depend on the thread count.
  */
 public final class Shrinker {
   private final List<Application> applications;
   private final int threadCount;
   private final Consumer<Trial> onImprovement;
   private final Set<String> testedFiles = new TreeSet<>();
+  private boolean requiresOneIntactDisk;
 
   /**
    * {@code onImprovement} receives each smaller failure, so that an interrupted shrink keeps it.
@@ -37,7 +38,8 @@ public final class Shrinker {
 
   /** Returns the smallest failure found, which may be {@code failure} itself. */
   public Trial shrink(Trial failure) throws InterruptedException {
-    String invariant = Objects.requireNonNull(failure.violation(), "failure.violation").invariant();
+    Violation violation = Objects.requireNonNull(failure.violation(), "failure.violation");
+    requiresOneIntactDisk = DiskAssumption.holdsFor(failure.scenario());
     testedFiles.add(ScenarioWriter.write(failure.scenario()));
     Trial smallest = failure;
     try (WorkerPool pool = new WorkerPool(threadCount)) {
@@ -45,7 +47,7 @@ public final class Shrinker {
       do {
         previous = smallest;
         for (Function<Trial, List<Scenario>> pass : Simplifications.PASSES) {
-          smallest = repeatPass(pool, pass, smallest, invariant);
+          smallest = repeatPass(pool, pass, smallest, violation);
         }
       } while (smallest != previous);
     }
@@ -54,7 +56,7 @@ public final class Shrinker {
 
   /** After a success the pass continues at the same index, so earlier candidates wait a round. */
   private Trial repeatPass(
-      WorkerPool pool, Function<Trial, List<Scenario>> pass, Trial start, String invariant)
+      WorkerPool pool, Function<Trial, List<Scenario>> pass, Trial start, Violation violation)
       throws InterruptedException {
     Trial smallest = start;
     List<Scenario> candidates = pass.apply(smallest);
@@ -64,7 +66,7 @@ public final class Shrinker {
           candidates.subList(index, Math.min(candidates.size(), index + threadCount));
       for (Optional<Trial> result : pool.runAll(batch.stream().map(this::createTask).toList())) {
         result.ifPresent(trial -> testedFiles.add(ScenarioWriter.write(trial.scenario())));
-        if (result.isPresent() && result.get().violates(invariant)) {
+        if (result.isPresent() && result.get().reproduces(violation)) {
           smallest = result.get();
           onImprovement.accept(smallest);
           candidates = pass.apply(smallest);
@@ -82,11 +84,11 @@ public final class Shrinker {
         : () -> Optional.of(Trial.run(candidate, applications));
   }
 
-  /** A simplification may leave an empty selection, which the file format refuses. */
-  private static boolean isValid(Scenario candidate) {
+  /** A simplification may leave an empty selection, which the file format refuses, or no disk. */
+  private boolean isValid(Scenario candidate) {
     try {
       ScenarioReader.readText(ScenarioWriter.write(candidate.withConfig(Config.DEFAULT)));
-      return true;
+      return !requiresOneIntactDisk || DiskAssumption.holdsFor(candidate);
     } catch (BadInputException e) {
       return false;
     }

@@ -10,6 +10,7 @@ import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioWriter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +46,15 @@ public record Trial(Scenario scenario, @Nullable Report report, @Nullable Violat
     }
   }
 
-  /** Returns whether any listed violation is of {@code invariant}. */
-  public boolean violates(String invariant) {
-    return report == null
-        ? invariant.equals(EXCEPTION)
-        : report.violations().stream().anyMatch(listed -> listed.invariant().equals(invariant));
+  /** Returns whether this run has a violation that differs from {@code other} only in numbers. */
+  boolean reproduces(Violation other) {
+    Stream<Violation> listed =
+        report == null ? Stream.ofNullable(violation) : report.violations().stream();
+    return listed.map(Trial::getSymptom).anyMatch(getSymptom(other)::equals);
+  }
+
+  private static String getSymptom(Violation violation) {
+    return violation.invariant() + violation.message().replaceAll("id=\\w+|[\\d.]+", "");
   }
 
   /** Returns the scenario as a file whose first line is a comment with the violation. */

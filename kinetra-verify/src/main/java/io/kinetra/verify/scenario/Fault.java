@@ -16,6 +16,10 @@ public record Fault(
     this(atNanos, forNanos, everyNanos, effect, false);
   }
 
+  public Fault withEffect(FaultEffect newEffect) {
+    return new Fault(atNanos, forNanos, everyNanos, newEffect, isExternal);
+  }
+
   /** Returns the exclusive end of the condition or repetition, or {@link #UNBOUNDED}. */
   public long getEndNanos() {
     return forNanos == UNBOUNDED ? UNBOUNDED : atNanos + forNanos;
