@@ -58,7 +58,7 @@ public final class JdkUdpSocket implements UdpSocket {
   public void send(long destination, byte[] buffer, int offset, int length) {
     sendBuffer.clear().put(buffer, offset, length).flip();
     try {
-      if (socket.send(sendBuffer, getSocketAddress(destination)) == 0) {
+      if (socket.send(sendBuffer, getSocketAddress(destination)) < length) {
         sendFailureCount.incrementAndGet();
       }
     } catch (IOException e) {
