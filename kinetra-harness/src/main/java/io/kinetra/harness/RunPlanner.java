@@ -5,7 +5,6 @@ import io.kinetra.core.transport.Addresses;
 import io.kinetra.harness.child.InjectedFaults;
 import io.kinetra.harness.child.RunFiles;
 import io.kinetra.harness.hosts.HostList;
-import io.kinetra.harness.hosts.OutputGatherer;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
@@ -94,30 +93,43 @@ final class RunPlanner {
             .toList();
   }
 
-  /** Removes an earlier run's files and generates a key unless one is given. */
-  static RunFiles prepareFiles(SocketSettings settings) throws IOException {
+  /** Chooses the paths, and generates a key unless one is given. */
+  static RunFiles chooseFiles(SocketSettings settings) throws IOException {
     Path output = settings.outputDirectory().toAbsolutePath();
-    Path dataRoot = Objects.requireNonNullElse(settings.dataRoot(), output).toAbsolutePath();
     RunFiles files =
         new RunFiles(
             output,
-            dataRoot,
+            Objects.requireNonNullElse(settings.dataRoot(), output).toAbsolutePath(),
             Objects.requireNonNullElse(settings.keyFile(), output.resolve("cluster.key"))
                 .toAbsolutePath());
-    for (Path directory :
-        List.of(
-            output.resolve(RunFiles.LOGS),
-            output.resolve(OutputGatherer.HOSTS),
-            output.resolve(RunFiles.RECORDINGS),
-            dataRoot.resolve(RunFiles.RECORDINGS),
-            dataRoot.resolve(RunFiles.NODES))) {
-      resetDirectory(directory);
-    }
-    Files.deleteIfExists(files.getBandwidthFile());
+    Files.createDirectories(output);
     if (settings.keyFile() == null) {
       KeyRing.generate().write(files.keyFile());
     }
     return files;
+  }
+
+  /** Removes the files of an earlier run. */
+  static void resetFiles(RunFiles files) throws IOException {
+    for (String name : List.of(RunFiles.LOGS, RunFiles.HOSTS, RunFiles.RECORDINGS)) {
+      resetDirectory(files.outputDirectory().resolve(name));
+    }
+    resetDirectory(files.dataRoot().resolve(RunFiles.RECORDINGS));
+    resetDirectory(files.dataRoot().resolve(RunFiles.NODES));
+    Files.deleteIfExists(files.getBandwidthFile());
+  }
+
+  /** Sets aside the trace that this host wrote before it was restarted; its other files stay. */
+  static void keepEarlierTrace(RunFiles files) throws IOException {
+    Path output = files.outputDirectory();
+    PrivateFiles.createDirectories(output.resolve(RunFiles.LOGS));
+    PrivateFiles.createDirectories(output.resolve(RunFiles.HOSTS));
+    if (Files.exists(output.resolve(RunFiles.MANIFEST))) {
+      Path earlier = Files.createTempDirectory(output.resolve(RunFiles.HOSTS), "earlier-");
+      for (String name : List.of(RunFiles.MANIFEST, RunFiles.TRACE)) {
+        Files.move(output.resolve(name), earlier.resolve(name));
+      }
+    }
   }
 
   /** Empties a directory of an earlier run, and refuses one that holds anything else. */
@@ -129,7 +141,7 @@ final class RunPlanner {
                 entry
                     .getFileName()
                     .toString()
-                    .matches("node-\\d{4,}(\\.log|\\.stale)?|host-\\d+"))) {
+                    .matches("node-\\d{4,}(\\.log|\\.stale)?|(host|earlier)-\\d+"))) {
           throw new BadInputException(
               directory + " holds files that no run wrote; choose another directory");
         }

@@ -33,7 +33,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** This host's part of one run of a scenario on real processes. */
 public final class SocketRun {
@@ -42,10 +41,11 @@ public final class SocketRun {
   /**
    * What a run leaves behind.
    *
-   * @param directories the output to check: this host's, and that of the hosts it gathered from
+   * @param directories the output to check, which contains that of the hosts it gathered from
+   * @param hostCount the number of hosts whose output that is
    * @param failures node processes that ended although the scenario did not end them
    */
-  public record Result(List<Path> directories, List<String> failures) {}
+  public record Result(List<Path> directories, int hostCount, List<String> failures) {}
 
   private final Scenario scenario;
   private final FaultTimeline timeline;
@@ -57,7 +57,7 @@ public final class SocketRun {
   private final int hostIndex;
   private final long createdNanos = System.nanoTime();
 
-  /** Prepares the output directory; throws {@link BadInputException} if the run is impossible. */
+  /** Plans the run; throws {@link BadInputException} if the run is impossible. */
   public SocketRun(Scenario scenario, SocketSettings settings, RunListener listener)
       throws IOException {
     this.scenario = scenario;
@@ -67,7 +67,7 @@ public final class SocketRun {
     RunPlanner.validate(scenario, timeline, settings);
     scenarioText = ScenarioWriter.write(scenario);
     addresses = RunPlanner.assignAddresses(scenario.cluster(), settings.hosts());
-    files = RunPlanner.prepareFiles(settings);
+    files = RunPlanner.chooseFiles(settings);
     hostIndex = settings.hosts() == null ? 0 : settings.hosts().ownIndex();
   }
 
@@ -89,9 +89,8 @@ public final class SocketRun {
           files.dataRoot().resolve(RunFiles.RECORDINGS),
           files.outputDirectory().resolve(RunFiles.RECORDINGS));
     }
-    return new Result(
-        Stream.concat(Stream.of(files.outputDirectory()), gatherOutput(keys).stream()).toList(),
-        failures);
+    int hostCount = 1 + gatherOutput(keys);
+    return new Result(List.of(files.outputDirectory()), hostCount, failures);
   }
 
   private Coordination connect(KeyRing keys) throws IOException, InterruptedException {
@@ -106,6 +105,13 @@ public final class SocketRun {
 
   private List<String> runNodes(Coordination coordination)
       throws IOException, InterruptedException {
+    boolean isInProgress = coordination.getStartNanos() != Coordination.UNDECIDED;
+    if (isInProgress) {
+      listener.onProgress("joining a run in progress");
+      RunPlanner.keepEarlierTrace(files);
+    } else {
+      RunPlanner.resetFiles(files);
+    }
     RunDirectory directory =
         RunDirectory.create(files.outputDirectory(), createManifest(coordination));
     Files.writeString(files.outputDirectory().resolve("scenario.yaml"), scenarioText);
@@ -113,7 +119,7 @@ public final class SocketRun {
     List<String> failures;
     try (RunJournal journal = new RunJournal(directory, hostIndex, coordination, listener);
         JvmLauncher launcher = new JvmLauncher()) {
-      boolean isInProgress = coordination.getStartNanos() != Coordination.UNDECIDED;
+
       List<NodeSlot> slots = createSlots(coordination, launcher, journal, isInProgress);
       Startup startup = new Startup(scenario, settings, files, coordination, slots, listener);
       startup.loadProcesses();
@@ -232,19 +238,21 @@ public final class SocketRun {
         .withHost(hostIndex, 0, coordination.getClockErrorNanos());
   }
 
-  private List<Path> gatherOutput(KeyRing keys) throws IOException, InterruptedException {
+  /** Returns the number of other hosts whose output this one has fetched. */
+  private int gatherOutput(KeyRing keys) throws IOException, InterruptedException {
     HostList hosts = settings.hosts();
     if (hosts == null || settings.gatherHost() == SocketSettings.NO_GATHERING) {
-      return List.of();
+      return 0;
     }
     OutputGatherer gatherer = new OutputGatherer(hosts, keys, listener::onProgress);
     if (settings.gatherHost() == hostIndex) {
       listener.onProgress("gathering the output of the other hosts");
-      return gatherer.gather(files.outputDirectory());
+      return gatherer.gather(files.outputDirectory().resolve(RunFiles.HOSTS));
     }
     gatherer.serve(
         files.outputDirectory(),
-        List.of("manifest.json", "trace", RunFiles.LOGS, RunFiles.RECORDINGS));
-    return List.of();
+        List.of(
+            RunFiles.MANIFEST, RunFiles.TRACE, RunFiles.LOGS, RunFiles.RECORDINGS, RunFiles.HOSTS));
+    return 0;
   }
 }

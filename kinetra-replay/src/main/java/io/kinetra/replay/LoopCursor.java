@@ -37,6 +37,7 @@ final class LoopCursor {
   private final ProcessHistory process;
   private final Channel channel;
   private final EntryStream entries;
+  private final ActivationFilter activations;
   private final EventDecoder decoder;
   private long timeNanos;
   private int receiptCount;
@@ -47,15 +48,17 @@ final class LoopCursor {
     this.channel = channel;
     entries = new EntryStream(process.process(), channel, context.history().warnings());
     // A postponed receipt postpones the events that follow it, but not a lease's expiry.
-    decoder =
-        new EventDecoder(
-            new NodeTrace(
-                context.writer(),
-                process.node(),
-                channel,
-                context.history().nodes(),
-                process.clock()::toRunTime));
-    timeNanos = process.startNanos();
+    NodeTrace trace =
+        new NodeTrace(
+            context.writer(),
+            process.node(),
+            channel,
+            context.history().nodes(),
+            process.clock()::toRunTime);
+    activations = new ActivationFilter(trace);
+    decoder = new EventDecoder(channel == Channel.CONTROL ? trace : activations);
+    // The data loop follows the control loop, whose first entry holds the lease.
+    timeNanos = process.startNanos() + (channel == Channel.CONTROL ? 0 : 1);
   }
 
   /** Returns the time of the next step. */
@@ -79,6 +82,9 @@ final class LoopCursor {
       entries.advance();
       entry = entries.peek();
     }
+    if (!activations.isOpen()) {
+      activations.open(process.process().getHeader().startNanos());
+    }
     if (entry != null) {
       timeNanos = process.clock().toRunTime(entry.getTimeNanos());
     }
@@ -99,7 +105,9 @@ final class LoopCursor {
   }
 
   private void write(Entry entry) {
-    if (entry.getType() == EntryType.DATAGRAM) {
+    if (channel == Channel.DATA && !activations.isOpen()) {
+      decoder.decode(entry, entries.isAfterGap());
+    } else if (entry.getType() == EntryType.DATAGRAM) {
       RecordedDatagram datagram = RecordedDatagram.read(entry);
       receiptCount++;
       context

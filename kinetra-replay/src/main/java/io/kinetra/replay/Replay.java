@@ -73,6 +73,12 @@ public final class Replay {
                                 LoopReplayer.replay(
                                     process.process(), channel, applications, history.warnings())))
             .toList();
+    List<ReplayReport.Difference> divergences =
+        results.stream()
+            .flatMap(result -> result.divergences().stream())
+            .map(this::locate)
+            .sorted(Comparator.comparingLong(ReplayReport.Difference::timeNanos))
+            .toList();
     progress.accept("merging and checking the trace");
     Scenario scenario = inferred.scenario();
     RunManifest manifest =
@@ -85,14 +91,8 @@ public final class Replay {
                 scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.EXCLUSIVE)
             .withHost(0, 0, history.clockErrorNanos());
     RunDirectory directory = RunDirectory.create(outputDirectory, manifest);
-    new TraceMerger(history, inferred).writeTo(directory);
+    new TraceMerger(history, inferred, divergences).writeTo(directory);
     directory.writeManifest(manifest.withUsage((System.nanoTime() - startNanos) / 1e9, 0));
-    List<ReplayReport.Difference> divergences =
-        results.stream()
-            .flatMap(result -> result.divergences().stream())
-            .map(this::locate)
-            .sorted(Comparator.comparingLong(ReplayReport.Difference::timeNanos))
-            .toList();
     return new ReplayReport(
         RunChecker.check(List.of(outputDirectory)),
         history.processes().size(),

@@ -42,8 +42,19 @@ final class TraceMerger {
   private final PriorityQueue<LoopCursor> cursors =
       new PriorityQueue<>(Comparator.comparingLong(LoopCursor::getTimeNanos));
 
-  TraceMerger(ClusterHistory history, InferredScenario inferred) {
+  TraceMerger(
+      ClusterHistory history,
+      InferredScenario inferred,
+      List<ReplayReport.Difference> divergences) {
     this.history = history;
+    for (ReplayReport.Difference divergence : divergences) {
+      String text =
+          "the replay of the " + divergence.loop() + " loop diverges after " + divergence.input();
+      marks.add(
+          new Mark(
+              divergence.timeNanos(),
+              () -> writer.recordNote(divergence.timeNanos(), divergence.node(), text)));
+    }
     FaultTimeline timeline = FaultTimeline.resolve(inferred.scenario());
     faults = new FaultRecorder(writer, inferred.scenario(), timeline, inferred.originNanos());
     LoopCursor.Context context =
@@ -93,8 +104,11 @@ final class TraceMerger {
             () ->
                 writer.recordNote(
                     0, node, "address " + Addresses.format(history.addresses().get(node)))));
-    if (history.processesByNode().get(node).isEmpty()) {
+    List<ProcessHistory> processes = history.processesByNode().get(node);
+    if (processes.isEmpty()) {
       markGap(node, new Interval(0, history.endNanos()), "no recording");
+    } else if (!processes.get(0).hasStart() && processes.get(0).startNanos() > 0) {
+      markGap(node, new Interval(0, processes.get(0).startNanos()), "the recording begins later");
     }
   }
 

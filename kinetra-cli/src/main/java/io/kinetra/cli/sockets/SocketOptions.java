@@ -124,10 +124,10 @@ public final class SocketOptions {
             jvmOptions,
             null);
     SocketRun.Result result = new SocketRun(scenario, settings, progress::accept).execute();
-    if (result.directories().size() < hosts.size()) {
+    if (result.hostCount() < hosts.size()) {
       progress.accept(
           "this verdict covers "
-              + result.directories().size()
+              + result.hostCount()
               + " of "
               + hosts.size()
               + " hosts; pass the output of all hosts to 'kinetra check'");

@@ -18,6 +18,14 @@ public record RunFiles(Path outputDirectory, Path dataRoot, Path keyFile) {
   /** The name of the directory of the nodes' logs, in the output directory. */
   public static final String LOGS = "logs";
 
+  /**
+   * The name of the directory of the run's other parts: other hosts, and this one before a restart.
+   */
+  public static final String HOSTS = "hosts";
+
+  public static final String MANIFEST = "manifest.json";
+  public static final String TRACE = "trace";
+
   public Path getDataDirectory(int node) {
     return dataRoot.resolve(NODES).resolve(formatNodeName(node));
   }

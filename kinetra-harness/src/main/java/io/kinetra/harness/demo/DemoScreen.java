@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 final class DemoScreen {
   private static final long PLAIN_TABLE_INTERVAL_NANOS = 8_500_000_000L;
   private static final long FIRST_PLAIN_TABLE_NANOS = 3_000_000_000L;
-  private static final int BAR_LENGTH = 10;
+  private static final int BAR_LENGTH = 6;
   private static final int MAX_TABLE_WIDTH = 79;
 
   /** One node's line in the table; {@code featured} lists its featured matches and their ticks. */
@@ -92,7 +92,7 @@ final class DemoScreen {
             Tone.DETAIL,
             String.format(
                 Locale.ROOT,
-                "%5.1f s  node  process  seen as  actors  messages/s        match:tick",
+                "%5.1f s  process seen as actors  messages/s   match:tick",
                 scenarioNanos / 1e9)));
     for (int node = 0; node < rows.size(); node++) {
       NodeRow row = rows.get(node);
@@ -107,7 +107,7 @@ final class DemoScreen {
       String line =
           String.format(
                   Locale.ROOT,
-                  "%13d  %-7s  %-7s  %,6d  %,5d %-10s  %s",
+                  " node %d  %-7s %-7s %,6d  %,5d %-6s %s",
                   node,
                   row.process(),
                   row.membership(),
@@ -117,7 +117,12 @@ final class DemoScreen {
                   row.featured())
               .stripTrailing();
       // A line that wraps would break the redrawing.
-      lines.add(paint(row.tone(), line.substring(0, Math.min(line.length(), MAX_TABLE_WIDTH))));
+      lines.add(
+          paint(
+              row.tone(),
+              isTerminal && line.length() > MAX_TABLE_WIDTH
+                  ? line.substring(0, MAX_TABLE_WIDTH - 3) + "..."
+                  : line));
     }
     lines.add("");
     return lines;

@@ -24,8 +24,6 @@ import org.slf4j.LoggerFactory;
 
 /** Copies the output of every host to one of them, over the encrypted admin protocol. */
 public final class OutputGatherer {
-  /** The directory, in the gathering host's output, that holds the other hosts' output. */
-  public static final String HOSTS = "hosts";
 
   private static final String COMMAND = "output";
   private static final String DONE_COMMAND = "done";
@@ -65,28 +63,25 @@ public final class OutputGatherer {
     }
   }
 
-  /**
-   * Fetches the other hosts' output in parallel; returns the directories of those that answered.
-   */
-  public List<Path> gather(Path directory) {
+  /** Fetches the other hosts' output in parallel; returns the number that answered. */
+  public int gather(Path directory) {
     ExecutorService pool = Executors.newCachedThreadPool(DaemonThreads.createFactory("gather"));
     try {
-      List<CompletableFuture<List<Path>>> fetches =
+      List<CompletableFuture<Boolean>> fetches =
           IntStream.range(0, hosts.getHostCount())
               .filter(host -> host != hosts.ownIndex())
               .mapToObj(
                   host ->
                       CompletableFuture.supplyAsync(
-                          () -> fetch(host, directory.resolve(HOSTS).resolve("host-" + host)),
-                          pool))
+                          () -> tryFetch(host, directory.resolve("host-" + host)), pool))
               .toList();
-      return fetches.stream().flatMap(fetch -> fetch.join().stream()).toList();
+      return (int) fetches.stream().filter(CompletableFuture::join).count();
     } finally {
       pool.shutdown();
     }
   }
 
-  private List<Path> fetch(int host, Path destination) {
+  private boolean tryFetch(int host, Path destination) {
     AdminClient client = new AdminClient(keys);
     long address = hosts.getExchangeAddress(host);
     long startNanos = System.nanoTime();
@@ -97,7 +92,7 @@ public final class OutputGatherer {
       } catch (IOException e) {
         if (System.nanoTime() - startNanos > FETCH_TIMEOUT.toNanos()) {
           progress.accept("the output of host " + host + " is missing: " + e.getMessage());
-          return List.of();
+          return false;
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(200));
       }
@@ -108,7 +103,7 @@ public final class OutputGatherer {
       LoggerFactory.getLogger(OutputGatherer.class)
           .debug("Host {} exited before it answered", host, e);
     }
-    return List.of(destination);
+    return true;
   }
 
   private static List<Path> listFiles(Path directory, List<String> entries) throws IOException {

@@ -21,8 +21,14 @@ final class BlockQueue {
   private final SegmentRing ring;
   private final Executor writerThread;
   private final AtomicLong queuedBytes = new AtomicLong();
-  private volatile boolean isSegmentFinished;
-  private boolean isOverflowed;
+
+  /** The last segment that the writer thread found full or broken. */
+  private volatile @Nullable SegmentHeader finishedSegment;
+
+  /** The last segment that overflowed the queue; only the loop's thread uses it. */
+  private @Nullable SegmentHeader overflowedSegment;
+
+  private @Nullable SegmentHeader openSegment;
   private boolean isFailing;
 
   BlockQueue(SegmentRing ring, Executor writerThread) {
@@ -30,20 +36,18 @@ final class BlockQueue {
     this.writerThread = writerThread;
   }
 
-  /** Returns whether the current segment is full or broken. */
-  boolean isSegmentFinished() {
-    return isSegmentFinished || isOverflowed;
+  /** Returns whether {@code segment} is full or broken. */
+  boolean isFinished(SegmentHeader segment) {
+    return segment == finishedSegment || segment == overflowedSegment;
   }
 
-  /** Queues {@code block}; a {@code header} makes it the first block of a new segment. */
-  void offer(@Nullable SegmentHeader header, byte[] block) {
-    if (header != null) {
-      isOverflowed = false;
-    }
-    isOverflowed |= queuedBytes.get() > MAX_QUEUED_BYTES;
-    if (!isOverflowed) {
+  /** Queues the next block of {@code segment}. */
+  void offer(SegmentHeader segment, byte[] block) {
+    if (segment == overflowedSegment || queuedBytes.get() > MAX_QUEUED_BYTES) {
+      overflowedSegment = segment;
+    } else {
       queuedBytes.addAndGet(block.length);
-      submit(() -> write(header, block));
+      submit(() -> write(segment, block));
     }
   }
 
@@ -55,26 +59,27 @@ final class BlockQueue {
     try {
       writerThread.execute(task);
     } catch (RejectedExecutionException e) {
-      isOverflowed = true; // The recorder was closed before the loop ended.
+      LOG.debug("The recorder was closed before its loop ended", e);
     }
   }
 
-  private void write(@Nullable SegmentHeader header, byte[] block) {
+  private void write(SegmentHeader segment, byte[] block) {
     try {
-      if (header != null) {
-        isSegmentFinished = false;
-        ring.startSegment(header);
+      boolean isFirstBlock = segment != openSegment;
+      if (isFirstBlock) {
+        openSegment = segment;
+        ring.startSegment(segment);
       }
       if (ring.writeBlock(block)) {
-        isSegmentFinished = true;
+        finishedSegment = segment;
       }
-      isFailing &= header == null;
+      isFailing &= !isFirstBlock;
     } catch (IOException e) {
       if (!isFailing) {
         LOG.warn("The recording has a gap until the disk accepts writes again: {}", e.toString());
       }
       isFailing = true;
-      isSegmentFinished = true;
+      finishedSegment = segment;
       closeSegment();
     } finally {
       queuedBytes.addAndGet(-block.length);

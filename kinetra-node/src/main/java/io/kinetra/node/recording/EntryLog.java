@@ -24,9 +24,9 @@ final class EntryLog implements EntrySink {
   private final LongSupplier wallClockMillis;
   private final WireWriter block = new WireWriter();
   private @Nullable SegmentHeader header;
-  private boolean isHeaderQueued;
+
   private long segmentDurationNanos;
-  private long segmentStartNanos;
+
   private long blockStartNanos;
   private long nowNanos;
   private long lastEntryNanos;
@@ -87,13 +87,14 @@ final class EntryLog implements EntrySink {
 
   /** Begins a new segment if the current one is old, full or broken; returns whether it did. */
   boolean rotateIfDue() {
-    long ageNanos = nowNanos - segmentStartNanos;
+    SegmentHeader last = Objects.requireNonNull(header);
+    long ageNanos = nowNanos - last.startNanos();
     if (ageNanos < segmentDurationNanos
-        && (ageNanos < MIN_SEGMENT_NANOS || !queue.isSegmentFinished())) {
+        && (ageNanos < MIN_SEGMENT_NANOS || !queue.isFinished(last))) {
       return false;
     }
     flush();
-    SegmentHeader last = Objects.requireNonNull(header);
+
     beginSegment(
         new SegmentHeader(
             last.identity(),
@@ -115,15 +116,14 @@ final class EntryLog implements EntrySink {
 
   private void beginSegment(SegmentHeader next) {
     header = next;
-    isHeaderQueued = false;
-    segmentStartNanos = nowNanos;
+
     lastEntryNanos = nowNanos;
   }
 
   private void flush() {
     if (hasUnflushedEntries()) {
-      queue.offer(isHeaderQueued ? null : header, block.toByteArray());
-      isHeaderQueued = true;
+      queue.offer(Objects.requireNonNull(header), block.toByteArray());
+
       block.clear();
     }
   }

@@ -39,7 +39,9 @@ public enum EntryType {
   ACTOR,
   ROUTE,
   APPLICATION_FAILURE,
-  DATAGRAM_REJECTED;
+  DATAGRAM_REJECTED,
+  /** The activations that run at the beginning of a segment, each as in {@link #ACTOR}. */
+  RUNNING_ACTORS;
 
   static final List<EntryType> ALL = List.of(values());
 }

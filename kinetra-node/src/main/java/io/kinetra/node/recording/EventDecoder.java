@@ -50,6 +50,11 @@ public final class EventDecoder {
           decodeBaseline(nowNanos, reader);
         }
       }
+      case RUNNING_ACTORS -> {
+        while (isAfterGap && reader.getRemaining() > 0) {
+          decodeActor(nowNanos, reader);
+        }
+      }
       case ACTOR -> decodeActor(nowNanos, reader);
       case ROUTE -> events.onRoute(nowNanos, ActorKey.read(reader), reader.readVarLong());
       case DATAGRAM_REJECTED ->

@@ -1,6 +1,7 @@
 package io.kinetra.node.recording;
 
 import io.kinetra.api.StopReason;
+import io.kinetra.core.DataLoop;
 import io.kinetra.core.cluster.ControlStatus;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
@@ -99,7 +100,16 @@ public class EventEncoder implements EventSink {
     }
   }
 
-  /** Encodes the state that a reader needs if this segment is the first one that it has. */
+  /** Encodes the activations that a reader needs if this segment is the first one that it has. */
+  void writeBaseline(DataLoop loop) {
+    WireWriter actors = new WireWriter();
+    loop.reportRunningActors(
+        new EventEncoder(
+            (type, actor) -> actors.writeRawBytes(actor.getBuffer(), 0, actor.getLength())));
+    sink.append(EntryType.RUNNING_ACTORS, actors);
+  }
+
+  /** Encodes the membership that a reader needs if this segment is the first one that it has. */
   void writeBaseline(long nowNanos, ControlStatus status) {
     StateCodec.writeView(payload.clear(), View.EMPTY, status.state().view());
     payload

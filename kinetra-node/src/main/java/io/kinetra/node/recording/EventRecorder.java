@@ -1,6 +1,7 @@
 package io.kinetra.node.recording;
 
 import io.kinetra.api.StopReason;
+import io.kinetra.core.DataLoop;
 import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
@@ -28,7 +29,9 @@ final class EventRecorder implements LoopObserver, EventSink {
   @Override
   public void onPollComplete(long nowNanos, Loop loop) {
     log.advanceTo(nowNanos);
-    log.rotateIfDue();
+    if (log.rotateIfDue()) {
+      encoder.writeBaseline((DataLoop) loop);
+    }
     if (log.hasUnflushedEntries()) {
       log.flushIfDue(loop.getNextDeadlineNanos());
     }

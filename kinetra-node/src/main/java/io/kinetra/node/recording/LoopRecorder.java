@@ -2,6 +2,7 @@ package io.kinetra.node.recording;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.core.ControlLoop;
+import io.kinetra.core.DataLoop;
 import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlCommand;
@@ -57,9 +58,13 @@ final class LoopRecorder implements LoopObserver {
   public void onPollComplete(long nowNanos, Loop loop) {
     long deadlineNanos = loop.getNextDeadlineNanos();
     outputs.writeDeadline(nowNanos, deadlineNanos);
-    if (log.rotateIfDue() && loop instanceof ControlLoop control) {
-      outputs.writeBaseline(nowNanos, control.getStatus(nowNanos));
-      appendSnapshot(control);
+    if (log.rotateIfDue()) {
+      if (loop instanceof ControlLoop control) {
+        outputs.writeBaseline(nowNanos, control.getStatus(nowNanos));
+        appendSnapshot(control);
+      } else {
+        outputs.writeBaseline((DataLoop) loop);
+      }
     }
     log.flushIfDue(deadlineNanos);
   }

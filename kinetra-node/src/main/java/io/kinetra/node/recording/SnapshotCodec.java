@@ -8,12 +8,14 @@ import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
 import com.esotericsoftware.kryo.serializers.FieldSerializer;
 import com.esotericsoftware.kryo.util.DefaultClassResolver;
+import com.esotericsoftware.kryo.util.DefaultInstantiatorStrategy;
 import com.esotericsoftware.kryo.util.MapReferenceResolver;
 import io.kinetra.core.ControlLoop;
 import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlOutput;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.core.view.View;
@@ -73,7 +75,7 @@ public final class SnapshotCodec {
       super(new AllowListResolver(), new ConstantResolver());
       setRegistrationRequired(false);
       setOptimizedGenerics(false);
-      setInstantiatorStrategy(new StdInstantiatorStrategy());
+      setInstantiatorStrategy(new DefaultInstantiatorStrategy(new StdInstantiatorStrategy()));
       register(OutputEncoder.class, new StatelessSerializer<>(() -> ports));
       // A reader only points into the buffer of the last input, which may hold other traffic.
       register(WireReader.class, new StatelessSerializer<>(WireReader::new));
@@ -106,7 +108,8 @@ public final class SnapshotCodec {
           Transport.class.isAssignableFrom(type)
               || ControlOutput.class.isAssignableFrom(type)
               || EventSink.class.isAssignableFrom(type);
-      return isOutput && !type.getName().startsWith("io.kinetra.core.");
+      return type == CompositeEventSink.class
+          || (isOutput && !type.getName().startsWith("io.kinetra.core."));
     }
   }
 

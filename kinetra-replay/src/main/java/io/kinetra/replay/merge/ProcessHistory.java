@@ -8,7 +8,7 @@ import java.util.Set;
 /**
  * The life of one recorded process, in the common time.
  *
- * @param startNanos the time of its first entry
+ * @param startNanos the time of its control loop's first entry
  * @param recordedEndNanos the time of its last entry
  * @param endNanos when it ended, or {@link ProcessSurvey#NEVER} if it outlived the recordings
  * @param drainNanos when its graceful stop began, or {@link ProcessSurvey#NEVER}

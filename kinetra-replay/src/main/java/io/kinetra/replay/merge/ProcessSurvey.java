@@ -89,7 +89,9 @@ public final class ProcessSurvey {
         entries.reportMalformedEntry(e);
       }
       previousNanos = nowNanos;
-      firstNanos = Math.min(firstNanos, nowNanos);
+      if (channel == Channel.CONTROL || firstNanos == NEVER) {
+        firstNanos = Math.min(firstNanos, nowNanos);
+      }
       lastNanos = Math.max(lastNanos, nowNanos);
     }
   }

@@ -33,6 +33,7 @@ final class EntryText {
       return switch (entry.getType()) {
         case DATAGRAM, SEND -> describeDatagram(channel, entry);
         case COMMAND, SEND_COMMAND -> " " + StateCodec.readCommand(reader);
+        case START, SNAPSHOT -> "";
         case DEADLINE -> " in " + reader.readSignedVarLong() + " ns";
         case MEMBER ->
             " "

@@ -116,7 +116,7 @@ public final class LoopReplayer {
 
   private void execute(Loop current, Entry entry) {
     switch (entry.getType()) {
-      case SNAPSHOT, BASELINE, STOP -> entries.advance();
+      case SNAPSHOT, BASELINE, RUNNING_ACTORS, STOP -> entries.advance();
       case DATAGRAM, POLL, COMMAND, CLUSTER_STATE, EFFECT_RESULT, TASK -> {
         comparator.acceptInput(entry);
         executeInput(current, entry);

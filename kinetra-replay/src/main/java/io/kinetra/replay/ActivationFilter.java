@@ -1,0 +1,89 @@
+package io.kinetra.replay;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.RejectReason;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a data loop's activations a consistent life cycle although its recording begins mid-life or
+ * has gaps. The activations that run when its control loop's recording begins start at that time.
+ */
+final class ActivationFilter implements EventSink {
+  private record Start(String kindName, ActorKey key, long fencingToken, int generation) {}
+
+  private final EventSink next;
+  private final LongSet startedTokens = new LongOpenHashSet();
+  private final Long2ObjectLinkedOpenHashMap<Start> heldStarts =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private boolean isOpen;
+
+  ActivationFilter(EventSink next) {
+    this.next = next;
+  }
+
+  /** Starts the activations that are running now, and passes on all further events. */
+  void open(long nowNanos) {
+    isOpen = true;
+    heldStarts
+        .values()
+        .forEach(
+            start ->
+                onActor(
+                    nowNanos,
+                    start.kindName(),
+                    start.key(),
+                    start.fencingToken(),
+                    start.generation(),
+                    ActorEvent.STARTED,
+                    null));
+    heldStarts.clear();
+  }
+
+  boolean isOpen() {
+    return isOpen;
+  }
+
+  @Override
+  public void onActor(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {
+    boolean isRunning = event == ActorEvent.STARTED || event == ActorEvent.RESUMED;
+    if (!isOpen && isRunning) {
+      heldStarts.put(fencingToken, new Start(kindName, key, fencingToken, generation));
+    } else if (!isOpen) {
+      heldStarts.remove(fencingToken);
+    } else if (isRunning && startedTokens.add(fencingToken)) {
+      next.onActor(nowNanos, kindName, key, fencingToken, generation, ActorEvent.STARTED, null);
+    } else if (event != ActorEvent.STARTED
+        && (stopReason == null
+            ? startedTokens.contains(fencingToken)
+            : startedTokens.remove(fencingToken))) {
+      next.onActor(nowNanos, kindName, key, fencingToken, generation, event, stopReason);
+    }
+  }
+
+  @Override
+  public void onRoute(long nowNanos, ActorKey key, long host) {
+    if (isOpen) {
+      next.onRoute(nowNanos, key, host);
+    }
+  }
+
+  @Override
+  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+    if (isOpen) {
+      next.onDatagramRejected(nowNanos, source, reason);
+    }
+  }
+}
