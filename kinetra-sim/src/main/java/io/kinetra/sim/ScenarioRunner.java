@@ -59,10 +59,14 @@ public final class ScenarioRunner {
         Scheduler.createParallel(
             scenario.cluster().machineCount(),
             Fabric.getLookaheadNanos(scenario.network()),
-            options.threadCount());
+            options.getMachineThreadCount());
     try (Simulation simulation =
         new Simulation(
-            scenario, scheduler, options.threadCount(), options.outputDirectory(), workload)) {
+            scenario,
+            scheduler,
+            options.getCheckerThreadCount(),
+            options.outputDirectory(),
+            workload)) {
       ScenarioRunner runner = new ScenarioRunner(scenario, simulation, workload, progress);
       long cpuNanos = runner.formCluster() && runner.registerNames() ? runner.applyLoad() : 0;
       return simulation.finish(cpuNanos);

@@ -46,7 +46,7 @@ final class Simulation implements AutoCloseable {
   Simulation(
       Scenario scenario,
       Scheduler scheduler,
-      int threadCount,
+      int checkerThreadCount,
       @Nullable Path outputDirectory,
       NodeSoftware software) {
     this.scheduler = scheduler;
@@ -55,7 +55,7 @@ final class Simulation implements AutoCloseable {
           new TraceSession(
               createManifest(scenario),
               scenario.cluster().machineCount(),
-              threadCount,
+              checkerThreadCount,
               outputDirectory);
     } catch (IOException e) {
       scheduler.close();

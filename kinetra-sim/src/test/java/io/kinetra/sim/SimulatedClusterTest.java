@@ -112,6 +112,17 @@ class SimulatedClusterTest {
   }
 
   @Test
+  void passThatBeganOnASlowCpuEndsWhenTheCpuRecovers() {
+    try (SimulatedCluster cluster = startCluster()) {
+      cluster.setCpuFactor(1, 1e8).execute(1, system -> {}).runFor(Duration.ofMillis(1));
+
+      cluster.setCpuFactor(1, 1);
+
+      assertThat(measureRoundTripNanos(cluster, 0, 10)).isLessThan(1_500_000L);
+    }
+  }
+
+  @Test
   void pausedNodeAnswersFromItsReceiveBufferAfterTheResume() {
     try (SimulatedCluster cluster = startCluster()) {
       List<Outcome<Long>> outcomes = new ArrayList<>();

@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
         "Run one scenario in the simulator or on real processes, and check every invariant.")
 public final class RunCommand implements Callable<Integer> {
   /** Fewer nodes give a thread too little work between two synchronizations. */
-  private static final int MIN_NODES_PER_THREAD = 50;
+  private static final int MIN_NODES_PER_THREAD = 30;
 
   enum TransportKind {
     SIM,

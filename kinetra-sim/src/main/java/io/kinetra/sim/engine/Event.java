@@ -16,8 +16,7 @@ public abstract class Event {
   /** The handle in the queue that holds this event, or -1. */
   int handle = -1;
 
-  // Set only while the event travels to a partition of another worker.
-  int partitionIndex;
+  /** The successor in an outbox or inbox. */
   @Nullable Event next;
 
   /**

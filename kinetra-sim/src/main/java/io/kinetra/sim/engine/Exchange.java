@@ -1,64 +1,63 @@
 package io.kinetra.sim.engine;
 
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The only memory that workers share: each worker's clock and inbox, on cache lines of their own.
- */
+/** Each partition's clock, lock and inbox, on cache lines of their own. */
 final class Exchange {
-  private static final int CLOCK_STRIDE = 16;
-  private static final int INBOX_STRIDE = 32;
+  /** 128 bytes, because processors fetch cache lines in pairs. */
+  private static final int LONG_STRIDE = 16;
 
-  private final int workerCount;
+  private static final int INT_STRIDE = 32;
+
   private final AtomicLongArray clocks;
+  private final AtomicIntegerArray locks;
   private final AtomicReferenceArray<@Nullable Event> inboxes;
-  private volatile boolean isAborted;
 
-  Exchange(int workerCount) {
-    this.workerCount = workerCount;
-    clocks = new AtomicLongArray((workerCount + 2) * CLOCK_STRIDE);
-    inboxes = new AtomicReferenceArray<>((workerCount + 2) * INBOX_STRIDE);
+  Exchange(int partitionCount) {
+    clocks = new AtomicLongArray((partitionCount + 2) * LONG_STRIDE);
+    locks = new AtomicIntegerArray((partitionCount + 2) * INT_STRIDE);
+    inboxes = new AtomicReferenceArray<>((partitionCount + 2) * INT_STRIDE);
   }
 
-  /** Promises that the worker has posted all output of its events before {@code timeNanos}. */
-  void publishClock(int workerIndex, long timeNanos) {
-    clocks.setRelease((workerIndex + 1) * CLOCK_STRIDE, timeNanos);
+  /** Returns a time before which the partition has fired all events and posted their output. */
+  long getClock(int partition) {
+    return clocks.getAcquire((partition + 1) * LONG_STRIDE);
   }
 
-  /** Returns the earliest clock of the other workers, and at most {@code limitNanos}. */
-  long findEarliestOtherClock(int workerIndex, long limitNanos) {
-    long earliestNanos = limitNanos;
-    for (int other = 0; other < workerCount; other++) {
-      if (other != workerIndex) {
-        earliestNanos = Math.min(earliestNanos, clocks.getAcquire((other + 1) * CLOCK_STRIDE));
-      }
-    }
-    return earliestNanos;
+  void publishClock(int partition, long timeNanos) {
+    clocks.setRelease((partition + 1) * LONG_STRIDE, timeNanos);
+  }
+
+  boolean tryLock(int partition) {
+    int index = (partition + 1) * INT_STRIDE;
+    return locks.getAcquire(index) == 0 && locks.compareAndSet(index, 0, 1);
+  }
+
+  void unlock(int partition) {
+    locks.setRelease((partition + 1) * INT_STRIDE, 0);
   }
 
   /** Adds a linked list to an inbox. Its position does not matter, because events are sorted. */
-  void post(int workerIndex, Event first, Event last) {
-    int index = (workerIndex + 1) * INBOX_STRIDE;
-    Event previousFirst;
-    do {
-      previousFirst = inboxes.get(index);
-      last.next = previousFirst;
-    } while (!inboxes.compareAndSet(index, previousFirst, first));
+  void post(int partition, Event first, Event last) {
+    int index = (partition + 1) * INT_STRIDE;
+    // Assuming an empty inbox fetches the cache line once, for writing, instead of twice.
+    Event expected = null;
+    while (true) {
+      last.next = expected;
+      Event actual = inboxes.compareAndExchange(index, expected, first);
+      if (actual == expected) {
+        return;
+      }
+      expected = actual;
+    }
   }
 
   /** Empties an inbox and returns its linked list. */
-  @Nullable Event takeInbox(int workerIndex) {
-    int index = (workerIndex + 1) * INBOX_STRIDE;
+  @Nullable Event takeInbox(int partition) {
+    int index = (partition + 1) * INT_STRIDE;
     return inboxes.get(index) == null ? null : inboxes.getAndSet(index, null);
-  }
-
-  void abort() {
-    isAborted = true;
-  }
-
-  boolean isAborted() {
-    return isAborted;
   }
 }

@@ -5,14 +5,20 @@ package io.kinetra.sim.engine;
  * own events may call it; between runs the scheduler's caller may.
  */
 public final class Partition {
+  /** Carries an event to the queue of a partition. */
+  @FunctionalInterface
+  interface Outlet {
+    void send(int partitionIndex, Event event, long timeNanos);
+  }
+
   final EventQueue queue = new EventQueue();
-  private final Worker worker;
+  private final Outlet outlet;
   private final long lookaheadNanos;
   private long nowNanos;
   private long eventCount;
 
-  Partition(Worker worker, long lookaheadNanos) {
-    this.worker = worker;
+  Partition(Outlet outlet, long lookaheadNanos) {
+    this.outlet = outlet;
     this.lookaheadNanos = lookaheadNanos;
   }
 
@@ -45,7 +51,7 @@ public final class Partition {
               + " after nowNanos="
               + nowNanos);
     }
-    worker.send(partitionIndex, event, timeNanos);
+    outlet.send(partitionIndex, event, timeNanos);
   }
 
   /** Fires the events before {@code limitNanos}. */

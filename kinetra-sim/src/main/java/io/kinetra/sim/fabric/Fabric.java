@@ -66,7 +66,8 @@ public final class Fabric {
                         scheduler.getPartition(index),
                         traces.apply(index),
                         new BandwidthQueue(queueBytes),
-                        new BandwidthQueue(queueBytes)))
+                        new BandwidthQueue(queueBytes),
+                        new SharedViews()))
             .toList();
     for (int index = 0; index < nodeCount; index++) {
       Machine machine = machines.get(machinesByNode[index]);

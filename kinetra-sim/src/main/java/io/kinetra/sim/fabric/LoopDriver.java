@@ -140,6 +140,16 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     wakeAt(busyUntilNanos);
   }
 
+  /** Multiplies the rest of the present pass by {@code ratio}, because the CPU's speed changed. */
+  void rescaleBusyTime(double ratio) {
+    long nowNanos = partition.getNowNanos();
+    if (busyUntilNanos > nowNanos) {
+      busyUntilNanos = nowNanos + 1 + (long) ((busyUntilNanos - nowNanos) * ratio);
+      partition.cancel(this);
+      wakeAt(nowNanos);
+    }
+  }
+
   void chargeCpu(long costNanos) {
     long scaledNanos = Math.max(1, (long) (costNanos * node.getCpuFactor()));
     busyUntilNanos = getProgressNanos() + scaledNanos;

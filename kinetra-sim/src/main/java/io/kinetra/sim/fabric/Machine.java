@@ -10,4 +10,5 @@ record Machine(
     Partition partition,
     TraceWriter trace,
     BandwidthQueue egress,
-    BandwidthQueue ingress) {}
+    BandwidthQueue ingress,
+    SharedViews views) {}

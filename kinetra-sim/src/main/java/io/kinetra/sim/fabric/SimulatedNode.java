@@ -92,7 +92,7 @@ public final class SimulatedNode {
     } else if (step instanceof TimelineEvent.Restart restart) {
       start(restart.disk());
     } else if (step instanceof TimelineEvent.SetCpuFactor slow) {
-      cpuFactor = slow.factor();
+      setCpuFactor(slow.factor());
     } else if (step instanceof TimelineEvent.SetClockDrift drift) {
       setClockDrift(drift.driftPpm());
     }
@@ -186,6 +186,13 @@ public final class SimulatedNode {
       process = null;
       recordProcess(event);
     }
+  }
+
+  private void setCpuFactor(double factor) {
+    if (process != null) {
+      process.rescaleBusyTime(factor / cpuFactor);
+    }
+    cpuFactor = factor;
   }
 
   /** An injected drift is the clock's whole error, so a scenario can test a bound exactly. */

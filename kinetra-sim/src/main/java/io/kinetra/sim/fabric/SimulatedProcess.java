@@ -13,6 +13,7 @@ import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.core.view.View;
 import io.kinetra.verify.trace.NodeTrace;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -149,6 +150,11 @@ public final class SimulatedProcess {
     data.wakeAt(nowNanos);
   }
 
+  void rescaleBusyTime(double ratio) {
+    control.rescaleBusyTime(ratio);
+    data.rescaleBusyTime(ratio);
+  }
+
   long getCpuNanos() {
     return control.getTotalCpuNanos() + data.getTotalCpuNanos();
   }
@@ -160,6 +166,7 @@ public final class SimulatedProcess {
   /** Carries each loop's effects to the other loop, the disk and the effect threads. */
   private final class Outputs implements ControlOutput, DataOutput {
     private final EffectExecutor executor;
+    private View sharedView = View.EMPTY;
     private final NodeSoftware software;
 
     Outputs(EffectExecutor executor, NodeSoftware software) {
@@ -168,15 +175,17 @@ public final class SimulatedProcess {
     }
 
     @Override
-    public void publish(ClusterState next) {
-      boolean isNewView = next.view().getId() != state.view().getId();
-      long viewCostNanos =
-          isNewView ? next.view().getMemberCount() * CpuCosts.VIEW_MEMBER_NANOS : 0;
-      state = next;
+    @SuppressWarnings("ReferenceEquality") // An unchanged view is the same instance.
+    public void publish(ClusterState published) {
+      boolean isNewView = published.view() != state.view();
       if (isNewView) {
-        software.onView(node, next.view());
+        sharedView = node.getMachine().views().intern(published.view());
+        software.onView(node, published.view());
       }
+      state = published;
+      long viewCostNanos = isNewView ? sharedView.getMemberCount() * CpuCosts.VIEW_MEMBER_NANOS : 0;
       control.chargeCpu(viewCostNanos);
+      ClusterState next = SharedViews.replaceView(published, sharedView);
       data.submitWithPriority(
           control.getProgressNanos(),
           (loop, localNanos) -> {
