@@ -16,6 +16,7 @@
     <module>kinetra-config</module>
     <module>kinetra-verify</module>
     <module>kinetra-sim</module>
+    <module>kinetra-testkit</module>
     <module>kinetra-node</module>
     <module>kinetra-gateway</module>
     <module>kinetra-store</module>
@@ -39,6 +40,7 @@
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-config</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-testkit</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId><version>${project.version}</version></dependency>

@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.kinetra</groupId>
+    <artifactId>kinetra-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kinetra-testkit</artifactId>
+  <description>A JUnit 5 extension that tests an application's actors in the simulator.</description>
+
+  <dependencies>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId></dependency>
+    <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><scope>compile</scope></dependency>
+    <dependency><groupId>org.junit.platform</groupId><artifactId>junit-platform-launcher</artifactId><scope>test</scope></dependency>
+  </dependencies>
+</project>

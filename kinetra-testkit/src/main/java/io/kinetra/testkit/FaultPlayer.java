@@ -1,0 +1,63 @@
+package io.kinetra.testkit;
+
+import io.kinetra.api.Cancellable;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.verify.scenario.Fault;
+import io.kinetra.verify.scenario.FaultTimeline;
+import io.kinetra.verify.scenario.NetworkFault;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.TimelineEvent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+
+/** Applies the faults of a scenario to a test's cluster. */
+final class FaultPlayer {
+  private record Step(long timeNanos, Runnable action) {}
+
+  private FaultPlayer() {}
+
+  /**
+   * Runs {@code cluster} for the scenario's duration, then ends the faults that are still active.
+   */
+  static void playFaults(SimulatedCluster cluster, Scenario scenario) {
+    FaultTimeline timeline = FaultTimeline.resolve(scenario);
+    List<Step> steps = new ArrayList<>();
+    BitSet affectedNodes = new BitSet();
+    for (TimelineEvent event : timeline.events()) {
+      if (event instanceof TimelineEvent.OnNode step) {
+        affectedNodes.set(step.node());
+        steps.add(new Step(step.timeNanos(), () -> cluster.perform(step)));
+      }
+    }
+    for (NetworkFault networkFault : timeline.networkFaults()) {
+      Fault fault = networkFault.getFault();
+      List<Cancellable> active = new ArrayList<>();
+      steps.add(new Step(fault.atNanos(), () -> active.add(cluster.inject(fault.effect()))));
+      steps.add(
+          new Step(
+              Math.min(fault.getEndNanos(), scenario.durationNanos()),
+              () -> active.forEach(Cancellable::cancel)));
+    }
+    steps.add(
+        new Step(
+            scenario.durationNanos(),
+            () ->
+                affectedNodes.stream()
+                    .forEach(
+                        node ->
+                            cluster
+                                .resume(node)
+                                .setCpuFactor(node, 1)
+                                .setClockDrift(node, 0)
+                                .restart(node))));
+    steps.sort(Comparator.comparingLong(Step::timeNanos));
+    long startNanos = cluster.getNowNanos();
+    for (Step step : steps) {
+      cluster.runFor(Duration.ofNanos(startNanos + step.timeNanos() - cluster.getNowNanos()));
+      step.action().run();
+    }
+  }
+}

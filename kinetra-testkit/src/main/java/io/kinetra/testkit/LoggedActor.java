@@ -1,0 +1,68 @@
+package io.kinetra.testkit;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Owner;
+import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
+import io.kinetra.api.StopReason;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Writes an actor's callbacks, messages and replies to a {@link CallLog}. */
+record LoggedActor<M, R>(Actor<M, R> actor, ActorKind<M, R> kind, int node, CallLog log)
+    implements Actor<M, R> {
+  /** A record, so that a kind that two applications add still equals itself. */
+  record Factory<M, R>(ActorKind<M, R> kind, int node, CallLog log)
+      implements Supplier<Actor<M, R>> {
+    @Override
+    public Actor<M, R> get() {
+      return new LoggedActor<>(kind.factory().get(), kind, node, log);
+    }
+  }
+
+  @Override
+  public void onStart(ActorContext<M, R> context, StartReason reason) {
+    log.add(node, context.getSelf() + " started as " + reason);
+    actor.onStart(context, reason);
+  }
+
+  @Override
+  public void onMessage(ActorContext<M, R> context, M message, Reply<R> reply) {
+    log.add(node, context.getSelf() + " received", kind.messageCodec(), message);
+    actor.onMessage(
+        context,
+        message,
+        value -> {
+          log.add(node, context.getSelf() + " replied", kind.replyCodec(), value);
+          reply.send(value);
+        });
+  }
+
+  @Override
+  public void onSuspend(ActorContext<M, R> context) {
+    actor.onSuspend(context);
+  }
+
+  @Override
+  public void onResume(ActorContext<M, R> context) {
+    actor.onResume(context);
+  }
+
+  @Override
+  public void onStop(ActorContext<M, R> context, StopReason reason, @Nullable Owner winner) {
+    log.add(node, context.getSelf() + " stopped as " + reason);
+    actor.onStop(context, reason, winner);
+  }
+
+  @Override
+  public byte @Nullable [] saveState() {
+    return actor.saveState();
+  }
+
+  @Override
+  public void restoreState(byte[] state) {
+    actor.restoreState(state);
+  }
+}
