@@ -33,6 +33,7 @@ public final class Membership {
   private final SeededRandom random;
   private final MemberTable table;
   private final MessageSender sender;
+  private final PingPacer pacer;
   private final LocalHealth health;
   private final GossipQueue gossipQueue;
   private final Prober prober;
@@ -50,9 +51,10 @@ public final class Membership {
     random = new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
     table = new MemberTable(events);
     sender = new MessageSender(table, transport);
+    pacer = new PingPacer(config, table, sender);
     health = new LocalHealth(config);
     gossipQueue = new GossipQueue(config);
-    prober = new Prober(config, table, sender, gossipQueue, health, events, random);
+    prober = new Prober(config, table, sender, pacer, gossipQueue, health, events, random);
     EntryExporter exporter = new EntryExporter(table, prober, health);
     gossiper = new Gossiper(config, table, sender, gossipQueue, exporter, random);
     schedule = new RoundSchedule(config);
@@ -61,6 +63,7 @@ public final class Membership {
         new MessageHandler(
             table,
             sender,
+            pacer,
             prober,
             new EntryMerger(table, prober, gossipQueue, pathMonitor),
             schedule,
@@ -164,10 +167,11 @@ public final class Membership {
       runRound(nowNanos);
     }
     prober.poll(nowNanos);
+    pacer.poll(nowNanos);
     gossiper.poll(nowNanos);
     deadlineNanos =
         Math.min(
-            schedule.getDeadlineNanos(),
+            Math.min(schedule.getDeadlineNanos(), pacer.getDeadlineNanos()),
             Math.min(prober.getDeadlineNanos(), gossiper.getDeadlineNanos()));
   }
 

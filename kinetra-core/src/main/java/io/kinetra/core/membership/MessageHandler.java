@@ -9,6 +9,7 @@ import io.kinetra.core.event.RejectReason;
 final class MessageHandler {
   private final MemberTable table;
   private final MessageSender sender;
+  private final PingPacer pacer;
   private final Prober prober;
   private final EntryMerger merger;
   private final RoundSchedule schedule;
@@ -19,6 +20,7 @@ final class MessageHandler {
   MessageHandler(
       MemberTable table,
       MessageSender sender,
+      PingPacer pacer,
       Prober prober,
       EntryMerger merger,
       RoundSchedule schedule,
@@ -27,6 +29,7 @@ final class MessageHandler {
       EventSink events) {
     this.table = table;
     this.sender = sender;
+    this.pacer = pacer;
     this.prober = prober;
     this.merger = merger;
     this.schedule = schedule;
@@ -129,7 +132,7 @@ final class MessageHandler {
       if (table.contains(target)
           && table.isPeer(target.slot())
           && !prober.isSilent(target.slot())) {
-        sender.sendPing(new Ping(envelope.withOrigin(originSlot), target));
+        pacer.add(new Ping(envelope.withOrigin(originSlot), target));
       }
     }
   }

@@ -29,6 +29,7 @@ final class Prober {
 
   private final MemberTable table;
   private final MessageSender sender;
+  private final PingPacer pacer;
   private final GossipQueue gossipQueue;
   private final LocalHealth health;
   private final EventSink events;
@@ -51,12 +52,14 @@ final class Prober {
       Config config,
       MemberTable table,
       MessageSender sender,
+      PingPacer pacer,
       GossipQueue gossipQueue,
       LocalHealth health,
       EventSink events,
       SeededRandom random) {
     this.table = table;
     this.sender = sender;
+    this.pacer = pacer;
     this.gossipQueue = gossipQueue;
     this.health = health;
     this.events = events;
@@ -92,6 +95,7 @@ final class Prober {
   /** Discards all evidence in progress, and starts anew for each suspect or dead member. */
   void restart() {
     probes.clear();
+    pacer.clear();
     sweep.stop();
     recontactSlots.clear();
     table.clearVerifiedSlots();
@@ -271,8 +275,12 @@ final class Prober {
       probe.startNanos = nowNanos;
     }
     Entry target = createTarget(nowNanos, probe.slot);
-    sender.sendPing(
-        new Ping(new Envelope(tick, -1, false), target, probe.round, table.getDigest()));
+    Ping ping = new Ping(new Envelope(tick, -1, false), target, probe.round, table.getDigest());
+    if (probe.trigger == Trigger.SCHEDULE) {
+      sender.sendPing(ping);
+    } else {
+      pacer.add(ping);
+    }
     probe.round = 0;
     if (isIndirect) {
       indirectTargets.add(target);
