@@ -4,13 +4,11 @@ import io.kinetra.cli.ExitStatus;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.report.Report;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code kinetra check}. */
@@ -20,18 +18,14 @@ import picocli.CommandLine.Spec;
 public final class CheckCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Parameters(
-      arity = "1..*",
-      paramLabel = "DIR",
-      description = "The output directory of each machine.")
-  List<Path> directories = List.of();
+  @Mixin TraceInput input;
 
   @Option(names = "--json", description = "Print the report as one JSON object.")
   boolean isJson;
 
   @Override
   public Integer call() throws IOException {
-    Report report = RunChecker.check(directories);
+    Report report = RunChecker.check(input.directories);
     spec.commandLine().getOut().print(isJson ? report.toJson() + "\n" : report.toText());
     return report.violationCount() == 0 ? ExitStatus.SUCCESS : ExitStatus.VIOLATION;
   }

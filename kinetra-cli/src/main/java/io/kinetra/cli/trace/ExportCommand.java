@@ -8,16 +8,14 @@ import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.verify.trace.TraceReader;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code kinetra trace export}. */
@@ -27,11 +25,7 @@ final class ExportCommand implements Callable<Integer> {
 
   @Spec CommandSpec spec;
 
-  @Parameters(
-      arity = "1..*",
-      paramLabel = "DIR",
-      description = "The output directory of each machine.")
-  List<Path> directories = List.of();
+  @Mixin TraceInput input;
 
   @Option(
       names = "--types",
@@ -56,7 +50,7 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
-    TraceReader reader = Trace.open(directories).readFrom(fromNanos);
+    TraceReader reader = Trace.open(input.directories).readFrom(fromNanos);
     StringBuilder lines = new StringBuilder();
     for (TraceEvent event = reader.readNext();
         event != null && event.getTimeNanos() <= toNanos;

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "trace",
     description = "Export, compare, explain or view the trace of a run.",
-    subcommands = {ExportCommand.class, DiffCommand.class})
+    subcommands = {ExportCommand.class, DiffCommand.class, ExplainCommand.class, ViewCommand.class})
 public final class TraceCommand {}

@@ -102,7 +102,8 @@ final class ClusterStage {
       convergence.onLease(node, lease.expiryNanos());
     } else if (event instanceof ClusterEvent.View view) {
       convergence.onView(node, view.change().id());
-      if (views.install(nowNanos, node, view.change())) {
+      if (views.install(
+          nowNanos, node, view.change(), truth.getSituation(nowNanos).halfHealthy().get(node))) {
         truth.invalidate();
       }
       views.drainRemovals(falseDeaths::onRemoval);

@@ -27,6 +27,7 @@ final class FalseDeathChecker {
   private final ProcessTable processes;
   private final ViewHistory views;
   private final Violations violations;
+  private final boolean isExclusive;
   private final long evictionWindowNanos;
   private final ArrayDeque<OpenRemoval> openRemovals = new ArrayDeque<>();
   private final Set<List<Integer>> falselyDeadIncarnations = new HashSet<>();
@@ -40,6 +41,7 @@ final class FalseDeathChecker {
       ProcessTable processes,
       ViewHistory views,
       Violations violations) {
+    this.isExclusive = isExclusive;
     this.truth = truth;
     this.processes = processes;
     this.views = views;
@@ -69,7 +71,10 @@ final class FalseDeathChecker {
             && truth.holdsThroughout(
                 removal.timeNanos() - evictionWindowNanos,
                 removal.timeNanos() - 1,
-                situation -> situation.healthy().get(removal.node()));
+                situation ->
+                    situation.healthy().get(removal.node())
+                        && (isExclusive
+                            || situation.network().canReach(removal.installer(), removal.node())));
     openRemovals.add(new OpenRemoval(removal, wasHealthy));
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The members of the views that any node has installed, and when each generation was removed. */
 final class ViewHistory {
   /** The first view without a generation. */
-  record Removal(long timeNanos, int node, int generation, int viewNumber) {}
+  record Removal(long timeNanos, int node, int generation, int viewNumber, int installer) {}
 
   private record Entry(int number, int[] generations) {}
 
@@ -39,7 +39,7 @@ final class ViewHistory {
   }
 
   /** Notes an installation, and returns whether the view is the new latest one. */
-  boolean install(long nowNanos, int node, Records.ViewChange change) {
+  boolean install(long nowNanos, int node, Records.ViewChange change, boolean isOnLargerSide) {
     Entry previous = change.isFirst() ? null : viewsById.get(change.previousId());
     if (viewsById.containsKey(change.id()) || (previous == null && !change.isFirst())) {
       return false;
@@ -58,7 +58,10 @@ final class ViewHistory {
           idsByNumber.get(view.number()));
     }
     idsByNumber.putIfAbsent(view.number(), change.id());
-    noteRemovals(nowNanos, isExclusive || previous == null ? latest : previous, view);
+    // Under the available policy, a smaller side removes everyone else, and that binds nobody.
+    if (isExclusive || isOnLargerSide) {
+      noteRemovals(nowNanos, node, isExclusive || previous == null ? latest : previous, view);
+    }
     if (view.number() <= latest.number()) {
       return false;
     }
@@ -110,7 +113,7 @@ final class ViewHistory {
     }
   }
 
-  private void noteRemovals(long nowNanos, Entry before, Entry after) {
+  private void noteRemovals(long nowNanos, int installer, Entry before, Entry after) {
     for (int node = 0;
         after.number() > before.number() && node < before.generations().length;
         node++) {
@@ -119,7 +122,7 @@ final class ViewHistory {
           && generation != after.generations()[node]
           && getRemovalNanos(node, generation) == Limits.NEVER) {
         removalTimes.put(toKey(node, generation), nowNanos);
-        newRemovals.add(new Removal(nowNanos, node, generation, after.number()));
+        newRemovals.add(new Removal(nowNanos, node, generation, after.number(), installer));
       }
     }
   }

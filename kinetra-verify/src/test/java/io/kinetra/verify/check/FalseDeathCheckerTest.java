@@ -44,6 +44,23 @@ class FalseDeathCheckerTest {
   }
 
   @Test
+  void acceptsTheOwnViewOfASmallerSideUnderTheAvailablePolicy() {
+    history
+        .useAvailablePolicy()
+        .partition(40, 100, 4)
+        .changeView(45, List.of(4), List.of(4))
+        .assertAccepted(50);
+  }
+
+  @Test
+  void rejectsTheEvictionOfAHealthyNodeUnderTheAvailablePolicy() {
+    history
+        .useAvailablePolicy()
+        .evictLastNode(40)
+        .assertRejected(45, "S2", "node=4 generation=1 was evicted");
+  }
+
+  @Test
   void rejectsAVerdictWithinTheMajority() {
     history
         .partition(10, 100, 3)

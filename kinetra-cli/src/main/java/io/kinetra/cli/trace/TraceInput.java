@@ -1,0 +1,28 @@
+package io.kinetra.cli.trace;
+
+import io.kinetra.verify.check.RunChecker;
+import io.kinetra.verify.history.TraceIndex;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Spec.Target;
+
+/** The directories that a trace command reads. */
+final class TraceInput {
+  @Spec(Target.MIXEE)
+  CommandSpec spec;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "DIR",
+      description = "The output directory of each machine.")
+  List<Path> directories = List.of();
+
+  TraceIndex openIndex() throws IOException {
+    return RunChecker.openIndex(
+        directories, () -> spec.commandLine().getErr().println("kinetra: indexing the trace"));
+  }
+}

@@ -1,0 +1,131 @@
+package io.kinetra.viewer.explain;
+
+import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.TraceEvent;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Explains each change of a name's owner, with one chain for each activation. */
+public final class ActorExplainer {
+  /** How long after a crash the steps that free the host's names are looked for. */
+  private static final long AFTERMATH_NANOS = 20_000_000_000L;
+
+  private final TraceIndex index;
+  private final List<TraceEvent> overview;
+  private final ActorHistory history;
+
+  private ActorExplainer(TraceIndex index, ActorHistory history) {
+    this.index = index;
+    this.history = history;
+    overview = index.readOverview();
+  }
+
+  public static List<Chain> explain(TraceIndex index, ActorHistory history) {
+    ActorExplainer explainer = new ActorExplainer(index, history);
+    return IntStream.range(0, history.activations().size())
+        .mapToObj(explainer::explainActivation)
+        .toList();
+  }
+
+  private Chain explainActivation(int position) {
+    ActorHistory.Activation activation = history.activations().get(position);
+    ActorHistory.Activation successor =
+        position + 1 < history.activations().size()
+            ? history.activations().get(position + 1)
+            : null;
+    Set<Step> steps = new LinkedHashSet<>();
+    activation
+        .events()
+        .forEach(event -> steps.add(Step.of(event, Step.Kind.ACTOR, EventText.describe(event))));
+    Interval lifetime = activation.lifetime();
+    long endNanos = lifetime.endNanos();
+    if (activation.ending().equals("crashed")) {
+      steps.add(
+          new Step(
+              endNanos,
+              activation.host(),
+              Step.Kind.ACTOR,
+              history.name() + " ends with the process of node " + activation.host(),
+              true));
+      endNanos =
+          Math.min(
+              endNanos + AFTERMATH_NANOS,
+              successor == null
+                  ? Long.MAX_VALUE
+                  : Math.max(endNanos, successor.lifetime().startNanos()));
+    }
+    if (successor != null) {
+      TraceEvent start = successor.events().get(0);
+      steps.add(Step.of(start, Step.Kind.ACTOR, "the successor: " + EventText.describe(start)));
+    }
+    for (Chain chain :
+        NodeExplainer.explain(
+            index,
+            overview,
+            activation.host(),
+            new Interval(lifetime.startNanos() + 1, endNanos))) {
+      // A suspicion that was refuted does not affect actors.
+      if (chain.has(Step.Kind.VIEW) || chain.has(Step.Kind.LEASE) || chain.has(Step.Kind.GAP)) {
+        steps.addAll(chain.steps());
+      }
+    }
+    history.overlaps().stream()
+        .filter(overlap -> overlap.firstIndex() == position)
+        .map(this::describeOverlap)
+        .forEach(steps::add);
+    return new Chain(
+        "Activation "
+            + (position + 1)
+            + " of "
+            + history.name()
+            + ", on node "
+            + activation.host()
+            + ": "
+            + summarize(position, successor),
+        steps.stream().sorted(Step.ORDER).toList());
+  }
+
+  private Step describeOverlap(ActorHistory.Overlap overlap) {
+    int secondHost = history.activations().get(overlap.secondIndex()).host();
+    String cause =
+        index.getTrace().getManifest().isExclusive()
+            ? "This violates S1."
+            : "With ownership.policy=available, each side of a split decides its own views and keeps serving; exclusive prevents this.";
+    return new Step(
+        overlap.interval().startNanos(),
+        secondHost,
+        Step.Kind.OVERLAP,
+        "nodes "
+            + history.activations().get(overlap.firstIndex()).host()
+            + " and "
+            + secondHost
+            + " both run "
+            + history.name()
+            + " for "
+            + EventText.formatSeconds(overlap.interval().computeLengthNanos())
+            + ". "
+            + cause,
+        false);
+  }
+
+  private String summarize(int position, ActorHistory.@Nullable Activation successor) {
+    ActorHistory.Activation activation = history.activations().get(position);
+    String ending =
+        switch (activation.ending()) {
+          case "crashed" -> "its host crashed";
+          case "lost" -> "it lost the name";
+          case "stopped" -> "it stopped";
+          default -> "it lasted to the end of its node's run";
+        };
+    boolean hasOverlap =
+        history.overlaps().stream()
+            .anyMatch(
+                overlap -> overlap.firstIndex() == position || overlap.secondIndex() == position);
+    return ending
+        + (successor == null ? "" : "; the next owner was node " + successor.host())
+        + (hasOverlap ? "; it overlapped with another activation" : "");
+  }
+}

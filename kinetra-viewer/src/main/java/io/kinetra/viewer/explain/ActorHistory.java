@@ -1,0 +1,115 @@
+package io.kinetra.viewer.explain;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.TraceEvent;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * All activations of one name, in the order of their starts.
+ *
+ * @param overlaps when two of them ran at once
+ */
+public record ActorHistory(String name, List<Activation> activations, List<Overlap> overlaps) {
+  /**
+   * One activation.
+   *
+   * @param lifetime from its first event to its last, its process's end or the end of the run
+   * @param ending {@code stopped}, {@code lost}, {@code crashed} (inferred) or {@code open}
+   * @param leases its host's leases during its lifetime
+   * @param gaps when its host's events may be missing
+   */
+  public record Activation(
+      int host,
+      String fencingToken,
+      Interval lifetime,
+      String ending,
+      List<Interval> running,
+      List<Interval> suspended,
+      List<Interval> leases,
+      List<Interval> gaps,
+      @JsonIgnore List<TraceEvent> events) {}
+
+  /** An interval in which the activations at two indexes both ran. */
+  public record Overlap(int firstIndex, int secondIndex, Interval interval) {}
+
+  public static ActorHistory read(TraceIndex index, String name) {
+    Map<String, List<TraceEvent>> eventsByActivation = new LinkedHashMap<>();
+    for (TraceEvent event : index.readActor(name)) {
+      String id =
+          Records.formatActivation(event.getNode(), Records.ActorChange.read(event).fencingToken());
+      eventsByActivation.computeIfAbsent(id, unused -> new ArrayList<>()).add(event);
+    }
+    Map<Integer, HostHistory> hosts = new TreeMap<>();
+    List<Activation> activations = new ArrayList<>();
+    for (List<TraceEvent> events : eventsByActivation.values()) {
+      HostHistory host =
+          hosts.computeIfAbsent(events.get(0).getNode(), node -> HostHistory.read(index, node));
+      activations.add(buildActivation(events, host, index.getEndNanos()));
+    }
+    return new ActorHistory(name, activations, findOverlaps(activations));
+  }
+
+  private static Activation buildActivation(
+      List<TraceEvent> events, HostHistory host, long runEndNanos) {
+    TraceEvent first = events.get(0);
+    TraceEvent last = events.get(events.size() - 1);
+    ActorEvent lastEvent = Records.ActorChange.read(last).event();
+    TraceEvent processEnd = host.findProcessEnd(first.getTimeNanos());
+    long endNanos = processEnd == null ? runEndNanos : processEnd.getTimeNanos();
+    String ending =
+        processEnd == null || Records.readProcessEvent(processEnd) == ProcessEvent.STOP
+            ? "open"
+            : "crashed";
+    if (lastEvent == ActorEvent.STOPPED || lastEvent == ActorEvent.LOST) {
+      endNanos = last.getTimeNanos();
+      ending = Records.formatConstant(lastEvent);
+    }
+    List<Interval> running = new ArrayList<>();
+    List<Interval> suspended = new ArrayList<>();
+    for (int i = 0; i < events.size(); i++) {
+      long nextNanos = i + 1 < events.size() ? events.get(i + 1).getTimeNanos() : endNanos;
+      Interval interval = new Interval(events.get(i).getTimeNanos(), nextNanos);
+      if (Records.ActorChange.read(events.get(i)).event() == ActorEvent.SUSPENDED) {
+        suspended.add(interval);
+      } else {
+        running.addAll(interval.intersect(host.leases()));
+      }
+    }
+    Interval lifetime = new Interval(first.getTimeNanos(), endNanos);
+    return new Activation(
+        first.getNode(),
+        Long.toString(Records.ActorChange.read(first).fencingToken()),
+        lifetime,
+        ending,
+        running,
+        suspended,
+        lifetime.intersect(host.leases()),
+        lifetime.intersect(host.gaps()),
+        events);
+  }
+
+  private static List<Overlap> findOverlaps(List<Activation> activations) {
+    List<Overlap> overlaps = new ArrayList<>();
+    for (int first = 0; first < activations.size(); first++) {
+      long endNanos = activations.get(first).lifetime().endNanos();
+      for (int second = first + 1;
+          second < activations.size() && activations.get(second).lifetime().startNanos() < endNanos;
+          second++) {
+        for (Interval running : activations.get(first).running()) {
+          for (Interval common : running.intersect(activations.get(second).running())) {
+            overlaps.add(new Overlap(first, second, common));
+          }
+        }
+      }
+    }
+    return overlaps;
+  }
+}

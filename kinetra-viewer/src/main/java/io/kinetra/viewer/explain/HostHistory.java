@@ -1,0 +1,72 @@
+package io.kinetra.viewer.explain;
+
+import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.EventType;
+import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.TraceEvent;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The indexed events of one node, and the intervals that follow from them.
+ *
+ * @param leases when its process was alive and leased
+ * @param gaps when its events may be missing
+ */
+public record HostHistory(List<TraceEvent> events, List<Interval> leases, List<Interval> gaps) {
+  public static HostHistory read(TraceIndex index, int node) {
+    HostHistory history =
+        new HostHistory(index.readNode(node), new ArrayList<>(), new ArrayList<>());
+    for (TraceEvent event : history.events) {
+      long timeNanos = event.getTimeNanos();
+      if (event.getType() == EventType.LEASE) {
+        history.extendLease(timeNanos, Records.Lease.read(event).expiryNanos());
+      } else if (event.getType() == EventType.GAP) {
+        history.gaps.add(
+            new Interval(
+                timeNanos, Math.min(index.getEndNanos(), Records.Gap.read(event).endNanos())));
+      } else if (isProcessBoundary(event)) {
+        truncateLast(history.leases, timeNanos);
+        if (Records.readProcessEvent(event) == ProcessEvent.START) {
+          truncateLast(history.gaps, timeNanos);
+        }
+      }
+    }
+    truncateLast(history.leases, index.getEndNanos());
+    return history;
+  }
+
+  /** Returns the event that ended the process which ran at {@code timeNanos}, if it has ended. */
+  @Nullable TraceEvent findProcessEnd(long timeNanos) {
+    return events.stream()
+        .filter(event -> event.getTimeNanos() > timeNanos && isProcessBoundary(event))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void extendLease(long nowNanos, long expiryNanos) {
+    Interval last = leases.isEmpty() ? null : leases.get(leases.size() - 1);
+    if (last != null && nowNanos <= last.endNanos()) {
+      leases.set(
+          leases.size() - 1,
+          new Interval(last.startNanos(), Math.max(last.endNanos(), expiryNanos)));
+    } else if (expiryNanos > nowNanos) {
+      leases.add(new Interval(nowNanos, expiryNanos));
+    }
+  }
+
+  private static void truncateLast(List<Interval> intervals, long endNanos) {
+    if (!intervals.isEmpty()) {
+      Interval last = intervals.remove(intervals.size() - 1);
+      intervals.add(new Interval(last.startNanos(), Math.min(last.endNanos(), endNanos)));
+    }
+  }
+
+  private static boolean isProcessBoundary(TraceEvent event) {
+    return event.getType() == EventType.PROCESS
+        && Records.readProcessEvent(event) != ProcessEvent.PAUSE
+        && Records.readProcessEvent(event) != ProcessEvent.RESUME;
+  }
+}

@@ -1,0 +1,90 @@
+package io.kinetra.viewer.explain;
+
+import io.kinetra.core.transport.Channel;
+import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.DatagramEvent;
+import io.kinetra.verify.trace.EventFields;
+import io.kinetra.verify.trace.EventType;
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.verify.trace.TraceReader;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/** Summarizes the control datagrams between an accuser and the accused before an accusation. */
+final class ProbeEvidence {
+  private final List<String> sentTypes = new ArrayList<>();
+  private final List<String> fates = new ArrayList<>();
+  private long firstSentNanos;
+  private int sentCount;
+
+  private ProbeEvidence() {}
+
+  /**
+   * Returns the step for what {@code accuser} sent in {@code window} after it last heard from
+   * {@code accused}.
+   */
+  static Optional<Step> find(TraceIndex index, int accuser, int accused, Interval window) {
+    BitSet nodes = new BitSet();
+    nodes.set(accuser);
+    nodes.set(accused);
+    ProbeEvidence evidence = new ProbeEvidence();
+    TraceReader reader = index.readFrom(window.startNanos(), nodes);
+    for (TraceEvent event = reader.readNext();
+        event != null && event.getTimeNanos() < window.endNanos();
+        event = reader.readNext()) {
+      if (event.getType() != EventType.DATAGRAM) {
+        continue;
+      }
+      Records.Datagram datagram = Records.Datagram.read(event);
+      boolean isOutbound = datagram.from() == accuser && datagram.to() == accused;
+      if (datagram.channel() != Channel.CONTROL
+          || !(isOutbound || (datagram.from() == accused && datagram.to() == accuser))) {
+        continue;
+      }
+      if (!isOutbound && datagram.event() == DatagramEvent.DELIVERED) {
+        evidence = new ProbeEvidence();
+      } else {
+        evidence.add(event, datagram, isOutbound);
+      }
+    }
+    return evidence.sentCount == 0
+        ? Optional.empty()
+        : Optional.of(evidence.toStep(accuser, accused));
+  }
+
+  private void add(TraceEvent event, Records.Datagram datagram, boolean isOutbound) {
+    Enum<?> reason = datagram.getReason();
+    if (reason != null) {
+      fates.add(
+          (isOutbound ? "" : "answer ")
+              + Records.formatConstant(datagram.event())
+              + " ("
+              + Records.formatConstant(reason)
+              + ")");
+    } else if (isOutbound && datagram.event() == DatagramEvent.SENT) {
+      firstSentNanos = sentCount++ == 0 ? event.getTimeNanos() : firstSentNanos;
+      EventText.listMessageTypes(EventFields.describe(event)).stream()
+          .limit(1)
+          .forEach(sentTypes::add);
+    }
+  }
+
+  private Step toStep(int accuser, int accused) {
+    String text =
+        "node "
+            + accuser
+            + " sends "
+            + EventText.formatCount(sentCount, "datagram")
+            + " to node "
+            + accused
+            + (sentTypes.isEmpty() ? "" : " (" + EventText.tally(sentTypes) + ")")
+            + " and gets no answer: "
+            + (fates.isEmpty()
+                ? "lost on the way or not processed in time"
+                : EventText.tally(fates));
+    return new Step(firstSentNanos, accuser, Step.Kind.PROBE, text, fates.isEmpty());
+  }
+}

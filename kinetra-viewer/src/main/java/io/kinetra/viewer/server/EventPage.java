@@ -1,0 +1,72 @@
+package io.kinetra.viewer.server;
+
+import io.kinetra.verify.trace.EventFields;
+import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.viewer.explain.EventText;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The events of one list around a position. A position is a time and an ordinal among the list's
+ * events of that time.
+ *
+ * @param fromNanos the time from which no event is left out before the first row; 0 at the start
+ * @param toNanos the same after the last row; above the run's end if no event follows
+ */
+record EventPage(List<Row> rows, long fromNanos, long toNanos) {
+  /** The number of rows on each side of the position. */
+  static final int SIDE_ROW_COUNT = 120;
+
+  /**
+   * One event.
+   *
+   * @param tone the word by which the page colours it
+   * @param json its exported form, as text because a browser would round 64-bit numbers
+   */
+  record Row(
+      long timeNanos, int ordinal, int node, String type, String tone, String text, String json) {}
+
+  /**
+   * Cuts the page from {@code events}, which are all of the list's from {@code fromNanos} to {@code
+   * toNanos}.
+   */
+  static EventPage cut(
+      List<TraceEvent> events, long timeNanos, int ordinal, long fromNanos, long toNanos) {
+    int[] ordinals = new int[events.size()];
+    int position = 0;
+    for (int i = 0; i < events.size(); i++) {
+      long eventNanos = events.get(i).getTimeNanos();
+      ordinals[i] =
+          i > 0 && events.get(i - 1).getTimeNanos() == eventNanos ? ordinals[i - 1] + 1 : 0;
+      position +=
+          eventNanos < timeNanos || (eventNanos == timeNanos && ordinals[i] <= ordinal) ? 1 : 0;
+    }
+    int first = Math.max(0, position - SIDE_ROW_COUNT);
+    int limit = Math.min(events.size(), position + SIDE_ROW_COUNT);
+    return new EventPage(
+        IntStream.range(first, limit).mapToObj(i -> toRow(events.get(i), ordinals[i])).toList(),
+        first > 0 ? events.get(first).getTimeNanos() + 1 : fromNanos,
+        limit < events.size() ? events.get(limit - 1).getTimeNanos() : toNanos);
+  }
+
+  private static Row toRow(TraceEvent event, int ordinal) {
+    Map<String, Object> fields = EventFields.describe(event);
+    Object tone =
+        Stream.of("status", "event", "result", "type")
+            .map(fields::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow();
+    return new Row(
+        event.getTimeNanos(),
+        ordinal,
+        event.getNode(),
+        String.valueOf(fields.get("type")),
+        tone.toString(),
+        EventText.describe(event),
+        EventFields.formatJson(event));
+  }
+}
