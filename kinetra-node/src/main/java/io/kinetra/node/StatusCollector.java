@@ -5,6 +5,7 @@ import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Addresses;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -60,7 +61,10 @@ final class StatusCollector {
         runtime.isReady(),
         settings.keyRing().get().getFingerprints(),
         listsMembers
-            ? control.members().stream().map(NodeStatus.MemberInfo::of).toList()
+            ? control.members().stream()
+                .sorted(Comparator.comparingLong(entry -> entry.member().address()))
+                .map(NodeStatus.MemberInfo::of)
+                .toList()
             : List.of(),
         data,
         rejections,

@@ -1,6 +1,6 @@
 package io.kinetra.node;
 
-import static io.kinetra.node.TestCluster.waitUntil;
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,7 +91,7 @@ class KinetraNodeTest {
 
   @Test
   void servesAnActorFromEveryNodeAndMovesItsStateInADrain() throws Exception {
-    try (TestCluster cluster = new TestCluster(3, APPLICATION)) {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(3, APPLICATION)) {
       List<KinetraNode> nodes = cluster.startAll(builder -> builder);
       createLocally(nodes.get(0));
       assertThat(nodes.get(1).tell(TARGET, "increment").join()).isTrue();
@@ -115,7 +115,7 @@ class KinetraNodeTest {
     ClusterKey newKey = ClusterKey.generate();
     new KeyRing(List.of(oldKey)).write(keyFile);
     Config config = Config.DEFAULT.with(NodeConfig.KEY_RELOAD_INTERVAL, "20ms");
-    try (TestCluster cluster = new TestCluster(2, APPLICATION)) {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, APPLICATION)) {
       List<KinetraNode> nodes =
           cluster.startAll(builder -> builder.keyFile(keyFile).config(config));
       createLocally(nodes.get(0));
@@ -139,7 +139,7 @@ class KinetraNodeTest {
 
   @Test
   void countsGarbageAndNodesWithAnotherKeyAndKeepsServing() throws Exception {
-    try (TestCluster cluster = new TestCluster(2, APPLICATION);
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, APPLICATION);
         DatagramSocket socket = new DatagramSocket()) {
       KinetraNode node = cluster.startNode(0, builder -> builder);
       node.initialize();
@@ -168,7 +168,7 @@ class KinetraNodeTest {
     ByteArrayOutputStream log = new ByteArrayOutputStream();
     PrintStream originalStream = System.err;
     Config config = Config.DEFAULT.with(NodeConfig.TASK_QUEUE_CAPACITY, "512");
-    try (TestCluster cluster = new TestCluster(1, APPLICATION)) {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, APPLICATION)) {
       KinetraNode node = cluster.startAll(builder -> builder.config(config)).get(0);
       createLocally(node);
       System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
@@ -189,7 +189,7 @@ class KinetraNodeTest {
 
   @Test
   void endsPendingRequestsAndReleasesItsPortsWhenClosed() throws Exception {
-    try (TestCluster cluster = new TestCluster(1, APPLICATION)) {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, APPLICATION)) {
       KinetraNode node = cluster.startAll(builder -> builder).get(0);
       createLocally(node);
       CompletableFuture<Outcome<String>> pending =
@@ -212,7 +212,7 @@ class KinetraNodeTest {
             throw new IllegalStateException("planted failure");
           }
         };
-    try (TestCluster cluster = new TestCluster(1, APPLICATION)) {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, APPLICATION)) {
       KinetraNode node =
           cluster.startNode(0, builder -> builder.addObserver(Channel.CONTROL, failing));
       assertThatThrownBy(node.getTermination()::join).hasRootCauseMessage("planted failure");

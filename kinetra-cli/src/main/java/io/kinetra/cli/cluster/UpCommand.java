@@ -52,7 +52,7 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--base-port",
       paramLabel = "PORT",
-      description = "Node i uses three ports from PORT + 3i (default: 7400 if free, else any).")
+      description = "Node i uses three ports from PORT + 3i (default 7400 if free); 0 takes any.")
   @Nullable Integer basePort;
 
   @Mixin ApplicationOptions applicationOptions;
@@ -111,6 +111,9 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private List<Integer> selectPorts() throws IOException {
+    if (basePort != null && basePort == 0) {
+      return FreePorts.findNodePorts(nodeCount);
+    }
     int firstPort = basePort == null ? HostPort.DEFAULT.port() : basePort;
     int lastPort = firstPort + nodeCount * FreePorts.PORTS_PER_NODE - 1;
     List<Integer> ports =

@@ -6,6 +6,7 @@ import io.kinetra.gateway.protocol.Result;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -45,22 +46,35 @@ final class HttpConnection extends Connection<FullHttpRequest> {
   HttpObjectAggregator createAggregator() {
     return new HttpObjectAggregator(gateway.maxRequestSize, /* closeOnExpectationFailed= */ true) {
       @Override
+      protected Object newContinueResponse(
+          HttpMessage message, int maxLength, ChannelPipeline pipeline) {
+        return HttpUtil.is100ContinueExpected(message)
+                && HttpUtil.getContentLength(message, 0L) > maxLength
+            ? createOversizeResponse()
+            : super.newContinueResponse(message, maxLength, pipeline);
+      }
+
+      @Override
       protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage message) {
         // The aggregator discards the body. Closing now would reset the connection before the
         // client has read the response.
-        Result refusal =
-            new Result.Refused(
-                Reason.TOO_LARGE, "the limit is " + gateway.maxRequestSize + " bytes per request");
         queueRequest(
             () -> {
-              FullHttpResponse response = api.createResponse(refusal);
-              HttpUtil.setKeepAlive(response, false);
-              var unused = channel.writeAndFlush(response);
+              var unused = channel.writeAndFlush(createOversizeResponse());
               isClosing = true;
               setTimeout(gateway.requestTimeoutNanos);
             });
       }
     };
+  }
+
+  private FullHttpResponse createOversizeResponse() {
+    FullHttpResponse response =
+        api.createResponse(
+            new Result.Refused(
+                Reason.TOO_LARGE, "the limit is " + gateway.maxRequestSize + " bytes per request"));
+    HttpUtil.setKeepAlive(response, false);
+    return response;
   }
 
   @Override

@@ -3,7 +3,7 @@ package io.kinetra.node.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.kinetra.node.TestCluster;
+import io.kinetra.node.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -50,7 +50,7 @@ class JvmLauncherTest {
       assertThat(JvmLauncher.sendSignal(childPid, "STOP")).isTrue();
       assertThat(hasExited(childPid)).isFalse();
       assertThat(JvmLauncher.sendSignal(parent.pid(), signalName)).isTrue();
-      TestCluster.waitUntil(() -> hasExited(childPid));
+      EmbeddedCluster.waitUntil(() -> hasExited(childPid));
     }
   }
 

@@ -7,17 +7,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 
-/** Real nodes in this JVM, on free loopback ports. */
-public final class TestCluster implements AutoCloseable {
+/** Real nodes in this JVM, on free loopback ports, for integration tests and benchmarks. */
+public final class EmbeddedCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final List<String> addresses;
   private final Application application;
   private final List<KinetraNode> nodes = new ArrayList<>();
 
-  public TestCluster(int nodeCount, Application application) throws IOException {
+  /** Finds addresses for {@code nodeCount} nodes, but starts none. */
+  public EmbeddedCluster(int nodeCount, Application application) throws IOException {
     this.application = application;
     addresses =
         FreePorts.findNodePorts(nodeCount).stream().map(port -> "127.0.0.1:" + port).toList();
@@ -28,7 +30,7 @@ public final class TestCluster implements AutoCloseable {
     long startNanos = System.nanoTime();
     while (!condition.call()) {
       if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-        throw new AssertionError("the condition is false after timeout=" + TIMEOUT);
+        throw new TimeoutException("the condition is false after timeout=" + TIMEOUT);
       }
       Thread.sleep(10);
     }

@@ -1,0 +1,117 @@
+package io.kinetra.cli.cluster;
+
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.KinetraCommand;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.KinetraNode;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ClusterCommandTest {
+  @TempDir Path directory;
+
+  private static String runCommand(int expectedStatus, String... arguments) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int status = KinetraCommand.execute(new PrintWriter(out), new PrintWriter(err), arguments);
+    assertThat(status).as("%s%s", out, err).isEqualTo(expectedStatus);
+    return (expectedStatus < ExitStatus.BAD_INPUT ? out : err).toString();
+  }
+
+  @Test
+  void startsDrainsAndStopsProcesses() throws Exception {
+    String target = "--dir=" + directory;
+    try {
+      runCommand(ExitStatus.SUCCESS, "cluster", "up", "--nodes=3", "--base-port=0", target);
+      assertThat(runCommand(ExitStatus.BAD_INPUT, "cluster", "up", target))
+          .contains("a cluster is running");
+      JsonNode members =
+          new ObjectMapper()
+              .readTree(runCommand(ExitStatus.SUCCESS, "cluster", "status", "--json", target))
+              .path("members");
+      assertThat(members).hasSize(3);
+      String first = members.at("/0/address").asText();
+      assertThat(runCommand(ExitStatus.FAILURE, "cluster", "drain", first, "--seeds", first))
+          .contains("key file");
+
+      runCommand(ExitStatus.SUCCESS, "cluster", "drain", first, target);
+      ProcessHandle second = ProcessHandle.of(members.at("/1/node/pid").asLong()).orElseThrow();
+      second.destroy();
+
+      // Without a drain, the view would list the terminated node until its eviction.
+      waitUntil(() -> !second.isAlive());
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "status", target)).contains("1 members");
+    } finally {
+      runCommand(ExitStatus.SUCCESS, "cluster", "down", target);
+    }
+    assertThat(runCommand(ExitStatus.FAILURE, "cluster", "status", target))
+        .contains("none of 3 seeds answers");
+  }
+
+  @Test
+  void foundsAClusterOnceAndRecoversItAfterAMajorityIsGone() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> {})) {
+      List<KinetraNode> nodes = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        nodes.add(cluster.startNode(index, builder -> builder));
+      }
+      KinetraNode survivor = nodes.get(2);
+      String target = "--seeds=" + Addresses.format(survivor.getAddress());
+      assertThat(runCommand(ExitStatus.VIOLATION, "cluster", "status", target))
+          .contains("in no cluster");
+      runCommand(ExitStatus.SUCCESS, "cluster", "init", target);
+      waitUntil(() -> survivor.isReady() && survivor.getStatus().members().size() == 3);
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "init", target))
+          .contains("already exists");
+
+      nodes.subList(0, 2).forEach(KinetraNode::close);
+      waitUntil(() -> !survivor.isLeased());
+      assertThat(runCommand(ExitStatus.VIOLATION, "cluster", "status", target))
+          .contains("NOT SERVING", "unreachable");
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "recover", target))
+          .contains("1 members, serving");
+    }
+  }
+
+  @Test
+  void explainsWhyANodeCannotStart() {
+    assertThat(runCommand(ExitStatus.BAD_INPUT, "node")).contains("seeds must list");
+    assertThat(
+            runCommand(
+                ExitStatus.BAD_INPUT,
+                "cluster",
+                "up",
+                "--nodes=1",
+                "--base-port=0",
+                "--dir=" + directory,
+                "--app=missing.jar"))
+        .contains("missing.jar: no such file");
+  }
+
+  @Test
+  void rotatesAKeyFileOnlyInOrder() {
+    String file = directory.resolve("key").toString();
+    String oldKey =
+        runCommand(ExitStatus.SUCCESS, "key", "generate", file)
+            .replaceAll("(?s).*\\[(.*)].*", "$1");
+    runCommand(ExitStatus.BAD_INPUT, "key", "generate", file);
+    runCommand(ExitStatus.BAD_INPUT, "key", "retire", file);
+    assertThat(runCommand(ExitStatus.SUCCESS, "key", "add", file)).contains("sends with " + oldKey);
+    assertThat(runCommand(ExitStatus.SUCCESS, "key", "promote", file))
+        .contains(", " + oldKey + "]");
+    assertThat(runCommand(ExitStatus.SUCCESS, "key", "retire", file)).doesNotContain(oldKey);
+  }
+}

@@ -1,0 +1,156 @@
+package io.kinetra.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.core.config.Config;
+import io.kinetra.node.EmbeddedCluster;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class HttpApiTest {
+  private final EmbeddedCluster cluster = new EmbeddedCluster(1, new TestApplication());
+  private final TestGateway gateway;
+
+  HttpApiTest() throws Exception {
+    Config config =
+        Config.DEFAULT
+            .with(GatewayConfig.PLAYER_REQUEST_RATE, "5")
+            .with(GatewayConfig.REQUEST_TIMEOUT, "2s");
+    gateway =
+        new TestGateway(
+            cluster.startAll(builder -> builder.zone("a\"\nb")).get(0),
+            Gateway.builder().config(config));
+    gateway.createRoom("a");
+  }
+
+  @AfterAll
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void createsFindsAndCallsAnActorWithAnyName() throws Exception {
+    String path = "/v1/actors/room/%C3%A9+%2F%20%3Cb%3E";
+    assertThat(gateway.send("GET " + path, "").status()).isEqualTo(404);
+    JsonNode token = gateway.send("PUT " + path, "").parseBody().path("fencing_token");
+    assertThat(token.textValue()).matches("[1-9]\\d+");
+    assertThat(gateway.send("PUT " + path, "").status()).isEqualTo(409);
+    assertThat(gateway.send("GET " + path, "").parseBody().path("fencing_token")).isEqualTo(token);
+    assertThat(gateway.send("POST " + path + "/name", "").body())
+        .isEqualTo("{\"outcome\":\"ok\",\"fencing_token\":" + token + ",\"value\":\"é+/ <b>\"}");
+    assertThat(
+            gateway
+                .send(
+                    "POST " + path + "/post",
+                    "\uFEFF{\"text\":\"x\",\r\n\"repeatCount\":2}\r\n",
+                    "Kinetra-Player",
+                    "ann")
+                .parseBody()
+                .path("value")
+                .asText())
+        .isEqualTo("ann:xx");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "POST /v1/actors/room/a/post     | {'text':'x'}                        | 400 | repeatCount",
+        "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':1.5}      | 400 | repeatCount",
+        "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':'1'}      | 400 | repeatCount",
+        "POST /v1/actors/room/a/post     | {'text':null,'repeatCount':1}       | 400 | text",
+        "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':0}        | 400 | must be positive",
+        "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':1,'as':1} | 400 | Unrecognized field",
+        "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':1} {}     | 400 | Trailing token",
+        "POST /v1/actors/room/a/post     | null                                | 400 | requires a JSON body",
+        "POST /v1/actors/room/a/post     | {                                   | 400 | invalid JSON",
+        "POST /v1/actors/room/a/refresh  | {}                                  | 404 | [count, ignore, name, post, say]",
+        "POST /v1/actors/room/b/name     | {}                                  | 404 | not_found",
+        "POST /v1/actors/room//name      | {}                                  | 400 | name length=0",
+        "POST /v1/actors/room/%FF/name   | {}                                  | 400 | UTF-8",
+        "PUT /v1/actors/hidden/a         | {}                                  | 404 | unknown_kind",
+        "DELETE /v1/actors/room/a        | {}                                  | 400 | expected POST",
+        "POST /v1/actors/broken/a/fail   | {}                                  | 500 | internal_error",
+        "POST /v1/actors/broken/a/name   | {}                                  | 504 | unknown",
+        "GET /v1/admin/drain             | {}                                  | 404 | expected GET /metrics",
+        "GET /v1/websocket               | {}                                  | 400 | WebSocket",
+        "GET /../TestApplication.class   | {}                                  | 404 | no such file",
+        "GET /%2e%2e/TestGateway.class   | {}                                  | 404 | no such file",
+      })
+  void explainsWhatItCannotServe(
+      String requestLine, String body, int expectedStatus, String expectedText) throws Exception {
+    TestGateway.Response response = gateway.send(requestLine, body.replace('\'', '"'));
+    assertThat(response.body()).contains(expectedText).doesNotContain("secret detail");
+    assertThat(response.status()).isEqualTo(expectedStatus);
+    assertThat(gateway.send("POST /v1/actors/room/a/name", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void refusesOversizedAndInvalidRequests() throws Exception {
+    assertThat(gateway.send("POST /v1/actors/room/a/say", "x".repeat(1 << 20)).body())
+        .contains("65536 bytes");
+    assertThat(
+            gateway.sendRaw(
+                "POST /v1/actors/room/a/say HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 9999999\r\n\r\n"))
+        .startsWith("HTTP/1.1 413")
+        .contains("65536 bytes");
+    assertThat(gateway.sendRaw("GET / HTTP/1.1\r\nX: " + "x".repeat(17_000) + "\r\n\r\n"))
+        .startsWith("HTTP/1.1 413");
+    assertThat(gateway.sendRaw("no request\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(gateway.sendRaw("GET / HTTP/1.1\r\nX: unfinished"))
+        .as("after the timeout")
+        .isEmpty();
+  }
+
+  @Test
+  void limitsTheRateOfOnePlayerOnly() throws Exception {
+    EmbeddedCluster.waitUntil(
+        () ->
+            gateway.send("GET /v1/actors/room/a", "", "Kinetra-Player", "greedy").status() == 429);
+    assertThat(gateway.send("GET /v1/actors/room/a", "", "Kinetra-Player", "other").body())
+        .contains("\"ok\"")
+        .doesNotContain("host");
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    assertThat(
+            gateway.sendRaw(
+                "POST /v1/actors/room/a/name HTTP/1.1\r\n\r\n"
+                    + "GET /missing.js HTTP/1.1\r\n\r\nGET /health/live HTTP/1.1\r\nConnection: close\r\n\r\n"))
+        .containsSubsequence("\"value\":\"a\"", "no such file", "ok\n");
+  }
+
+  @Test
+  void refusesForeignPagesWhileItHasNoTokens() throws Exception {
+    for (String header :
+        List.of("Origin: https://game.test", "Origin: null", "Host: localhost.game.test")) {
+      assertThat(
+              gateway.sendRaw(
+                  "POST /v1/admin/drain HTTP/1.1\r\nConnection: close\r\n" + header + "\r\n\r\n"))
+          .startsWith("HTTP/1.1 403");
+    }
+    assertThat(gateway.send("GET /health/ready", "", "Origin", "http://localhost:3000").status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void servesPagesStatusAndMetrics() throws Exception {
+    assertThat(gateway.send("GET /?match=1", "").body()).contains("Test page");
+    assertThat(gateway.send("GET /kinetra/index.js", "").body()).contains("class KinetraClient");
+    assertThat(gateway.send("GET /v1/admin/status", "").parseBody().path("phase").asText())
+        .isEqualTo("MEMBER");
+    assertThat(gateway.send("GET /metrics", "").body())
+        .contains(
+            "kinetra_members{status=\"alive\"} 1.0", "kinetra_ready 1.0", "zone=\"a\\\"\\nb\"");
+  }
+}

@@ -1,0 +1,224 @@
+package io.kinetra.gateway;
+
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.auth0.jwt.JWT;
+import com.auth0.jwt.JWTCreator;
+import com.auth0.jwt.algorithms.Algorithm;
+import io.kinetra.core.config.Config;
+import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.auth.Tokens;
+import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.KinetraNode;
+import io.kinetra.node.NodeConfig;
+import io.kinetra.node.security.ClusterKey;
+import io.kinetra.node.security.KeyRing;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class SecurityTest {
+  private static final Instant FAR_FUTURE = Instant.parse("2200-01-01T00:00:00Z");
+
+  private final KeyRing clusterKeys = KeyRing.generate();
+  private final KeyRing tokenKeys = KeyRing.generate();
+  private final EmbeddedCluster cluster = new EmbeddedCluster(1, new TestApplication());
+  private final KinetraNode node = cluster.startAll(builder -> builder.keyRing(clusterKeys)).get(0);
+  private final Path directory;
+  private final Path keyFile;
+  private final Gateway.Builder builder;
+
+  SecurityTest(@TempDir Path directory) throws Exception {
+    this.directory = directory;
+    keyFile = directory.resolve("token.key");
+    tokenKeys.write(keyFile);
+    builder =
+        Gateway.builder()
+            .tokenKeyFile(keyFile)
+            .config(Config.DEFAULT.with(NodeConfig.KEY_RELOAD_INTERVAL, "20ms"));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  private String issueToken(Caller.Role role, Instant expiry) {
+    return Tokens.issueToken(
+        tokenKeys, new Caller("ann", role, Set.of("room/a"), Set.of(), expiry));
+  }
+
+  private static int getStatus(TestGateway gateway, String requestLine, String token)
+      throws Exception {
+    return gateway.send(requestLine, "", "Authorization", "bearer " + token).status();
+  }
+
+  @Test
+  void givesEachRoleOnlyItsOwnReach() throws Exception {
+    TestGateway gateway = new TestGateway(node, builder);
+    gateway.createRoom("a");
+    gateway.createRoom("ab");
+    record Row(String requestLine, int player, int monitor, int admin) {}
+    for (Row row :
+        List.of(
+            new Row("POST /v1/actors/room/a/name", 200, 403, 200),
+            new Row("POST /v1/actors/room/ab/name", 403, 403, 200),
+            new Row("GET /v1/actors/room/a%2F..%2Fab", 403, 403, 404),
+            new Row("PUT /v1/actors/room/a", 403, 403, 409),
+            new Row("GET /metrics", 403, 200, 200),
+            new Row("GET /v1/admin/status", 403, 200, 200),
+            new Row("POST /v1/admin/init", 403, 403, 202))) {
+      assertThat(gateway.send(row.requestLine(), "", "Kinetra-Player", "ann").status())
+          .isEqualTo(401);
+      assertThat(
+              new Row(
+                  row.requestLine(),
+                  getStatus(gateway, row.requestLine(), issueToken(Caller.Role.PLAYER, FAR_FUTURE)),
+                  getStatus(
+                      gateway, row.requestLine(), issueToken(Caller.Role.MONITOR, FAR_FUTURE)),
+                  getStatus(gateway, row.requestLine(), issueToken(Caller.Role.ADMIN, FAR_FUTURE))))
+          .isEqualTo(row);
+    }
+    TestWebSocket socket =
+        gateway.openWebSocket(
+            "'player':'bob','token':'" + issueToken(Caller.Role.PLAYER, FAR_FUTURE) + "'");
+    for (String operation : List.of("call", "tell", "create", "lookup", "watch")) {
+      assertThat(
+              socket
+                  .request("'op':'" + operation + "','actor':'room/ab','method':'name'")
+                  .path("reason")
+                  .asText())
+          .isEqualTo("forbidden");
+    }
+    assertThat(
+            socket
+                .request(
+                    "'op':'call','actor':'room/a','method':'post','body':{'text':'x','repeatCount':1}")
+                .path("value")
+                .asText())
+        .isEqualTo("ann:x");
+  }
+
+  private static JWTCreator.Builder createClaims() {
+    return JWT.create()
+        .withSubject("ann")
+        .withAudience("kinetra")
+        .withClaim("role", "admin")
+        .withExpiresAt(FAR_FUTURE);
+  }
+
+  @Test
+  void refusesEveryKindOfInvalidToken() throws Exception {
+    TestGateway gateway = new TestGateway(node, builder);
+    Algorithm signature = Algorithm.HMAC256(Files.readString(keyFile).strip());
+    assertThat(getStatus(gateway, "GET /metrics", createClaims().sign(signature))).isEqualTo(200);
+    for (String token :
+        List.of(
+            "x",
+            "a.b.c",
+            "e30.e30.",
+            "bnVsbA.bnVsbA.",
+            createClaims().sign(Algorithm.none()),
+            createClaims().sign(Algorithm.HMAC256(clusterKeys.getPrimary().format())),
+            createClaims().withAudience("other").sign(signature),
+            createClaims().withClaim("role", "root").sign(signature),
+            createClaims().withNullClaim("exp").sign(signature),
+            createClaims().withNullClaim("sub").sign(signature),
+            createClaims().withExpiresAt(Instant.EPOCH).sign(signature))) {
+      assertThat(getStatus(gateway, "GET /metrics", token)).as(token).isEqualTo(401);
+    }
+    TestWebSocket socket = gateway.openWebSocket();
+    assertThat(socket.request("'op':'lookup','actor':'room/a'").path("reason").asText())
+        .isEqualTo("unauthenticated");
+    assertThat(socket.takeMessage("close").path("code").asInt()).isEqualTo(4401);
+  }
+
+  @Test
+  void closesWebSocketsWhoseTokenExpiredOrWhoseKeyWasRetired() throws Exception {
+    TestGateway gateway = new TestGateway(node, builder);
+    String token = issueToken(Caller.Role.ADMIN, FAR_FUTURE);
+    TestWebSocket lasting = gateway.openWebSocket("'token':'" + token + "'");
+    TestWebSocket expiring =
+        gateway.openWebSocket(
+            "'token':'" + issueToken(Caller.Role.PLAYER, Instant.now().plusSeconds(3)) + "'");
+    ClusterKey newKey = ClusterKey.generate();
+    new KeyRing(List.of(newKey, tokenKeys.getPrimary())).write(keyFile);
+    assertThat(expiring.takeMessage("close").path("code").asInt()).isEqualTo(4401);
+    assertThat(lasting.request("'op':'ping'").path("outcome").asText()).isEqualTo("ok");
+
+    new KeyRing(List.of(newKey)).write(keyFile);
+    assertThat(lasting.takeMessage("close").path("code").asInt()).isEqualTo(4401);
+    assertThat(getStatus(gateway, "GET /metrics", token)).isEqualTo(401);
+  }
+
+  @Test
+  void servesTlsAndPicksUpARenewedCertificate() throws Exception {
+    HttpClient firstClient = writeCertificate();
+    TestGateway gateway =
+        new TestGateway(
+            node, builder.tls(directory.resolve("tls.crt"), directory.resolve("tls.key")));
+    TestWebSocket socket = new TestWebSocket(firstClient, gateway.getUri("wss", "/v1/websocket"));
+    socket.request("'op':'hello','token':'" + issueToken(Caller.Role.PLAYER, FAR_FUTURE) + "'");
+    assertThatThrownBy(() -> gateway.send("GET /health/live", "")).isInstanceOf(IOException.class);
+
+    HttpClient secondClient = writeCertificate();
+    waitUntil(() -> canConnect(secondClient, gateway));
+    assertThat(canConnect(firstClient, gateway)).isFalse();
+    assertThat(socket.request("'op':'ping'").path("outcome").asText()).isEqualTo("ok");
+  }
+
+  private static boolean canConnect(HttpClient client, TestGateway gateway) {
+    try {
+      new TestWebSocket(client, gateway.getUri("wss", "/v1/websocket")).abort();
+      return true;
+    } catch (CompletionException e) {
+      return false;
+    }
+  }
+
+  /** Writes a new self-signed certificate, and returns a client that trusts only it. */
+  private HttpClient writeCertificate() throws Exception {
+    X509Bundle bundle =
+        new CertificateBuilder()
+            .subject("CN=test")
+            .addSanIpAddress("127.0.0.1")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    Files.writeString(directory.resolve("tls.crt"), bundle.getCertificatePathPEM());
+    Files.writeString(directory.resolve("tls.key"), bundle.getPrivateKeyPEM());
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, new TrustManager[] {bundle.toTrustManager()}, null);
+    return HttpClient.newBuilder().sslContext(context).build();
+  }
+
+  @Test
+  void refusesUnsafeSettings() throws Exception {
+    assertThatThrownBy(Gateway.builder().bind("0.0.0.0:1")::validate)
+        .hasMessageContaining("beyond loopback");
+    assertThatThrownBy(Gateway.builder().bind("0.0.0.0:1").tokenKeyFile(keyFile)::validate)
+        .hasMessageContaining("beyond loopback");
+    assertThatThrownBy(Gateway.builder().bind("0.0.0.0:1").tls(keyFile, keyFile)::validate)
+        .hasMessageContaining("beyond loopback");
+    assertThatThrownBy(Gateway.builder().tls(keyFile, keyFile)::validate)
+        .hasMessageContaining("PEM");
+    clusterKeys.write(keyFile);
+    assertThatThrownBy(() -> new TestGateway(node, builder))
+        .hasMessageContaining("must not hold a cluster key");
+  }
+}

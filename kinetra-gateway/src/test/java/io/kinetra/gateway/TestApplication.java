@@ -1,0 +1,89 @@
+package io.kinetra.gateway;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Reply;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
+
+/** Rooms that store one text and publish it whenever it is set. */
+final class TestApplication implements GatewayApplication {
+  static final ActorKind<String, String> ROOM = createKind("room", Room::new);
+  private static final ActorKind<String, String> HIDDEN = createKind("hidden", Room::new);
+  private static final ActorKind<String, String> BROKEN =
+      createKind("broken", Room::new).withActivationOnDemand();
+
+  record Post(String text, int repeatCount) {
+    Post {
+      if (repeatCount < 1) {
+        throw new IllegalArgumentException("repeatCount must be positive");
+      }
+    }
+  }
+
+  private static ActorKind<String, String> createKind(String name, Supplier<Room> factory) {
+    return ActorKind.of(name, Codecs.STRING, Codecs.STRING, factory);
+  }
+
+  @Override
+  public void configure(ApplicationBuilder builder) {
+    builder.addKind(ROOM).addKind(HIDDEN).addKind(BROKEN);
+  }
+
+  @Override
+  public void configureRoutes(Routes routes) {
+    routes
+        .serveStaticFiles(TestApplication.class, "web")
+        .expose(ROOM)
+        .addMethod(
+            "post",
+            Post.class,
+            (caller, post) -> caller.id() + ":" + post.text().repeat(post.repeatCount()))
+        .addMethod("say", String.class, (caller, text) -> ":" + text)
+        .addMethod("count", Long.class, (caller, number) -> ":" + number)
+        .addMethod("name", caller -> "name")
+        .addMethod("ignore", caller -> "ignore")
+        .allowWatch("refresh");
+    routes
+        .expose(BROKEN)
+        .addMethod("name", caller -> "name")
+        .addMethod(
+            "fail",
+            caller -> {
+              throw new IllegalStateException("secret detail");
+            })
+        .renderWith(reply -> new Object());
+  }
+
+  private static final class Room implements Actor<String, String> {
+    private String text = "empty";
+
+    @Override
+    public void onMessage(
+        ActorContext<String, String> context, String message, Reply<String> reply) {
+      switch (message) {
+        case "ignore" -> {}
+        case "name" -> reply.send(context.getSelf().getName());
+        case "refresh" -> context.publish(text);
+        default -> {
+          text = message;
+          context.publish(text);
+          reply.send(text.substring(0, Math.min(text.length(), 100)));
+        }
+      }
+    }
+
+    @Override
+    public byte[] saveState() {
+      return text.getBytes(StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public void restoreState(byte[] state) {
+      text = new String(state, StandardCharsets.UTF_8);
+    }
+  }
+}
