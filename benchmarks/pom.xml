@@ -10,7 +10,7 @@
   <description>Kinetra beside Pekko Cluster Sharding, on the same workloads.</description>
 
   <dependencies>
-    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId></dependency>
     <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-cluster-sharding-typed_2.13</artifactId><version>1.7.0</version></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>

@@ -4,7 +4,9 @@ import static io.kinetra.node.EmbeddedCluster.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.gateway.protocol.Json;
 import io.kinetra.node.KinetraNode;
@@ -16,6 +18,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A gateway of {@link TestApplication} on a node's third port, with the JDK's client for it. */
 final class TestGateway {
@@ -41,11 +44,17 @@ final class TestGateway {
     return URI.create(scheme + "://" + Addresses.format(address) + path);
   }
 
+  /** An attempt that waits for a failover may end as unknown and still create the room. */
   void createRoom(String name) throws Exception {
+    AtomicBoolean mayExist = new AtomicBoolean();
     waitUntil(
-        () ->
-            node.create(TestApplication.ROOM.getRef(name), Placement.LOCAL).join()
-                instanceof Outcome.Ok);
+        () -> {
+          Outcome<Owner> outcome =
+              node.create(TestApplication.ROOM.getRef(name), Placement.LOCAL).join();
+          mayExist.compareAndSet(false, outcome instanceof Outcome.Unknown);
+          return outcome instanceof Outcome.Ok
+              || (mayExist.get() && outcome.equals(new Outcome.Refused<>(Refusal.ALREADY_EXISTS)));
+        });
   }
 
   /**

@@ -59,6 +59,9 @@ public final class Tokens {
         // Another key of the ring may have signed it.
       } catch (JWTVerificationException | IllegalArgumentException e) {
         problem = String.valueOf(e.getMessage());
+      } catch (RuntimeException e) {
+        // The library throws NullPointerException for a part that is the JSON value null.
+        problem = "it is not a JSON Web Token";
       }
     }
     throw new RefusedException(Reason.UNAUTHENTICATED, "invalid token: " + problem);
