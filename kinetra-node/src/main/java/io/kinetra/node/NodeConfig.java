@@ -20,6 +20,13 @@ public final class NodeConfig {
           "node.native_socket",
           true,
           "Whether the data socket batches system calls through native code, where Linux allows it.");
+  public static final ConfigKey<Long> BATCH_INTERVAL =
+      ConfigKey.ofDuration(
+          "node.batch_interval",
+          "1ms",
+          "0ms",
+          "2ms",
+          "Longest time for which a data loop with steady traffic lets datagrams and timers accumulate, to save CPU time.");
   public static final ConfigKey<Integer> TASK_QUEUE_CAPACITY =
       ConfigKey.ofInt(
           "node.task_queue_capacity",
@@ -66,6 +73,7 @@ public final class NodeConfig {
       List.of(
           SOCKET_BUFFER_SIZE,
           NATIVE_SOCKET,
+          BATCH_INTERVAL,
           TASK_QUEUE_CAPACITY,
           EFFECT_THREAD_COUNT,
           EFFECT_QUEUE_CAPACITY,

@@ -160,7 +160,7 @@ final class NodeRuntime {
         socket,
         settings.keyRing(),
         clock,
-        config.get(NodeConfig.TASK_QUEUE_CAPACITY),
+        config,
         recorder == null ? hooks : recorder.attach(channel, hooks));
   }
 

@@ -1,11 +1,14 @@
 package io.kinetra.node.loop;
 
+import io.kinetra.core.config.Config;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.node.NodeConfig;
+import io.kinetra.node.loop.EventLoop.BatchLimits;
 import io.kinetra.node.security.DecryptingLoop;
 import io.kinetra.node.security.EncryptingTransport;
 import io.kinetra.node.security.KeyRing;
@@ -32,7 +35,9 @@ public final class ChannelStack {
   private static final int MAX_CONTROL_BATCH = 8_192;
 
   /** Bounds the time for which replies and timers wait behind received datagrams. */
-  private static final int MAX_DATA_BATCH = 128;
+  private static final int MAX_DATA_BATCH = 512;
+
+  private static final long MAX_DATA_RECEIVE_NANOS = 3_000_000;
 
   private final long address;
   private final Channel channel;
@@ -51,7 +56,7 @@ public final class ChannelStack {
       UdpSocket socket,
       Supplier<KeyRing> keyRing,
       LongSupplier clock,
-      int taskCapacity,
+      Config config,
       ChannelHooks hooks) {
     this.address = address;
     this.channel = channel;
@@ -59,8 +64,12 @@ public final class ChannelStack {
     this.keyRing = keyRing;
     this.clock = clock;
     this.hooks = hooks;
-    int maxDatagramBatch = channel == Channel.CONTROL ? MAX_CONTROL_BATCH : MAX_DATA_BATCH;
-    eventLoop = new EventLoop(socket, clock, maxDatagramBatch, taskCapacity);
+    BatchLimits limits =
+        channel == Channel.CONTROL
+            ? new BatchLimits(MAX_CONTROL_BATCH, Long.MAX_VALUE, 0)
+            : new BatchLimits(
+                MAX_DATA_BATCH, MAX_DATA_RECEIVE_NANOS, config.get(NodeConfig.BATCH_INTERVAL));
+    eventLoop = new EventLoop(socket, clock, limits, config.get(NodeConfig.TASK_QUEUE_CAPACITY));
     EventSink counter =
         new EventSink() {
           @Override

@@ -6,9 +6,11 @@ import io.kinetra.node.socket.UdpSocket;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jctools.queues.atomic.MpscChunkedAtomicArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one {@link Loop} from one socket and two queues. Each iteration runs queued inputs, reads
@@ -25,28 +27,41 @@ public final class EventLoop {
   /** A longer gap before a poll may be a pause, during which acks have reached the socket. */
   private static final long PAUSE_THRESHOLD_NANOS = 5_000_000;
 
+  /** Linux ends a timed wait this much later than requested. */
+  private static final long TIMER_SLACK_NANOS = 50_000;
+
+  /**
+   * The bounds of one iteration.
+   *
+   * @param datagramCount the datagrams after which the loop polls although more are waiting
+   * @param receiveNanos the time spent on datagrams after which it does the same
+   * @param intervalNanos the longest time for which datagrams and timers wait for a batch
+   */
+  record BatchLimits(int datagramCount, long receiveNanos, long intervalNanos) {}
+
   private final UdpSocket socket;
   private final LongSupplier clock;
-  private final int maxDatagramBatch;
+  private final BatchLimits limits;
+  private final BatchPolicy batchPolicy;
   private final Queue<LongConsumer> protocolInputs =
       new MpscChunkedAtomicArrayQueue<>(QUEUE_CHUNK_LENGTH, PROTOCOL_QUEUE_CAPACITY);
   private final Queue<LongConsumer> tasks;
   private final AtomicBoolean isSleeping = new AtomicBoolean();
   private final byte[] datagram = new byte[UdpSocket.BUFFER_LENGTH];
   private long receiveStartNanos;
+
+  /** The loop's thread while it sleeps without watching the socket. */
+  private volatile @Nullable Thread parkedThread;
+
   private volatile boolean isStopped;
   private volatile long iterationCount;
 
-  /**
-   * Creates a loop that does nothing until {@link #run}.
-   *
-   * @param maxDatagramBatch the number of datagrams after which timers run although more are
-   *     waiting
-   */
-  public EventLoop(UdpSocket socket, LongSupplier clock, int maxDatagramBatch, int taskCapacity) {
+  /** Creates a loop that does nothing until {@link #run}. */
+  EventLoop(UdpSocket socket, LongSupplier clock, BatchLimits limits, int taskCapacity) {
+    batchPolicy = new BatchPolicy(limits.intervalNanos());
     this.socket = socket;
     this.clock = clock;
-    this.maxDatagramBatch = maxDatagramBatch;
+    this.limits = limits;
     tasks = new MpscChunkedAtomicArrayQueue<>(QUEUE_CHUNK_LENGTH, taskCapacity);
   }
 
@@ -73,7 +88,12 @@ public final class EventLoop {
 
   private void wakeUpIfSleeping() {
     if (isSleeping.get() && isSleeping.compareAndSet(true, false)) {
-      socket.wakeUp();
+      Thread thread = parkedThread;
+      if (thread == null) {
+        socket.wakeUp();
+      } else {
+        LockSupport.unpark(thread);
+      }
     }
   }
 
@@ -90,8 +110,9 @@ public final class EventLoop {
       loop.poll(nowNanos);
       socket.flush();
       iterationCount = iteration;
+      long intervalNanos = batchPolicy.updateInterval(nowNanos);
       if (isSocketEmpty) {
-        sleepUntil(loop.getNextDeadlineNanos());
+        sleepUntil(loop.getNextDeadlineNanos(), intervalNanos);
       }
     }
   }
@@ -116,23 +137,33 @@ public final class EventLoop {
   /** Returns whether the socket is empty. */
   private boolean receiveDatagrams(Loop loop) throws IOException {
     receiveStartNanos = clock.getAsLong();
-    for (int i = 0; i < maxDatagramBatch; i++) {
+    for (int i = 0; i < limits.datagramCount(); i++) {
       int length = socket.receive(datagram);
       if (length < 0) {
         return true;
       }
-      loop.handleDatagram(
-          clock.getAsLong(), Envelope.readSource(datagram, 0, length), datagram, 0, length);
+      batchPolicy.addDatagram(length);
+      long nowNanos = clock.getAsLong();
+      loop.handleDatagram(nowNanos, Envelope.readSource(datagram, 0, length), datagram, 0, length);
+      if (nowNanos - receiveStartNanos > limits.receiveNanos()) {
+        break;
+      }
     }
     return false;
   }
 
-  private void sleepUntil(long deadlineNanos) throws IOException {
+  private void sleepUntil(long deadlineNanos, long batchIntervalNanos) throws IOException {
+    parkedThread = batchIntervalNanos > 0 ? Thread.currentThread() : null;
     // Producers queue first and read the flag second, so one side always sees the other.
     isSleeping.set(true);
     long nowNanos = clock.getAsLong();
     if (deadlineNanos > nowNanos && protocolInputs.isEmpty() && tasks.isEmpty() && !isStopped) {
-      socket.awaitInput(deadlineNanos - nowNanos);
+      if (batchIntervalNanos > 0) {
+        LockSupport.parkNanos(
+            receiveStartNanos + batchIntervalNanos - TIMER_SLACK_NANOS - nowNanos);
+      } else {
+        socket.awaitInput(deadlineNanos - nowNanos);
+      }
     }
     isSleeping.set(false);
   }

@@ -65,7 +65,8 @@ class EventLoopTest {
           }
           return readCount.get() < 2 ? 1 : 2_000_000_000;
         };
-    EventLoop eventLoop = new EventLoop(socket, clock, 16, 512);
+    EventLoop eventLoop =
+        new EventLoop(socket, clock, new EventLoop.BatchLimits(16, Long.MAX_VALUE, 0), 512);
     List<String> calls = new ArrayList<>();
     eventLoop.run(
         new ReportingLoop(
@@ -78,7 +79,9 @@ class EventLoopTest {
 
   @Test
   void wakesForEveryTaskAndPollsOnlyForInput() throws InterruptedException {
-    EventLoop eventLoop = new EventLoop(socket, System::nanoTime, 16, 512);
+    EventLoop eventLoop =
+        new EventLoop(
+            socket, System::nanoTime, new EventLoop.BatchLimits(16, Long.MAX_VALUE, 0), 512);
     AtomicInteger pollCount = new AtomicInteger();
     CompletableFuture<?> run =
         CompletableFuture.runAsync(
