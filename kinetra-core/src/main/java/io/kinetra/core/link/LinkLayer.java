@@ -119,6 +119,25 @@ public final class LinkLayer implements Loop {
         && table.counters.queuedBytes + length <= config.totalQueueBytes();
   }
 
+  /**
+   * Applies {@link #hasCapacity} and a limit on the queueing delay to a new request. The limit is
+   * lower for a {@code flow}, such as one actor's messages, that makes up most of the link's
+   * requests.
+   */
+  public boolean tryAdmitRequest(int slot, int length, long flow) {
+    Link link = table.findLink(slot);
+    SendQueue queue = link == null ? null : link.queue;
+    if (link != null && queue != null && queue.getQueuedBytes() > EMPTY_QUEUE_BYTES) {
+      if (queue.pressure == null) {
+        queue.pressure = new QueuePressure();
+      }
+      if (!queue.pressure.tryAdmit(lastInputNanos, link, flow)) {
+        return false;
+      }
+    }
+    return hasCapacity(slot, length);
+  }
+
   /** Returns whether the queue is so long that even replies and updates should be dropped. */
   public boolean isBacklogged(int slot) {
     long queuedBytes = getQueuedBytes(slot);

@@ -1,6 +1,7 @@
 package io.kinetra.core.link;
 
 import io.kinetra.core.codec.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unacknowledged records of one link: first the segments in flight, then unsent records. A link
@@ -40,6 +41,9 @@ final class SendQueue {
 
   /** Whether something since the last probe suggests that the next one will be answered. */
   boolean isBackoffSuspended;
+
+  /** Created when the queue first becomes long. */
+  @Nullable QueuePressure pressure;
 
   private final BufferPool pool;
   private byte[] buffer;
@@ -187,6 +191,7 @@ final class SendQueue {
     probeCount = 0;
     urgentSegmentCount = 0;
     isFenced = false;
+    pressure = null;
   }
 
   private void setState(int entryOffset, int state) {

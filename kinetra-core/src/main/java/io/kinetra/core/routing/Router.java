@@ -197,7 +197,7 @@ public final class Router {
       if (!detours.tryHold(envelope, bytes)) {
         return Refusal.OVERLOADED;
       }
-    } else if (plane.getLinks().hasCapacity(slot, writer.getLength())) {
+    } else if (plane.getLinks().tryAdmitRequest(slot, writer.getLength(), key.getHash())) {
       plane.sendMessage(slot);
       routes.noteSent(slot, id);
     } else {

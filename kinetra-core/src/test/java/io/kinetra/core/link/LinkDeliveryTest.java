@@ -9,6 +9,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.link.LinkNetwork.Node;
 import io.kinetra.core.random.SeededRandom;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,6 +125,33 @@ class LinkDeliveryTest {
     sender.sendMessage(1, new byte[512 << 10]);
     assertThat(sender.links.isBacklogged(1)).isTrue();
     assertThat(sender.links.isBacklogged(2)).isFalse();
+  }
+
+  @Test
+  void refusesTheDominantFlowFirstWhenTheQueueIsSlow() {
+    LinkNetwork network = new LinkNetwork(1, 2);
+    network.nanosPerByte = 1_000; // Half of the offered bytes.
+    Node sender = network.getNode(0);
+    long[] maxDelayNanos = new long[1];
+    network.getNode(1).handler =
+        (slot, message) ->
+            maxDelayNanos[0] =
+                Math.max(maxDelayNanos[0], network.nowNanos - ByteBuffer.wrap(message).getLong());
+    int dominantRefusalCount = 0;
+
+    for (int i = 0; i < 50_000; i++) {
+      long flow = i % 10 == 0 ? i : -1;
+      if (sender.links.tryAdmitRequest(1, 200, flow)) {
+        sender.sendMessage(1, ByteBuffer.allocate(200).putLong(network.nowNanos).array());
+      } else {
+        assertThat(flow).isEqualTo(-1);
+        dominantRefusalCount++;
+      }
+      network.runFor(MILLISECOND / 10);
+    }
+
+    assertThat(dominantRefusalCount).isBetween(20_000, 35_000);
+    assertThat(maxDelayNanos[0]).isLessThan(150 * MILLISECOND);
   }
 
   /** Returns a queue for each pair whose head the receiver compares with each message. */
