@@ -22,6 +22,8 @@ import java.util.concurrent.TimeUnit;
 final class BenchmarkCluster implements AutoCloseable {
   private static final long START_DELAY_NANOS = 100_000_000;
   private static final long ANSWER_TIMEOUT_SECONDS = 150;
+  private static final int READINESS_NAME_COUNT = 200;
+  private static final int MAX_READINESS_ATTEMPT_COUNT = 200;
 
   /** A cluster of up to this size gives each node its own cores; a larger one shares all. */
   private static final int MAX_SMALL_NODE_COUNT = 3;
@@ -101,6 +103,17 @@ final class BenchmarkCluster implements AutoCloseable {
       options.add("-Dpekko.remote.artery.advanced.outbound-message-queue-size=3072");
     }
     return options;
+  }
+
+  /** Blocks until a sample of names answers on every worker, so that all shards have owners. */
+  void awaitAllShards() throws IOException {
+    for (int attempt = 0; attempt < MAX_READINESS_ATTEMPT_COUNT; attempt++) {
+      Measurement result = run(Load.createSweep(0, READINESS_NAME_COUNT));
+      if (result.replyCount == result.sentCount) {
+        return;
+      }
+    }
+    throw new IOException("some names never answered; see " + directory);
   }
 
   Measurement run(Load load) throws IOException {

@@ -119,6 +119,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
       Trial trial = new Trial(cluster, table);
       boolean isLarge = setup == Setup.LARGE;
       cluster.start(isLarge ? largeNodeCount : 3, firstCore, isLarge ? largeCoreCount : coreCount);
+      cluster.awaitAllShards();
       if (setup == Setup.REPEATED || setup == Setup.FAULTED) {
         trial.warmUp();
       }

@@ -24,6 +24,7 @@ final class FaultCases {
   private static final long HOT_HANDLER_NANOS = 20_000;
 
   private static final long SLOW_HANDLER_NANOS = 75_000;
+  private static final long OVERLOAD_HANDLER_NANOS = 5_000;
 
   private FaultCases() {}
 
@@ -78,15 +79,39 @@ final class FaultCases {
     }
   }
 
+  /**
+   * A generator shares its node's CPU time, so it cannot offer twice the capacity of a cluster with
+   * empty handlers. The second measurement therefore aims two nodes at a third with slower
+   * handlers.
+   */
   static void measureOverload(Trial trial) throws IOException {
-    double capacity = trial.getCapacity() * trial.cluster.getNodeCount();
-    Measurement result =
-        trial.cluster.run(
-            Load.createOpen(Names.ZIPF, NAME_COUNT, (int) (2 * trial.getCapacity()), STEP_SECONDS));
-    String label = "Twice the capacity";
+    int nodeCount = trial.cluster.getNodeCount();
+    Load everywhere =
+        Load.createOpen(Names.ZIPF, NAME_COUNT, (int) (2 * trial.getCapacity()), STEP_SECONDS);
+    reportOverload(
+        trial,
+        "All nodes overloaded",
+        trial.getCapacity() * nodeCount,
+        trial.cluster.run(everywhere));
+    Load saturating = Load.createClosed(Names.IMPAIRED, NAME_COUNT, 1_000, 1.5);
+    double capacity = runAgainstLastNode(trial, saturating, OVERLOAD_HANDLER_NANOS).getReplyRate();
+    Load excessive =
+        Load.createOpen(
+            Names.IMPAIRED, NAME_COUNT, (int) (2 * capacity / (nodeCount - 1)), STEP_SECONDS);
+    reportOverload(
+        trial,
+        "One node overloaded",
+        capacity,
+        runAgainstLastNode(trial, excessive, OVERLOAD_HANDLER_NANOS));
+  }
+
+  private static void reportOverload(
+      Trial trial, String label, double capacity, Measurement result) {
+    double seconds = result.elapsedNanos / 1e9;
     trial.report(
-        label + ": sent, % of the peak", HIGH, 100 * result.sentCount / STEP_SECONDS / capacity);
+        label + ": sent, % of the peak", HIGH, 100 * result.sentCount / seconds / capacity);
     trial.report(label + ": replies, % of the peak", HIGH, 100 * result.getReplyRate() / capacity);
+    trial.report(label + ": p99, ms", LOW, result.getLatencyMillis(99));
     long silentCount = result.sentCount - result.replyCount - result.refusedCount;
     trial.report(
         label + ": neither answered nor refused, %", LOW, 100.0 * silentCount / result.sentCount);
@@ -102,14 +127,23 @@ final class FaultCases {
 
   static void measureSlowPeer(Trial trial) throws IOException {
     Load load = Load.createOpen(Names.UNIFORM, NAME_COUNT, PEAK_RATE, STEP_SECONDS);
-    int slowIndex = trial.cluster.getNodeCount() - 1;
-    Load impaired = load.withImpairment(slowIndex, SLOW_HANDLER_NANOS);
-    Load idle = Load.createIdle(STEP_SECONDS).withImpairment(slowIndex, SLOW_HANDLER_NANOS);
     trial.reportService(
         "Other nodes beside an overloaded node",
-        trial.cluster.runSteps(
-            (index, startNanos) ->
-                new Step(startNanos, index == slowIndex ? idle : impaired, null, false)));
+        runAgainstLastNode(trial, load, SLOW_HANDLER_NANOS));
+  }
+
+  /** Runs {@code load} on all workers but the last, whose handlers take {@code handlerNanos}. */
+  private static Measurement runAgainstLastNode(Trial trial, Load load, long handlerNanos)
+      throws IOException {
+    int lastIndex = trial.cluster.getNodeCount() - 1;
+    Load idle = Load.createIdle(load.durationNanos() / 1e9);
+    return trial.cluster.runSteps(
+        (index, startNanos) ->
+            new Step(
+                startNanos,
+                (index == lastIndex ? idle : load).withImpairment(lastIndex, handlerNanos),
+                null,
+                false));
   }
 
   private static Load createFailoverLoad(int victim, double seconds) {

@@ -17,6 +17,8 @@ final class OperationCases {
   private OperationCases() {}
 
   static void measureOperations(Trial trial) throws IOException {
+    // The JDK uses AES instructions only in fully compiled code.
+    runOperation(trial, new Operation(Kind.ASK, true, 1 << 10), 4);
     for (Kind kind : Kind.values()) {
       boolean hasPayload = !List.of(Kind.LOOKUP, Kind.CREATE, Kind.TIMER).contains(kind);
       for (boolean isRemote : kind == Kind.TIMER ? List.of(false) : List.of(false, true)) {

@@ -14,7 +14,8 @@ final class Trial {
   static final int NAME_COUNT = Load.TRACKED_NAME_COUNT;
   static final int PEAK_RATE = 40_000;
   static final double STEP_SECONDS = 3;
-  private static final int WINDOW = 10_000;
+  private static final int PEKKO_WINDOW = 10_000;
+  private static final int KINETRA_WINDOW = 2_000;
 
   final BenchmarkCluster cluster;
   private final ResultTable table;
@@ -29,6 +30,11 @@ final class Trial {
     return cluster.getSystem() == SystemName.PEKKO;
   }
 
+  /** Returns the requests in flight per node that saturate the system most efficiently. */
+  int getWindow() {
+    return isPekko() ? PEKKO_WINDOW : KINETRA_WINDOW;
+  }
+
   void report(String name, Goal goal, double value) {
     table.addSample(cluster.getSystem(), name, goal, value);
   }
@@ -41,14 +47,16 @@ final class Trial {
 
   /** Starts all actors, lets each worker learn their hosts, and compiles both kinds of load. */
   void warmUp() throws IOException {
+
     cluster.run(Load.createSweep(0, NAME_COUNT));
     cluster.run(Load.createOpen(Names.ZIPF, NAME_COUNT, PEAK_RATE, 1));
-    cluster.run(Load.createClosed(Names.UNIFORM, NAME_COUNT, WINDOW, 1));
-    cluster.run(Load.createClosed(Names.ZIPF, NAME_COUNT, WINDOW, isPekko() ? 9 : 3));
+    cluster.run(Load.createClosed(Names.UNIFORM, NAME_COUNT, getWindow(), 1));
+    cluster.run(Load.createClosed(Names.ZIPF, NAME_COUNT, getWindow(), isPekko() ? 9 : 3));
   }
 
   Measurement runSaturated(Names names) throws IOException {
-    Measurement result = cluster.run(Load.createClosed(names, NAME_COUNT, WINDOW, STEP_SECONDS));
+    Measurement result =
+        cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), STEP_SECONDS));
     capacity = names == Names.ZIPF ? result.getReplyRate() / cluster.getNodeCount() : capacity;
     return result;
   }

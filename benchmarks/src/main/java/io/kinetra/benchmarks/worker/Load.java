@@ -6,7 +6,7 @@ package io.kinetra.benchmarks.worker;
  * @param intensity requests per second in an open loop, otherwise requests in flight
  * @param impairedHost the worker that fails or is slow, or -1. Requests to its names, or to the hot
  *     name, are left out of the latency and of the unimpaired counts
- * @param handlerNanos the CPU time of each request to the impaired host or the hot name
+ * @param handlerNanos the CPU time of each request to the hot name or the impaired host
  */
 public record Load(
     Mode mode,
@@ -40,6 +40,8 @@ public record Load(
     ZIPF,
     UNIFORM,
     SEQUENTIAL,
+    /** Uniform among the names of the impaired host, which then count like any others. */
+    IMPAIRED,
     /** Nine in ten requests go to one name, the others to uniform names. */
     HOT
   }

@@ -44,8 +44,9 @@ final class LoadRun {
     startNanos = step.startNanos();
     lanes = new Sender[backend.getLaneCount()];
     Arrays.setAll(
-        lanes, lane -> new Sender(new NameSampler(load, zipfSamples, lane, lanes.length)));
-    scheduledSender = new Sender(new NameSampler(load, zipfSamples, 0, 1));
+        lanes,
+        lane -> new Sender(new NameSampler(load, zipfSamples, hostsByName, lane, lanes.length)));
+    scheduledSender = new Sender(new NameSampler(load, zipfSamples, hostsByName, 0, 1));
     recoveryNanosByName =
         new AtomicLongArray(load.mode() == Load.Mode.FAILOVER ? load.nameCount() : 0);
   }
@@ -159,7 +160,9 @@ final class LoadRun {
     if (load.names() == Load.Names.HOT) {
       return name == Load.HOT_NAME_INDEX;
     }
-    return load.impairedHost() >= 0 && hostsByName[name] == load.impairedHost();
+    return load.impairedHost() >= 0
+        && load.names() != Load.Names.IMPAIRED
+        && hostsByName[name] == load.impairedHost();
   }
 
   private void sendNextRequest(int lane) {

@@ -11,13 +11,15 @@ final class NameSampler {
   private final Load load;
   private final SplittableRandom random = new SplittableRandom();
   private final int[] zipfSamples;
+  private final byte[] hostsByName;
   private final int stride;
   private int cursor;
 
   /** Creates sender {@code index} of {@code count}, which share a sequential range between them. */
-  NameSampler(Load load, int[] zipfSamples, int index, int count) {
+  NameSampler(Load load, int[] zipfSamples, byte[] hostsByName, int index, int count) {
     this.load = load;
     this.zipfSamples = zipfSamples;
+    this.hostsByName = hostsByName;
     stride = count;
     cursor = load.names() == Load.Names.ZIPF ? random.nextInt(ZIPF_SAMPLE_COUNT) : index;
   }
@@ -38,11 +40,20 @@ final class NameSampler {
     return load.mode() == Load.Mode.SWEEP && cursor >= load.nameCount();
   }
 
+  private int drawImpairedName() {
+    int name = random.nextInt(load.nameCount());
+    while (hostsByName[name] != load.impairedHost()) {
+      name = random.nextInt(load.nameCount());
+    }
+    return name;
+  }
+
   int drawName() {
     return switch (load.names()) {
       case ZIPF -> zipfSamples[cursor++ & (ZIPF_SAMPLE_COUNT - 1)];
       case UNIFORM -> random.nextInt(load.nameCount());
       case HOT -> random.nextInt(10) > 0 ? Load.HOT_NAME_INDEX : random.nextInt(load.nameCount());
+      case IMPAIRED -> drawImpairedName();
       case SEQUENTIAL -> {
         int index = cursor;
         cursor += stride;

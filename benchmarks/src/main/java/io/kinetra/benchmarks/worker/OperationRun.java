@@ -91,7 +91,7 @@ final class OperationRun {
     Measurement result = meter.stop();
     node.execute(system -> watches.forEach(Cancellable::cancel));
     result.add(counts);
-    result.timelyReplyCount = result.sentCount;
+
     return result;
   }
 
@@ -99,8 +99,11 @@ final class OperationRun {
     int resultsPerCall = operation.kind() == Operation.Kind.FAN_OUT ? WATCHER_COUNT : 1;
     int callCount =
         Math.max(1, Math.min(MAX_BATCH_COUNT, MAX_BATCH_BYTES / payload.length) / resultsPerCall);
-    pendingCount = operation.kind() == Operation.Kind.TELL ? 1 : callCount * resultsPerCall;
-    counts.sentCount += (long) callCount * resultsPerCall;
+    boolean isOneWay =
+        operation.kind() == Operation.Kind.TELL || operation.kind() == Operation.Kind.FAN_OUT;
+    pendingCount = isOneWay ? 1 : callCount;
+    // A watcher behind a full link skips updates, so a fan-out counts those that arrive.
+    counts.timelyReplyCount += operation.kind() == Operation.Kind.FAN_OUT ? 0 : callCount;
     batchCompletion = new CompletableFuture<>();
     if (operation.kind() == Operation.Kind.FUTURE_ASK) {
       List<CompletableFuture<Outcome<byte[]>>> replies = new ArrayList<>();
@@ -122,7 +125,7 @@ final class OperationRun {
 
   private void startCall(ActorSystem system, boolean isLast) {
     switch (operation.kind()) {
-      case TELL -> {
+      case TELL, FAN_OUT -> {
         if (isLast) {
           sendRequest(system);
         } else {
@@ -130,7 +133,7 @@ final class OperationRun {
           system.tell(target, payload);
         }
       }
-      case FAN_OUT -> system.tell(target, payload);
+
       case LOOKUP -> system.lookup(target, outcome -> recordResult(outcome instanceof Outcome.Ok));
       case CREATE ->
           system.create(
@@ -180,7 +183,8 @@ final class OperationRun {
 
                 @Override
                 public void onUpdate(long fencingToken, long sequence, byte[] update) {
-                  recordResult(update.length == payload.length);
+                  counts.timelyReplyCount++;
+                  counts.wrongReplyCount += update.length == payload.length ? 0 : 1;
                 }
 
                 @Override
