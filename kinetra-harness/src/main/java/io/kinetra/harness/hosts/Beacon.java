@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param runId the leader's random number for this run, or 0 if the sender has not learned it
  * @param phase in a request the sender's phase, and in a reply the lowest phase of all hosts
  * @param nonce the requester's random number for this process, which makes old replies useless
+ * @param responderNonce the same for the replying process, or 0 in a request
  * @param requestNanos the requester's {@code System.nanoTime} when it sent the request
  * @param runNanos the run time at which the reply was sent
  */
@@ -28,6 +29,7 @@ record Beacon(
     long runId,
     Phase phase,
     long nonce,
+    long responderNonce,
     long requestNanos,
     long runNanos,
     long clockErrorNanos,
@@ -58,6 +60,7 @@ record Beacon(
             .writeLong(runId)
             .writeByte(phase.ordinal())
             .writeLong(nonce)
+            .writeLong(responderNonce)
             .writeLong(requestNanos)
             .writeLong(runNanos)
             .writeLong(clockErrorNanos)
@@ -82,6 +85,7 @@ record Beacon(
         reader.readLong(),
         reader.readLong(),
         reader.readChoice(List.of(Phase.values())),
+        reader.readLong(),
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),

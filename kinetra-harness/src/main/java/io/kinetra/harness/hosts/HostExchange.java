@@ -51,6 +51,7 @@ public final class HostExchange implements Coordination {
       Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("exchange-sender"));
   private int sourceHost = NO_HOST;
   private int mismatchedHost = NO_HOST;
+  private long sourceNonce;
   private long tickCount;
   private long runId;
   private long lastRequestNanos = createdNanos;
@@ -147,6 +148,7 @@ public final class HostExchange implements Coordination {
                 runId,
                 phasesByHost[hosts.ownIndex()],
                 nonce,
+                0,
                 System.nanoTime(),
                 0,
                 0,
@@ -210,6 +212,7 @@ public final class HostExchange implements Coordination {
               runId,
               getCommonPhase(),
               request.nonce(),
+              nonce,
               request.requestNanos(),
               getRunNanos(),
               getClockErrorNanos(),
@@ -220,7 +223,9 @@ public final class HostExchange implements Coordination {
   private void handleReply(Beacon reply, long receivedNanos) {
     if (reply.fingerprint() != fingerprint) {
       mismatchedHost = reply.host();
-    } else if (sourceHost == NO_HOST || reply.host() == sourceHost && reply.runId() == runId) {
+    } else if (sourceHost == NO_HOST || reply.responderNonce() == sourceNonce) {
+      // A replacement of the source may have taken its time from this host, so it is no reference.
+      sourceNonce = reply.responderNonce();
       sourceHost = reply.host();
       runId = reply.runId();
       lastRequestNanos = reply.requestNanos();

@@ -65,6 +65,12 @@ class HostExchangeTest {
     waitUntil(() -> follower.getStartNanos() == 77);
     leader.close();
     HostExchange replacement = connect(0);
+    long errorNanos = follower.getClockErrorNanos();
+    Thread.sleep(500);
+
+    assertThat(follower.getClockErrorNanos())
+        .as("the error of a host whose source is gone")
+        .isEqualTo(errorNanos);
 
     assertThat(replacement.isLeader()).isFalse();
     assertThat(replacement.getStartNanos()).isEqualTo(77);

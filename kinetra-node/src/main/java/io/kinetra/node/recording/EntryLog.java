@@ -85,14 +85,17 @@ final class EntryLog implements EntrySink {
     }
   }
 
-  /** Begins a new segment if the current one is old, full or broken; returns whether it did. */
-  boolean rotateIfDue() {
+  /** Returns whether the current segment is old, full or broken. */
+  boolean isRotationDue() {
     SegmentHeader last = Objects.requireNonNull(header);
     long ageNanos = nowNanos - last.startNanos();
-    if (ageNanos < segmentDurationNanos
-        && (ageNanos < MIN_SEGMENT_NANOS || !queue.isFinished(last))) {
-      return false;
-    }
+    return ageNanos >= segmentDurationNanos
+        || (ageNanos >= MIN_SEGMENT_NANOS && queue.isFinished(last));
+  }
+
+  /** Begins a new segment. */
+  void rotate() {
+    SegmentHeader last = Objects.requireNonNull(header);
     flush();
 
     beginSegment(
@@ -104,7 +107,6 @@ final class EntryLog implements EntrySink {
             entryCount,
             nowNanos,
             wallClockMillis.getAsLong()));
-    return true;
   }
 
   void stop(long stopNanos) {

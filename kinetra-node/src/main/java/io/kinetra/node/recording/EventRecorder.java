@@ -29,7 +29,8 @@ final class EventRecorder implements LoopObserver, EventSink {
   @Override
   public void onPollComplete(long nowNanos, Loop loop) {
     log.advanceTo(nowNanos);
-    if (log.rotateIfDue()) {
+    if (log.isRotationDue()) {
+      log.rotate();
       encoder.writeBaseline((DataLoop) loop);
     }
     if (log.hasUnflushedEntries()) {

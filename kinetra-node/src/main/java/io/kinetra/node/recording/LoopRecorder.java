@@ -12,7 +12,10 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.node.loop.LoopObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,13 +24,16 @@ final class LoopRecorder implements LoopObserver {
   private static final Logger LOG = LoggerFactory.getLogger(LoopRecorder.class);
 
   private final EntryLog log;
+  private final Executor writerThread;
   private final OutputEncoder outputs;
   private final CallRecorder calls;
   private final WireWriter payload = new WireWriter();
+  private @Nullable CompletableFuture<SnapshotCodec> codec;
   private ClusterState lastState = ClusterState.INITIAL;
 
-  LoopRecorder(EntryLog log) {
+  LoopRecorder(EntryLog log, Executor writerThread) {
     this.log = log;
+    this.writerThread = writerThread;
     this.outputs = new OutputEncoder(log);
     this.calls = new CallRecorder(log);
   }
@@ -58,11 +64,11 @@ final class LoopRecorder implements LoopObserver {
   public void onPollComplete(long nowNanos, Loop loop) {
     long deadlineNanos = loop.getNextDeadlineNanos();
     outputs.writeDeadline(nowNanos, deadlineNanos);
-    if (log.rotateIfDue()) {
+    if (log.isRotationDue()) {
       if (loop instanceof ControlLoop control) {
-        outputs.writeBaseline(nowNanos, control.getStatus(nowNanos));
-        appendSnapshot(control);
+        rotateWithSnapshot(nowNanos, control);
       } else {
+        log.rotate();
         outputs.writeBaseline((DataLoop) loop);
       }
     }
@@ -141,9 +147,18 @@ final class LoopRecorder implements LoopObserver {
     log.append(type, input);
   }
 
-  private void appendSnapshot(ControlLoop loop) {
+  /** Postpones the rotation while the writer thread prepares the codec. */
+  private void rotateWithSnapshot(long nowNanos, ControlLoop loop) {
     try {
-      byte[] snapshot = SnapshotCodec.write(loop);
+      if (codec == null) {
+        codec = CompletableFuture.supplyAsync(SnapshotCodec::createWarm, writerThread);
+      }
+      if (!codec.isDone()) {
+        return;
+      }
+      log.rotate();
+      outputs.writeBaseline(nowNanos, loop.getStatus(nowNanos));
+      byte[] snapshot = codec.join().write(loop);
       log.append(
           EntryType.SNAPSHOT,
           new WireWriter(snapshot.length).writeRawBytes(snapshot, 0, snapshot.length));

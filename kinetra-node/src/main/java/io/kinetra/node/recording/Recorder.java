@@ -47,7 +47,7 @@ public final class Recorder implements Closeable {
     EntryLog log =
         new EntryLog(channel, hasInputs, new BlockQueue(ring, writerThread), wallClockMillis);
     if (hasInputs) {
-      LoopRecorder recorder = new LoopRecorder(log);
+      LoopRecorder recorder = new LoopRecorder(log, writerThread);
       return extendHooks(hooks, recorder, recorder.getEventSink());
     }
     EventRecorder recorder = new EventRecorder(log);

@@ -12,7 +12,9 @@ import com.esotericsoftware.kryo.util.DefaultInstantiatorStrategy;
 import com.esotericsoftware.kryo.util.MapReferenceResolver;
 import io.kinetra.core.ControlLoop;
 import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.core.cluster.ControlOutput;
+import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.CompositeEventSink;
@@ -49,12 +51,42 @@ public final class SnapshotCodec {
     System.setProperty("kryo.unsafe", "false");
   }
 
+  private static final int WARM_UP_STEP_COUNT = 20;
+  private static final long WARM_UP_STEP_NANOS = 100_000_000;
+
+  private final Kryo kryo = new GraphKryo(null);
+
   private SnapshotCodec() {}
 
+  /**
+   * Returns a codec that has already written a throwaway cluster of one node. Loading and
+   * inspecting the classes takes far longer than a snapshot, so this must not run on a control
+   * loop's thread.
+   */
+  static SnapshotCodec createWarm() {
+    SnapshotCodec codec = new SnapshotCodec();
+    OutputEncoder ports = new OutputEncoder((type, payload) -> {});
+    ControlLoop loop =
+        new ControlLoop(
+            new NodeIdentity(1, 1, List.of(1L), true, 1),
+            Config.DEFAULT,
+            new byte[0],
+            ports,
+            ports,
+            ports,
+            1);
+    loop.handleCommand(1, new ControlCommand.Initialize());
+    for (int step = 1; step <= WARM_UP_STEP_COUNT; step++) {
+      loop.poll(step * WARM_UP_STEP_NANOS);
+      codec.write(loop);
+    }
+    return codec;
+  }
+
   /** Returns the state of {@code loop}, which must be between two inputs. */
-  public static byte[] write(ControlLoop loop) {
+  byte[] write(ControlLoop loop) {
     Output output = new Output(64 << 10, -1);
-    new GraphKryo(null).writeObject(output, loop);
+    kryo.writeObject(output, loop);
     return output.toBytes();
   }
 
@@ -133,6 +165,12 @@ public final class SnapshotCodec {
   /** Gives {@link #CONSTANTS} the first reference ids, as if they had been written already. */
   private static final class ConstantResolver extends MapReferenceResolver {
     ConstantResolver() {
+      reset();
+    }
+
+    @Override
+    public void reset() {
+      super.reset();
       for (Object constant : CONSTANTS) {
         addWrittenObject(constant);
         setReadObject(nextReadId(constant.getClass()), constant);

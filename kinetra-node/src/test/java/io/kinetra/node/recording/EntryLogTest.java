@@ -61,7 +61,9 @@ class EntryLogTest {
       nowNanos += SECOND;
       log.advanceTo(nowNanos);
       log.append(EntryType.DATAGRAM, payload);
-      log.rotateIfDue();
+      if (log.isRotationDue()) {
+        log.rotate();
+      }
       log.flushIfDue(Long.MAX_VALUE);
     }
   }

@@ -17,15 +17,16 @@ class SnapshotCodecTest {
   void refusesAClassOutsideTheProtocol() {
     OutputEncoder ports = new OutputEncoder((type, payload) -> {});
     byte[] snapshot =
-        SnapshotCodec.write(
-            new ControlLoop(
-                new NodeIdentity(1, 1, List.of(1L), true, 1),
-                Config.DEFAULT,
-                new byte[0],
-                ports,
-                ports,
-                ports,
-                1));
+        SnapshotCodec.createWarm()
+            .write(
+                new ControlLoop(
+                    new NodeIdentity(1, 1, List.of(1L), true, 1),
+                    Config.DEFAULT,
+                    new byte[0],
+                    ports,
+                    ports,
+                    ports,
+                    1));
     String text = new String(snapshot, StandardCharsets.ISO_8859_1);
     assertThat(SnapshotCodec.read(new WireReader().wrap(snapshot), ports).getStatus(1).phase())
         .isEqualTo(NodePhase.JOINING);

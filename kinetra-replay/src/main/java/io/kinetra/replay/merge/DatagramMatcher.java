@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Pairs each received control datagram with the sent one that has the same ends and content. */
 final class DatagramMatcher {
-  /** How much earlier than its sending a datagram may seem to arrive, through clock error. */
-  static final long CLOCK_TOLERANCE_NANOS = 20_000_000;
 
   private final List<ProcessSurvey> surveys;
   private final Map<Long, LongArrayList> receiptsBySource = new HashMap<>();
@@ -40,14 +38,14 @@ final class DatagramMatcher {
   }
 
   /** Pairs every receipt with the latest earlier copy, replacing the earlier pairing. */
-  void matchByTime(List<ProcessClock> clocks) {
+  void matchByTime(List<ProcessClock> clocks, long clockErrorNanos) {
     surveys.forEach(survey -> survey.sent.clearMatches());
     LongUnaryOperator sendTime =
         send -> getRunNanos(clocks, send, surveys.get(DatagramLog.getProcessIndex(send)).sent);
     matchEach(
         (receipt, candidates) -> {
           long latestNanos =
-              CLOCK_TOLERANCE_NANOS
+              clockErrorNanos
                   + getRunNanos(
                       clocks, receipt, surveys.get(DatagramLog.getProcessIndex(receipt)).received);
           int low = 0;

@@ -26,12 +26,13 @@ final class HistoryBuilder {
   /** The least error that is assumed for the clocks. */
   private static final long MIN_CLOCK_ERROR_NANOS = 1_000_000;
 
-  /** The time for which a stored hint may not have reached the disk is covered by this many. */
+  /** The last hints that a process stored may not have reached its disk. */
   private static final int RECENT_HINT_COUNT = 2;
 
   private final Warnings warnings;
   private final List<ProcessSurvey> surveys;
   private final List<ProcessClock> clocks;
+  private final long clockErrorNanos;
   private final List<Long> addresses;
   private final NodeAddresses nodes;
   private final List<List<ProcessSurvey>> surveysByNode = new ArrayList<>();
@@ -45,7 +46,8 @@ final class HistoryBuilder {
     DatagramMatcher matcher = new DatagramMatcher(surveys);
     matcher.matchUnique();
     clocks = ClockSolver.solve(surveys, warnings);
-    matcher.matchByTime(clocks);
+    clockErrorNanos = measureClockError();
+    matcher.matchByTime(clocks, clockErrorNanos);
     addresses = listAddresses();
     nodes = new NodeAddresses(addresses.stream().mapToLong(Long::longValue).toArray());
     addresses.forEach(unused -> surveysByNode.add(new ArrayList<>()));
@@ -88,7 +90,7 @@ final class HistoryBuilder {
         processes,
         processesByNode,
         lastTimes[lastTimes.length - 1],
-        measureClockError(),
+        clockErrorNanos,
         warnings);
   }
 
