@@ -1,0 +1,144 @@
+package io.kinetra.sim.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.CoreConfigKeys;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.OwnershipPolicy;
+import io.kinetra.verify.scenario.Fault;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.ScenarioReader;
+import io.kinetra.verify.scenario.ScenarioWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SearchTest {
+  private static final Path SCENARIOS = Path.of("..", "scenarios");
+  private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final long LAST_SEED = Long.getLong("search.lastSeed", 5L * THREAD_COUNT);
+
+  private static SearchSpace createSpace(int maxNodeCount) {
+    return new SearchSpace(
+        readScenario(SCENARIOS.resolve("search/small.yaml")),
+        new SearchSpace.NodeCountRange(3, maxNodeCount),
+        true);
+  }
+
+  private static Scenario readScenario(Path file) {
+    return ScenarioReader.readFile(file, List.of(), CoreConfigKeys.ALL);
+  }
+
+  static List<Path> listRegressions() throws IOException {
+    try (Stream<Path> files = Files.list(SCENARIOS.resolve("regressions"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRegressions")
+  void passesEachScenarioThatOnceFailed(Path file) {
+    assertThat(Trial.run(readScenario(file), List.of()).violation()).as("%s", file).isNull();
+  }
+
+  @Test
+  void findsNoViolationInAFixedRangeOfSeeds() throws InterruptedException {
+    SearchSummary summary =
+        new Search(createSpace(50), List.of(), THREAD_COUNT, 10)
+            .exploreSeeds(1, LAST_SEED, (trial, progress) -> {});
+    assertThat(summary.getFailures()).isEmpty();
+    assertThat(summary.getSeedCount()).isEqualTo(LAST_SEED);
+  }
+
+  @Test
+  void generatesValidSchedulesOfEveryTypeSizeAndPolicy() {
+    SearchSpace space = createSpace(50);
+    List<Scenario> schedules =
+        LongStream.range(0, 500)
+            .mapToObj(seed -> SeedExplorer.generateSchedule(space, seed, new Draws(seed)))
+            .toList();
+    for (Scenario schedule : schedules) {
+      assertThat(ScenarioReader.readText(ScenarioWriter.write(schedule)).faults())
+          .isEqualTo(schedule.faults());
+      assertThat(DiskAssumption.holdsFor(schedule))
+          .as("an intact disk for seed=%d", schedule.seed())
+          .isTrue();
+    }
+    List<Fault> faults =
+        schedules.stream().flatMap(schedule -> schedule.faults().stream()).toList();
+    assertThat(faults.stream().map(fault -> fault.effect().getType()))
+        .contains(
+            "loss",
+            "delay",
+            "duplicate",
+            "corrupt",
+            "bandwidth",
+            "partition",
+            "pause",
+            "slow",
+            "crash",
+            "leave",
+            "clock");
+    assertThat(faults)
+        .anyMatch(fault -> fault.effect().isCondition() && fault.forNanos() == Fault.UNBOUNDED);
+    assertThat(schedules.stream().map(schedule -> schedule.cluster().nodeCount()))
+        .contains(3, 4, 50);
+    assertThat(schedules.stream().map(schedule -> schedule.config().get(ControlConfig.POLICY)))
+        .contains(OwnershipPolicy.values());
+  }
+
+  @Test
+  void writesEachRunAsAFileThatReproducesItsTrace() {
+    List<Trial> trials =
+        LongStream.range(1, 6)
+            .mapToObj(seed -> SeedExplorer.exploreSeed(createSpace(5), seed, List.of()))
+            .flatMap(List::stream)
+            .toList();
+    assertThat(trials).as("runs, which include those with aimed faults").hasSizeGreaterThan(5);
+    for (Trial trial : trials) {
+      Trial rerun = Trial.run(ScenarioReader.readText(trial.toScenarioFile()), List.of());
+      assertThat(rerun.report().traceDigest()).isEqualTo(trial.report().traceDigest());
+    }
+  }
+
+  /**
+   * With an eviction timeout below the 2 s that a healthy node may pause, one pause violates S2.
+   */
+  @Test
+  void shrinksToTheOneFaultThatMattersWithAnyThreadCount() throws InterruptedException {
+    Trial failure =
+        Trial.run(
+            ScenarioReader.readText(
+                """
+        duration: 30s
+        cluster: {nodes: 8}
+        config: {view.eviction_timeout: 500ms}
+        workload: {actors: 20, rate: 1}
+        faults:
+          - {at: 1s, for: 20s, type: duplicate, rate: 0.1}
+          - {at: 2s, type: clock, nodes: [1], wall_step: 1h}
+          - {at: 14321ms, type: pause, nodes: [5, 6], length: 2s}
+          - {at: 20s, type: leave, nodes: [3]}
+        """),
+            List.of());
+    assertThat(failure.violation().invariant()).isEqualTo("S2");
+
+    Trial smallest = new Shrinker(List.of(), 1, trial -> {}).shrink(failure);
+
+    assertThat(smallest.violation().invariant()).isEqualTo("S2");
+    assertThat(smallest.scenario().faults())
+        .singleElement()
+        .extracting(fault -> fault.effect().getType())
+        .isEqualTo("pause");
+    assertThat(smallest.scenario().cluster().nodeCount()).isLessThanOrEqualTo(3);
+    assertThat(smallest.scenario().workload().actorCount()).isLessThanOrEqualTo(1);
+    assertThat(new Shrinker(List.of(), 3, trial -> {}).shrink(failure).toScenarioFile())
+        .isEqualTo(smallest.toScenarioFile());
+  }
+}
