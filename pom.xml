@@ -20,10 +20,12 @@
     <module>kinetra-node</module>
     <module>kinetra-gateway</module>
     <module>kinetra-store</module>
+    <module>examples/match-backend</module>
     <module>kinetra-harness</module>
     <module>kinetra-replay</module>
     <module>kinetra-viewer</module>
     <module>kinetra-cli</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>
@@ -49,6 +51,7 @@
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-viewer</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-replay</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>com.esotericsoftware</groupId><artifactId>kryo</artifactId><version>5.7.1</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>match-backend</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId><version>8.5.18</version></dependency>
       <dependency><groupId>com.dynatrace.hash4j</groupId><artifactId>hash4j</artifactId><version>0.31.0</version></dependency>
       <dependency><groupId>org.jctools</groupId><artifactId>jctools-core</artifactId><version>4.0.7</version></dependency>

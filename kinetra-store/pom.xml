@@ -15,7 +15,5 @@
     <dependency><groupId>com.zaxxer</groupId><artifactId>HikariCP</artifactId><version>7.1.0</version></dependency>
     <dependency><groupId>org.xerial</groupId><artifactId>sqlite-jdbc</artifactId><version>3.54.1.0</version><scope>runtime</scope></dependency>
     <dependency><groupId>org.postgresql</groupId><artifactId>postgresql</artifactId><version>42.7.15</version><scope>runtime</scope></dependency>
-    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

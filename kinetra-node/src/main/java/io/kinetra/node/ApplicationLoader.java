@@ -7,12 +7,15 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Enumeration;
 import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 
 /** Loads the {@link Application}s that the jars of {@code --app} declare as services. */
 public final class ApplicationLoader {
+  private static final String SERVICE_FILE = "META-INF/services/" + Application.class.getName();
+
   private ApplicationLoader() {}
 
   /**
@@ -33,7 +36,13 @@ public final class ApplicationLoader {
       urls.add(jar.toUri().toURL());
     }
     ClassLoader loader =
-        new URLClassLoader(urls.toArray(new URL[0]), Application.class.getClassLoader());
+        new URLClassLoader(urls.toArray(new URL[0]), Application.class.getClassLoader()) {
+          /** Hides the applications on this JVM's own class path, such as the demo's. */
+          @Override
+          public Enumeration<URL> getResources(String name) throws IOException {
+            return name.equals(SERVICE_FILE) ? findResources(name) : super.getResources(name);
+          }
+        };
     List<Application> applications = new ArrayList<>();
     try {
       ServiceLoader.load(Application.class, loader).forEach(applications::add);
@@ -43,10 +52,7 @@ public final class ApplicationLoader {
     }
     if (applications.isEmpty()) {
       throw new IllegalArgumentException(
-          "app "
-              + jars
-              + ": no jar names a class in META-INF/services/"
-              + Application.class.getName());
+          "app " + jars + ": no jar names a class in " + SERVICE_FILE);
     }
     return applications;
   }

@@ -1,4 +1,4 @@
-package io.kinetra.store;
+package io.kinetra.system;
 
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,11 +1,14 @@
-package io.kinetra.store;
+package io.kinetra.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
+import io.kinetra.store.InMemoryCheckpointStore;
+import io.kinetra.store.JdbcCheckpointStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
