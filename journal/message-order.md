@@ -43,3 +43,11 @@ message whose target was waiting for the barrier, until the message's retries ra
 
 Freezing the batch and thawing it on a timeout would not help an actor that sends to itself. So a stopped actor now
 accepts messages into a mailbox that moves with its state, and the new host replies to their callers directly.
+
+## A reordering that the search found
+
+Two nodes, default configuration. A late bounce was refused, and the caller sent a flush that it did not wait for, to
+unblock the name. A newer request was already in the stream ahead of that flush, and bounced. The flush then unblocked
+the name, a third message was handled, and the second was sent again after it. A flush now names an id, and unblocks only
+if no later message has bounced. The first fix considered, refusing everything in flight to that node, would have fed
+itself under steady traffic. The scenario is `scenarios/regressions/order-after-recovery.yaml`.

@@ -25,7 +25,9 @@ public enum MessageType {
   FAILED,
   /** Suggested slot plus one, its generation, the whole envelope that was not handled. */
   BOUNCE,
-  /** Id (0 if no answer is expected), key: stop bouncing this name. */
+  /**
+   * Id, key, whether to answer: stop bouncing this name, unless a message above this id bounced.
+   */
   FLUSH,
   /** Id, key: every earlier bounce precedes this message. */
   FLUSHED,

@@ -101,11 +101,10 @@ final class Detours {
     detours.put(key, detour);
     if (plane.isUnresponsive(oldSlot)) {
       routes.abandon(oldSlot);
-      sendFlush(key, oldSlot, 0);
+
       scheduleRelease(detour);
     } else {
-      detour.flushId = routes.allocateId();
-      sendFlush(key, oldSlot, detour.flushId);
+      requestFlush(detour);
     }
   }
 
@@ -131,7 +130,7 @@ final class Detours {
     }
     Detour detour = findDetourForBounce(slot, envelope);
     if (detour == null) {
-      sendFlush(envelope.key(), slot, 0);
+      sendFlush(envelope.key(), slot, envelope.id(), false);
       refuse(message, Refusal.UNAVAILABLE);
       return;
     }
@@ -179,14 +178,25 @@ final class Detours {
     }
     detour = new Detour(key, slot);
     detours.put(key, detour);
-    // If nothing was sent to that node after this message, no further bounce can follow.
-    detour.flushId = routes.getLastSentId(slot) == envelope.id() ? 0 : routes.allocateId();
-    sendFlush(key, slot, detour.flushId);
+    if (routes.getLastSentId(slot) == envelope.id()) {
+      // Nothing was sent to that node after this message, so no further bounce can follow.
+      sendFlush(key, slot, envelope.id(), false);
+    } else {
+      requestFlush(detour);
+    }
     return detour;
   }
 
-  private void sendFlush(ActorKey key, int slot, long flushId) {
-    key.write(plane.beginMessage(MessageType.FLUSH).writeVarLong(flushId));
+  private void requestFlush(Detour detour) {
+    detour.flushId = routes.allocateId();
+    sendFlush(detour.key, detour.oldSlot, detour.flushId, true);
+  }
+
+  /** Unblocks {@code key} at {@code slot}, unless a message above {@code id} has bounced there. */
+  private void sendFlush(ActorKey key, int slot, long id, boolean expectsAnswer) {
+    WireWriter writer = plane.beginMessage(MessageType.FLUSH).writeVarLong(id);
+    key.write(writer);
+    writer.writeBoolean(expectsAnswer);
     plane.sendMessage(slot);
   }
 

@@ -8,14 +8,17 @@ import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /** The receiver's side of routing: it answers, refuses and bounces envelopes. */
 public final class Responder {
   private final DataPlane plane;
 
-  /** For each caller, the names that bounce until it flushes, so that no message overtakes. */
-  private final Int2ObjectOpenHashMap<ObjectOpenHashSet<ActorKey>> blockedNames =
+  /**
+   * For each caller, the names that bounce until it flushes, so that no message overtakes, with the
+   * id of their last bounce.
+   */
+  private final Int2ObjectOpenHashMap<Object2LongOpenHashMap<ActorKey>> blockedNames =
       new Int2ObjectOpenHashMap<>();
 
   public Responder(DataPlane plane) {
@@ -26,8 +29,8 @@ public final class Responder {
     if (blockedNames.isEmpty()) {
       return false;
     }
-    ObjectOpenHashSet<ActorKey> names = blockedNames.get(slot);
-    return names != null && names.contains(key);
+    Object2LongOpenHashMap<ActorKey> names = blockedNames.get(slot);
+    return names != null && names.containsKey(key);
   }
 
   /** Starts a reply; the caller appends any payload and sends the message. */
@@ -57,7 +60,9 @@ public final class Responder {
       refuse(slot, envelope, Refusal.OVERLOADED);
       return;
     }
-    blockedNames.computeIfAbsent(slot, unused -> new ObjectOpenHashSet<>(2)).add(envelope.key());
+    blockedNames
+        .computeIfAbsent(slot, unused -> new Object2LongOpenHashMap<>(2))
+        .put(envelope.key(), envelope.id());
     WireWriter writer =
         plane
             .beginMessage(MessageType.BOUNCE)
@@ -72,11 +77,14 @@ public final class Responder {
   public void handleFlush(int slot, WireReader reader) {
     long flushId = reader.readVarLong();
     ActorKey key = ActorKey.read(reader);
-    ObjectOpenHashSet<ActorKey> names = blockedNames.get(slot);
-    if (names != null && names.remove(key) && names.isEmpty()) {
-      blockedNames.remove(slot);
+    Object2LongOpenHashMap<ActorKey> names = blockedNames.get(slot);
+    if (names != null && names.getLong(key) <= flushId) {
+      names.removeLong(key);
+      if (names.isEmpty()) {
+        blockedNames.remove(slot);
+      }
     }
-    if (flushId != 0) {
+    if (reader.readBoolean()) {
       key.write(plane.beginMessage(MessageType.FLUSHED).writeVarLong(flushId));
       plane.sendMessage(slot);
     }
