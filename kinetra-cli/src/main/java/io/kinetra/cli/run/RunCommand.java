@@ -11,6 +11,7 @@ import io.kinetra.verify.report.Report;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioWriter;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +31,8 @@ import picocli.CommandLine.Spec;
 public final class RunCommand implements Callable<Integer> {
   /** Fewer nodes give a thread too little work between two synchronizations. */
   private static final int MIN_NODES_PER_THREAD = 30;
+
+  private static final int MIN_FREE_CORE_COUNT = 4;
 
   enum TransportKind {
     SIM,
@@ -69,11 +72,17 @@ public final class RunCommand implements Callable<Integer> {
     int threadCount =
         options.getThreadCount(
             Math.min(
-                scenario.cluster().machineCount(),
+                Math.min(countFreeCores(), scenario.cluster().machineCount()),
                 scenario.cluster().nodeCount() / MIN_NODES_PER_THREAD));
     return transport == TransportKind.SIM
         ? simulate(scenario, applications, threadCount)
         : runOnSockets(scenario);
+  }
+
+  /** The threads wait for each other, so one without a core of its own slows all of them down. */
+  private static int countFreeCores() {
+    double load = Math.max(0, ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
+    return Math.max(MIN_FREE_CORE_COUNT, Runtime.getRuntime().availableProcessors() - (int) load);
   }
 
   private int simulate(Scenario scenario, List<Application> applications, int threadCount)
