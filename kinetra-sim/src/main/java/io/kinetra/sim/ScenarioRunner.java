@@ -57,7 +57,7 @@ public final class ScenarioRunner {
     WorkloadDriver workload = new WorkloadDriver(scenario, options, observer);
     Scheduler scheduler =
         Scheduler.createParallel(
-            scenario.cluster().machineCount(),
+            Fabric.getPartitionCount(scenario.cluster()),
             Fabric.getLookaheadNanos(scenario.network()),
             options.getMachineThreadCount());
     try (Simulation simulation =

@@ -63,7 +63,8 @@ public final class SimulatedCluster implements AutoCloseable {
     initialNodeCount = scenario.cluster().nodeCount() - builder.spareNodeCount;
     Scheduler scheduler =
         Scheduler.createSequential(
-            scenario.cluster().machineCount(), Fabric.getLookaheadNanos(scenario.network()));
+            Fabric.getPartitionCount(scenario.cluster()),
+            Fabric.getLookaheadNanos(scenario.network()));
     events = new EventLog(scheduler::getNowNanos, scenario.cluster().nodeCount());
     software = new TestSoftware(scenario.seed(), builder, events);
     simulation = new Simulation(scenario, scheduler, 1, builder.outputDirectory, software);

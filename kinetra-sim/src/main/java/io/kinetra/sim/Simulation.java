@@ -54,7 +54,7 @@ final class Simulation implements AutoCloseable {
       session =
           new TraceSession(
               createManifest(scenario),
-              scenario.cluster().machineCount(),
+              Fabric.getPartitionCount(scenario.cluster()),
               checkerThreadCount,
               outputDirectory);
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.sim.engine.Scheduler;
 import io.kinetra.verify.scenario.BandwidthQueue;
+import io.kinetra.verify.scenario.ClusterSpec;
 import io.kinetra.verify.scenario.DiskState;
 import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.scenario.NetworkSpec;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The machines and nodes of one run. Its public methods are called between scheduler runs. */
 public final class Fabric {
@@ -25,6 +27,9 @@ public final class Fabric {
 
   /** Processes start within this period, so that their timers are not in phase. */
   private static final long START_SPREAD_NANOS = 100_000_000;
+
+  /** Schedulers scan all partitions in each step, so further machines share partitions. */
+  private static final int MAX_PARTITION_COUNT = 64;
 
   private static final int MAX_DESCRIBED_COUNT = 8;
 
@@ -34,14 +39,15 @@ public final class Fabric {
   private final Socket[] controlSockets;
   private final Socket[] dataSockets;
   private final int[] machinesByNode;
+  private final int[] partitionsByMachine;
   private final List<Long> seeds;
   private final NodeAddresses addresses;
 
   /**
    * Creates the machines of {@code scenario}, with no process running.
    *
-   * @param scheduler has one partition for each machine
-   * @param traces returns the trace stream of a machine
+   * @param scheduler has {@link #getPartitionCount} partitions
+   * @param traces returns the trace stream of a partition
    */
   public Fabric(
       Scenario scenario,
@@ -57,18 +63,24 @@ public final class Fabric {
     controlSockets = new Socket[nodeCount];
     dataSockets = new Socket[nodeCount];
     long queueBytes = scenario.network().queueBytes();
-    List<Machine> machines =
-        IntStream.range(0, scenario.cluster().machineCount())
-            .mapToObj(
-                index ->
-                    new Machine(
-                        index,
-                        scheduler.getPartition(index),
-                        traces.apply(index),
-                        new BandwidthQueue(queueBytes),
-                        new BandwidthQueue(queueBytes),
-                        new SharedViews()))
-            .toList();
+    int machineCount = scenario.cluster().machineCount();
+    int partitionCount = getPartitionCount(scenario.cluster());
+    partitionsByMachine =
+        IntStream.range(0, machineCount)
+            .map(machine -> machine * partitionCount / machineCount)
+            .toArray();
+    List<SharedViews> views = Stream.generate(SharedViews::new).limit(partitionCount).toList();
+    List<Machine> machines = new ArrayList<>();
+    for (int partition : partitionsByMachine) {
+      machines.add(
+          new Machine(
+              machines.size(),
+              scheduler.getPartition(partition),
+              traces.apply(partition),
+              views.get(partition),
+              new BandwidthQueue(queueBytes),
+              new BandwidthQueue(queueBytes)));
+    }
     for (int index = 0; index < nodeCount; index++) {
       Machine machine = machines.get(machinesByNode[index]);
       SimulatedNode node = new SimulatedNode(this, machine, index);
@@ -76,6 +88,11 @@ public final class Fabric {
       controlSockets[index] = new Socket(this, node, machine, index, Channel.CONTROL);
       dataSockets[index] = new Socket(this, node, machine, index, Channel.DATA);
     }
+  }
+
+  /** Returns the number of partitions, which no option changes, because it shapes the trace. */
+  public static int getPartitionCount(ClusterSpec cluster) {
+    return Math.min(MAX_PARTITION_COUNT, cluster.machineCount());
   }
 
   /** Returns the least time that any datagram takes, which is the scheduler's lookahead. */
@@ -204,6 +221,10 @@ public final class Fabric {
 
   int getMachineIndex(int node) {
     return machinesByNode[node];
+  }
+
+  int getPartitionIndex(int machine) {
+    return partitionsByMachine[machine];
   }
 
   Socket getSocket(int node, Channel channel) {

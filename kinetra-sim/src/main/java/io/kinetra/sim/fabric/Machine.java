@@ -4,11 +4,11 @@ import io.kinetra.sim.engine.Partition;
 import io.kinetra.verify.scenario.BandwidthQueue;
 import io.kinetra.verify.trace.TraceWriter;
 
-/** What the nodes of one machine share: a partition, a trace stream and a network interface. */
+/** One machine's network queues, and what it shares with the other machines of its partition. */
 record Machine(
     int index,
     Partition partition,
     TraceWriter trace,
+    SharedViews views,
     BandwidthQueue egress,
-    BandwidthQueue ingress,
-    SharedViews views) {}
+    BandwidthQueue ingress) {}

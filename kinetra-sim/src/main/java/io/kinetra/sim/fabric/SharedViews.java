@@ -5,7 +5,7 @@ import io.kinetra.core.view.View;
 import java.util.ArrayDeque;
 
 /**
- * Lets the data loops of one machine read one instance of equal views. Views are immutable, so no
+ * Lets the data loops of one partition read one instance of equal views. Views are immutable, so no
  * loop can tell; the simulator saves a cache miss or two for each datagram.
  */
 final class SharedViews {

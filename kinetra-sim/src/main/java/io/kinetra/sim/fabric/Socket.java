@@ -159,7 +159,7 @@ final class Socket {
     datagram.needsIngress = machineIndex != machine.index();
     long jitterNanos = (long) (drawFraction(jitterSeed, to, drawKey) * network.jitterNanos());
     long arrivalNanos = departureNanos + Fabric.getLookaheadNanos(network) + jitterNanos;
-    machine.partition().send(machineIndex, datagram, arrivalNanos);
+    machine.partition().send(fabric.getPartitionIndex(machineIndex), datagram, arrivalNanos);
   }
 
   /** Returns true if the queue is idle; otherwise the datagram is rescheduled or dropped. */
