@@ -1,0 +1,54 @@
+# When a member is suspected, and who may declare it dead
+
+## Problem
+
+At 1,000 nodes and 5% loss every node must mark a crash within 7.5 s, and 16 two-second pauses per second must never
+produce a false death. An hour of 1,200 nodes must also simulate in about a minute, so every datagram that a pause
+causes counts.
+
+## What was read
+
+- memberlist's `suspicion.go`: the timeout falls from a maximum to a minimum as distinct members confirm, and only a new
+  confirmer is gossiped again. Taken, with two confirmations and a linear step, since three values need no logarithm.
+- An early version of memberlist's `state.go`: a state exchange turns a remote "dead" into a local "suspect", while a
+  gossiped "dead" is accepted as it is. The first rule is applied here to all messages.
+- The abstracts of Lifeguard (arXiv:1707.00788, two versions): a slow observer causes the false positives, so a detector
+  should doubt itself. The full text of this paper and of the SWIM paper was not opened.
+
+## Options
+
+All figures come from the detector alone in `TestNetwork`: 1,000 nodes, 5% loss, no views. "Cascade" is 60 s with a 2 s
+pause every 60 ms, one seed; an idle minute is 250,000 datagrams. False deaths count pairs of observer and member.
+
+| Design | Crash to last observer, median / max | Cascade: false deaths | Refutations | Datagrams |
+|---|---|---|---|---|
+| Suspect at 500 ms, dead at 3 s by timer, gossip every 1 s without priority | not measured | 51,434 | 886 | 0.85 M |
+| The same with prioritized gossip every 125 ms | not measured | 71,262 | 894 | 2.4 M |
+| Suspect at 500 ms, every node probes the suspect for 2.6 s itself | 4.3 / 4.8 s (40 seeds) | 0 | 908 | 14.0 M |
+| Suspect at 2.25 s, every node probes the suspect for 2.6 s itself | 6.0 / 6.6 s (100 seeds) | 0 | 0 | 0.71 M |
+
+The first two rows also have local health and sweeps off. Faster gossip made the timer design worse, which was a
+surprise; the likely cause is that the suspicion reaches more nodes sooner, so that more timers run out just as the
+pause ends. All four rows are the same code; the third is `membership.probe_timeout=500ms`.
+
+## Decision
+
+The last row. The third is 1.7 s faster, but each pause makes all 1,000 nodes ping the paused one, twenty times the
+traffic. Its speed is also not needed where it matters: with a quorum, the proposer gathers its own evidence and its view
+reaches everyone after about 3.5 s. The detector's own time counts only on a side without a quorum, whose limit is 12 s.
+
+Because each node verifies, no accusation can be unsafe, whether it comes from a split, from a node that receives
+nothing, or from a delayed datagram. The wire format therefore needs no "dead".
+
+## Local health, by itself
+
+With a round trip of 800 ms every probe is overdue and starts a sweep. The score raises the overdue threshold, and 30 s
+cost LATFIGURES. Lifeguard's negative acks were left out: they need a timer at each helper, and "nothing received for
+1.7 s" identifies an isolated node with no message.
+
+## Wrong guesses
+
+- The first version sent overdue probes at once to the three likeliest proposers, to speed up eviction. The proposer turned
+  out to hear a vote from every member twice a second, so this was removed before it was committed.
+- A node that had stopped answering because its full-size datagrams were dropped kept probing. Its peers rejected those
+  pings, so it marked all of them dead. It now starts no probe while impaired.
