@@ -1,24 +1,23 @@
-# The split of heal-storm.yaml under naive settings: every transfer is unpaced, gossip has no budget
+# The split of heal-storm.yaml under naive settings: registry transfers are unpaced, gossip has no budget
 # or priority, and timeouts are short and fixed. It is expected to fail: the state exchange of the
 # heal fills the links, probes are lost, and live nodes are marked dead.
 name: heal-storm-naive
-duration: 45s
+duration: 35s
 cluster: {nodes: 1000, machines: 40}
 network: {bandwidth: 100Mbit, queue: 256KiB}
 config:
   registry.transfer_rate: 1024GiB
-  view.send_rate: 10GB
   membership.recontact_duration: 0
   membership.sync_interval: 0
   membership.gossip_budget: 16MiB
-  membership.gossip_fanout: 12
-  membership.gossip_interval: 25ms
+  membership.gossip_fanout: 64
+  membership.gossip_interval: 50ms
   membership.gossip_priority: false
-  membership.probe_timeout: 500ms
-  membership.min_verdict_timeout: 1s
-  membership.max_verdict_timeout: 1s
+  membership.probe_timeout: 250ms
+  membership.min_verdict_timeout: 625ms
+  membership.max_verdict_timeout: 625ms
   membership.verify_suspicions: false
   membership.local_health: false
 workload: {actors: 3000000, lifetime: 30m, rate: 50, lookup_rate: 2, zipf: 0.8, payload: 100B}
 faults:
-  - {at: 10s, for: 15s, type: partition, groups: [["0-499"], ["500-999"]]}
+  - {at: 5s, for: 15s, type: partition, groups: [["0-499"], ["500-999"]]}

@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
@@ -43,10 +43,11 @@ final class MemberTable {
   private final IntLinkedOpenHashSet verifiedSlots = new IntLinkedOpenHashSet();
 
   /**
-   * The last incarnation of each removed address. It matters only if a view of another history, as
-   * after a split under the available policy, contains that generation again.
+   * The last refutation of recently removed members, by a hash of address and generation. It
+   * matters only if a view of another history, as after a split under the available policy,
+   * contains one again.
    */
-  private final Long2LongLinkedOpenHashMap removedIncarnations = new Long2LongLinkedOpenHashMap();
+  private final Long2IntLinkedOpenHashMap removedRefutations = new Long2IntLinkedOpenHashMap();
 
   private View view = View.EMPTY;
   private int selfSlot = -1;
@@ -236,10 +237,9 @@ final class MemberTable {
     if (statuses[slot] != DEAD) {
       report(nowNanos, slot, hasLeft ? MemberStatus.LEFT : MemberStatus.DEAD, MemberCause.VIEW, -1);
     }
-    long incarnation = (long) view.getGeneration(slot) << Integer.SIZE | refutations[slot];
-    removedIncarnations.putAndMoveToLast(view.getAddress(slot), incarnation);
-    if (removedIncarnations.size() > View.MAX_SLOT_COUNT) {
-      removedIncarnations.removeFirstLong();
+    removedRefutations.putAndMoveToLast(hashMember(slot), refutations[slot]);
+    if (removedRefutations.size() > View.MAX_SLOT_COUNT) {
+      removedRefutations.removeFirstInt();
     }
     store(slot, 0, VACANT);
     verifiedSlots.remove(slot);
@@ -250,9 +250,9 @@ final class MemberTable {
   }
 
   private void addMember(long nowNanos, int slot) {
-    long incarnation = removedIncarnations.remove(view.getAddress(slot));
-    if (slot != selfSlot && incarnation >>> Integer.SIZE == view.getGeneration(slot)) {
-      store(slot, (int) incarnation, DEAD);
+    int removedRefutation = removedRefutations.getOrDefault(hashMember(slot), -1);
+    if (slot != selfSlot && removedRefutation >= 0) {
+      store(slot, removedRefutation, DEAD);
     } else {
       store(slot, 0, ALIVE);
       report(nowNanos, slot, MemberStatus.ALIVE, MemberCause.VIEW, -1);
@@ -303,9 +303,12 @@ final class MemberTable {
     if (!isModified(slot)) {
       return 0;
     }
-    long member = (long) slot << Integer.SIZE | view.getGeneration(slot);
     long state = 2L * refutations[slot] + (statuses[slot] >= SUSPECT ? 1 : 0);
-    return (int) SeededRandom.deriveSeed(member, state);
+    return (int) SeededRandom.deriveSeed(hashMember(slot), state);
+  }
+
+  private long hashMember(int slot) {
+    return SeededRandom.deriveSeed(view.getAddress(slot), view.getGeneration(slot));
   }
 
   private void report(

@@ -62,6 +62,7 @@ class IncarnationTest {
   void removedGenerationThatReturnsInAnotherHistoryMustRefute() {
     node.applyView(nowNanos, TestNode.createView(1, 1, 1));
     node.applyView(nowNanos, TestNode.createView(1, 1, 0));
+    node.applyView(nowNanos, TestNode.createView(1, 1, 3));
 
     node.applyView(nowNanos, TestNode.createView(1, 1, 1));
 
