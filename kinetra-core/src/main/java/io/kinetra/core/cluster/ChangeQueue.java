@@ -4,6 +4,7 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.JoinMessages.JoinRequest;
 import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.view.View;
 import io.kinetra.core.view.ViewDelta;
 import io.kinetra.core.view.ViewDelta.Admission;
@@ -188,13 +189,16 @@ final class ChangeQueue {
     int freeSlot = 0;
     for (JoinRequest request : requests) {
       int slot = view.findLastSlot(request.address());
+      boolean isReturning = slot >= 0 && view.getMachineId(slot) == request.machineId();
       while (slot < 0) {
         slot = view.isOccupied(freeSlot) || claimedSlots.contains(freeSlot) ? -1 : freeSlot;
         freeSlot++;
       }
       if (slot < View.MAX_SLOT_COUNT) {
         admissions.add(
-            new Admission(slot, request.address(), request.machineId(), request.joinId()));
+            isReturning
+                ? new Admission(slot, Addresses.NONE, 0, request.joinId())
+                : new Admission(slot, request.address(), request.machineId(), request.joinId()));
       }
     }
     return admissions;

@@ -118,7 +118,7 @@ final class InboundRouter {
     if (!isCompatible(message)) {
       // The notice lets the joiner report the mismatch too.
       if (message instanceof JoinRequest && lifecycle.getSession() != null) {
-        lifecycle.getSession().getAdmissions().sendNotice(source, /* isPadded= */ false);
+        lifecycle.getSession().getNotices().send(nowNanos, source, /* isPadded= */ false);
       }
       return RejectReason.INCOMPATIBLE_VERSION;
     }

@@ -29,6 +29,7 @@ final class Joiner {
 
   private static final int FAST_REQUEST_COUNT = 3;
   private static final long PAGE_TIMEOUT_NANOS = 80 * Durations.MILLISECOND;
+  private static final long MAX_PAGE_GAP_NANOS = 50 * Durations.MILLISECOND;
   private static final int PAGE_RETRIES_PER_SOURCE = 5;
 
   /** After this long without a notice, the cluster in the hint may be gone. */
@@ -90,7 +91,7 @@ final class Joiner {
   }
 
   void handleNotice(long nowNanos, long source, ViewNotice notice) {
-    if (nowNanos < preferenceEndNanos && source != contact && context.config().isAvailable()) {
+    if (isConfinedToContact(nowNanos) && source != contact) {
       return;
     }
     lastNoticeNanos = nowNanos;
@@ -144,7 +145,8 @@ final class Joiner {
     assembler.append(page.slots());
     pageRetryCount = 0;
     if (!assembler.isComplete()) {
-      requestPage(nowNanos, page.view());
+      // The random gap keeps the joiners of one machine from filling its link together.
+      deadlineNanos = nowNanos + context.random().nextLong(MAX_PAGE_GAP_NANOS);
       return null;
     }
     SnapshotAssembler complete = assembler;
@@ -173,10 +175,13 @@ final class Joiner {
       sendRequest(contact);
     }
     // A member may answer and yet be unable to help, so other nodes are always tried in between.
-    if (!hasContactAnswered || requestCount % 4 == 0) {
+    if ((!hasContactAnswered || requestCount % 4 == 0) && !isConfinedToContact(nowNanos)) {
       askOtherNodes(nowNanos);
     }
-    contact = hasContactAnswered || requestCount % 8 != 0 ? contact : Addresses.NONE;
+    contact =
+        hasContactAnswered || requestCount % 8 != 0 || isConfinedToContact(nowNanos)
+            ? contact
+            : Addresses.NONE;
     hasContactAnswered = false;
     long intervalNanos =
         isClusterUnreachable(nowNanos) ? SLOW_REQUEST_INTERVAL_NANOS : REQUEST_INTERVAL_NANOS;
@@ -189,6 +194,10 @@ final class Joiner {
 
   long getNextDeadlineNanos() {
     return deadlineNanos;
+  }
+
+  private boolean isConfinedToContact(long nowNanos) {
+    return nowNanos < preferenceEndNanos && context.config().isAvailable();
   }
 
   private boolean isDownloading() {

@@ -26,16 +26,10 @@ final class Leader {
   private static final int CONFIRMATION_POLL_COUNT = 2;
 
   /** How long a view may take to settle before changes that can wait follow it anyway. */
-  private static final long SETTLE_TIMEOUT_NANOS = 2_600 * Durations.MILLISECOND;
+  private static final long SETTLE_TIMEOUT_NANOS = 4 * Durations.SECOND;
 
-  private static final long REPORTED_SETTLE_TIMEOUT_NANOS = 500 * Durations.MILLISECOND;
-
-  /** How far the current view has settled. */
-  enum Settlement {
-    PENDING,
-    ALL_REPORTED,
-    SETTLED
-  }
+  /** The same once its parent has settled, so that settling lags by at most one view. */
+  private static final long PARENT_SETTLED_TIMEOUT_NANOS = 500 * Durations.MILLISECOND;
 
   private final ControlContext context;
   private final int selfSlot;
@@ -43,6 +37,7 @@ final class Leader {
   private final ChangeQueue changes;
   private View view;
   private Acceptor acceptor;
+  private int parentViewNumber;
   private long viewStartNanos;
   private @Nullable Proposer proposer;
   private IntList absentSlots = new IntArrayList();
@@ -54,6 +49,7 @@ final class Leader {
   Leader(long nowNanos, ControlContext context, View view, int selfSlot, Acceptor acceptor) {
     this.context = context;
     this.view = view;
+    parentViewNumber = view.getNumber();
     this.selfSlot = selfSlot;
     this.acceptor = acceptor;
     detector = new SilenceDetector(nowNanos, context, view, selfSlot);
@@ -62,6 +58,7 @@ final class Leader {
   }
 
   void enterView(long nowNanos, View newView, Acceptor newAcceptor) {
+    parentViewNumber = view.getNumber();
     view = newView;
     acceptor = newAcceptor;
     viewStartNanos = nowNanos;
@@ -84,6 +81,10 @@ final class Leader {
     detector.recordContact(nowNanos, slot);
   }
 
+  void recordPollReply(long nowNanos, int slot) {
+    detector.recordPollReply(nowNanos, slot);
+  }
+
   /** Handles a report that {@code slot} made in the current view. */
   void handleReport(long nowNanos, int slot, Report report) {
     changes.addIntent(nowNanos, slot, report.intent());
@@ -97,13 +98,13 @@ final class Leader {
   }
 
   /** Advances the ballot, and returns its value once that is decided. */
-  @Nullable ViewDelta poll(long nowNanos, Settlement settlement) {
+  @Nullable ViewDelta poll(long nowNanos, int settledViewNumber) {
     detector.poll(nowNanos);
     if (proposer != null && isObsolete(proposer)) {
       abandonBallot(nowNanos);
     }
     if (proposer == null) {
-      deadlineNanos = getBallotDueNanos(nowNanos, settlement);
+      deadlineNanos = getBallotDueNanos(nowNanos, settledViewNumber);
       if (nowNanos >= deadlineNanos) {
         startBallot(nowNanos);
       }
@@ -141,17 +142,17 @@ final class Leader {
     return Quorums.remainsQuorum(view, silentSlots) ? IntLists.EMPTY_LIST : silentSlots;
   }
 
-  private long getBallotDueNanos(long nowNanos, Settlement settlement) {
+  private long getBallotDueNanos(long nowNanos, int settledViewNumber) {
     if (!detector.hasRecentQuorum(nowNanos) && listAbsentSlots().isEmpty()) {
       return Durations.NEVER;
     }
-    long settledNanos =
-        viewStartNanos
-            + switch (settlement) {
-              case PENDING -> SETTLE_TIMEOUT_NANOS;
-              case ALL_REPORTED -> REPORTED_SETTLE_TIMEOUT_NANOS;
-              case SETTLED -> 0;
-            };
+    long settledNanos = viewStartNanos;
+    if (settledViewNumber < view.getNumber()) {
+      settledNanos +=
+          settledViewNumber < parentViewNumber
+              ? SETTLE_TIMEOUT_NANOS
+              : PARENT_SETTLED_TIMEOUT_NANOS;
+    }
     long dueNanos =
         detector.isEvictionDue() ? nowNanos : Math.max(changes.getDueNanos(), settledNanos);
     // A member that has accepted no longer vouches, so an unfinished round must be completed.

@@ -1,6 +1,7 @@
 package io.kinetra.core.cluster;
 
 import io.kinetra.core.consensus.Acceptor;
+import io.kinetra.core.consensus.FanOutTree;
 import io.kinetra.core.consensus.Learner;
 import io.kinetra.core.consensus.Proposer;
 import io.kinetra.core.control.ConsensusMessages.Accept;
@@ -46,6 +47,8 @@ final class MemberSession {
   private final Lease lease;
   private final Voter voter;
   private final Learner learner;
+  private final NoticeSender notices;
+  private final MergeArbiter arbiter;
   private final AdmissionService admissions;
   private Acceptor acceptor;
   private @Nullable Relay relay;
@@ -69,7 +72,9 @@ final class MemberSession {
     acceptor = new Acceptor(first.view());
     lease = new Lease(context.config());
     learner = new Learner(context, history);
-    admissions = new AdmissionService(context, history, memory, selfSlot);
+    notices = new NoticeSender(context, history, lease, memory);
+    arbiter = new MergeArbiter(history, lease, notices);
+    admissions = new AdmissionService(context, history, notices, selfSlot);
     context.messenger().setIdentity(memory.getClusterId(), first.view().getNumber());
     announceView(nowNanos, new LongOpenHashSet());
     voter = new Voter(nowNanos, context, first.view(), selfSlot, acceptor, lease);
@@ -85,6 +90,10 @@ final class MemberSession {
 
   Voter getVoter() {
     return voter;
+  }
+
+  NoticeSender getNotices() {
+    return notices;
   }
 
   AdmissionService getAdmissions() {
@@ -112,7 +121,7 @@ final class MemberSession {
       learner.noteNewerView(nowNanos, source, generation);
     }
     if (generation <= getView().getNumber() || context.config().isAvailable()) {
-      admissions.sendNotice(source, /* isPadded= */ false);
+      notices.send(nowNanos, source, /* isPadded= */ false);
     }
   }
 
@@ -126,7 +135,7 @@ final class MemberSession {
       leader.recordContact(nowNanos, slot);
     }
     switch (message.getType()) {
-      case POLL -> answerPoll(source, (Poll) message);
+      case POLL -> answerPoll(source, ((Poll) message).origin());
       case POLL_REPLY -> handlePollReply(nowNanos, (PollReply) message);
       default -> {
         if (isCurrent) {
@@ -148,8 +157,9 @@ final class MemberSession {
     boolean isOwnEntry = notice.subjectGeneration() == getGeneration();
     if (isOwnEntry && notice.removalViewNumber() == 0) {
       learner.noteNewerView(nowNanos, source, number);
+      arbiter.answerChallenge(nowNanos, source, notice);
     } else if (context.config().isAvailable()
-        ? yieldsTo(source, notice)
+        ? arbiter.yieldsTo(nowNanos, source, notice)
         : number > getView().getNumber()) {
       informer = source;
       end(isOwnEntry ? notice.removalViewNumber() : 0);
@@ -159,7 +169,7 @@ final class MemberSession {
   void handleJoinRequest(long nowNanos, long source, JoinRequest request) {
     boolean isDirect = source == request.address();
     if (isDirect) {
-      admissions.answerJoinRequest(request);
+      admissions.answerJoinRequest(nowNanos, request);
     }
     if (request.address() == context.selfAddress()
         || !ChangeQueue.isAdmissible(getView(), request)) {
@@ -167,7 +177,7 @@ final class MemberSession {
     }
     if (leader != null) {
       leader.handleJoinRequest(nowNanos, request);
-      admissions.sweepIfReturning(nowNanos, request.address());
+      notices.sweepIfReturning(nowNanos, request.address());
     } else if (isDirect) {
       context.send(getView().getAddress(voter.getRanks().findLeaderSlot(nowNanos)), request);
     }
@@ -222,7 +232,7 @@ final class MemberSession {
     } else if (message instanceof Prepare prepare) {
       context.send(source, acceptor.handlePrepare(nowNanos, prepare));
     } else if (message instanceof Accept accept) {
-      context.send(source, acceptor.handleAccept(nowNanos, accept));
+      handleAccept(nowNanos, accept);
     } else if (message instanceof Promise promise && proposer != null) {
       proposer.handlePromise(nowNanos, slot, promise);
     } else if (message instanceof Accepted accepted && proposer != null) {
@@ -230,7 +240,24 @@ final class MemberSession {
     }
   }
 
+  /** Answers the proposer, which need not be the sender. */
+  private void handleAccept(long nowNanos, Accept accept) {
+    View view = getView();
+    int proposerSlot = Proposer.getProposerSlot(accept.ballot());
+    if (!view.isOccupied(proposerSlot) || proposerSlot == selfSlot) {
+      return;
+    }
+    boolean isNew = acceptor.isAcceptable(accept);
+    context.send(view.getAddress(proposerSlot), acceptor.handleAccept(nowNanos, accept));
+    if (isNew) {
+      FanOutTree.listChildren(view, accept, context.selfAddress())
+          .forEach(child -> context.send(child, accept));
+    }
+  }
+
+  /** The helper's own reply tells the leader that its request has arrived. */
   private void forwardPolls(long origin, PollRequest request) {
+    answerPoll(origin, origin);
     for (int slot : request.slots()) {
       if (slot != selfSlot && getView().isOccupied(slot)) {
         context.send(getView().getAddress(slot), new Poll(request.view(), origin));
@@ -238,12 +265,12 @@ final class MemberSession {
     }
   }
 
-  private void answerPoll(long source, Poll poll) {
+  private void answerPoll(long source, long origin) {
     context.send(
         source,
         new PollReply(
             getView().getRef(),
-            poll.origin(),
+            origin,
             selfSlot,
             getGeneration(),
             getView().getRef(),
@@ -269,28 +296,12 @@ final class MemberSession {
         && view.isOccupied(slot)
         && view.getGeneration(slot) == reply.subjectGeneration()
         && history.contains(reply.subjectView())) {
-      leader.recordContact(nowNanos, slot);
+      leader.recordPollReply(nowNanos, slot);
       if (reply.subjectView().equals(view.getRef())) {
         leader.handleReport(nowNanos, slot, reply.report());
         getRelay().addCompletion(nowNanos, slot, reply.report().completedViewNumber());
       }
     }
-  }
-
-  /** Compares two sides under {@code available}, and tells the other one if it is the loser. */
-  private boolean yieldsTo(long source, ViewNotice notice) {
-    int senderGeneration = getView().getGeneration(getView().findSlot(source));
-    int number = notice.view().number();
-    boolean predatesAdmission =
-        senderGeneration != 0 && senderGeneration <= number && number < getGeneration();
-    if (history.contains(notice.view()) || predatesAdmission || senderGeneration > number) {
-      return false;
-    }
-    boolean isOutranked = MergeRule.isOutranked(getView(), notice, senderGeneration != 0);
-    if (!isOutranked && senderGeneration == 0) {
-      admissions.sendNotice(source, /* isPadded= */ false);
-    }
-    return isOutranked;
   }
 
   private void pollRoles(long nowNanos) {
@@ -315,17 +326,11 @@ final class MemberSession {
   }
 
   private void lead(long nowNanos, Leader role) {
-    admissions.inviteLostNodes(nowNanos);
+    notices.inviteLostNodes(nowNanos);
     if (context.config().isAvailable() && role.isIsolated()) {
       getRelay().vouchAlone(nowNanos);
     }
-    Leader.Settlement settlement =
-        lease.getSettledViewNumber() == getView().getNumber()
-            ? Leader.Settlement.SETTLED
-            : getRelay().hasAllReports()
-                ? Leader.Settlement.ALL_REPORTED
-                : Leader.Settlement.PENDING;
-    ViewDelta decided = role.poll(nowNanos, settlement);
+    ViewDelta decided = role.poll(nowNanos, lease.getSettledViewNumber());
     if (decided != null) {
       learner.announce(nowNanos, decided, selfSlot);
       install(nowNanos, decided);

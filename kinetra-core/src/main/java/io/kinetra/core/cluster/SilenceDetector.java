@@ -9,6 +9,8 @@ import io.kinetra.core.view.Quorums;
 import io.kinetra.core.view.View;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
@@ -17,8 +19,9 @@ import java.util.Arrays;
  * The leader's own evidence for evictions. Every member votes at the leader, so members that fail
  * together go quiet within one renewal interval. The leader then polls each in rounds, directly and
  * through three helpers. Silence is measured in rounds, which a pause of the leader does not
- * advance. When the answering members grow from less than a quorum by half, it was the leader that
- * was cut off, and all counts restart.
+ * advance, and a round counts only if a helper confirmed the previous one, so loss at the leader
+ * accuses nobody. When the answering members grow from less than a quorum by half, it was the
+ * leader that was cut off, and all counts restart.
  */
 final class SilenceDetector {
   private static final int HELPER_COUNT = 3;
@@ -48,6 +51,8 @@ final class SilenceDetector {
   private int[] quorumRoundCounts = new int[0];
 
   private IntList quietSlots = new IntArrayList();
+  private final IntSet askedHelperSlots = new IntOpenHashSet();
+  private boolean hasHelperAnswered;
   private long quorumNanos;
   private int isolatedRoundCount;
 
@@ -80,6 +85,11 @@ final class SilenceDetector {
   void recordContact(long nowNanos, int slot) {
     heardNanos[slot] = nowNanos;
     resetSlot(slot, nowNanos + renewNanos * 8 / 5);
+  }
+
+  void recordPollReply(long nowNanos, int slot) {
+    recordContact(nowNanos, slot);
+    hasHelperAnswered |= askedHelperSlots.remove(slot);
   }
 
   /** Returns whether a quorum has lately chosen this node as its relay: the pre-vote. */
@@ -150,6 +160,7 @@ final class SilenceDetector {
     view = newView;
     quietSlots.removeIf(slot -> consecutiveRoundCounts[slot] == 0);
     minAnsweringRoundCount = 0;
+    askedHelperSlots.clear();
     isEvictionDue = false;
   }
 
@@ -170,15 +181,26 @@ final class SilenceDetector {
         hasRecentQuorum(nowNanos)
             || nowNanos - startNanos < 6 * renewNanos
             || context.config().isAvailable();
+    boolean isRoundValid = hasHelperAnswered || needsNoHelper();
+    hasHelperAnswered = false;
     for (int slot : quietSlots) {
-      consecutiveRoundCounts[slot] = canEvict ? consecutiveRoundCounts[slot] + 1 : 0;
-      quorumRoundCounts[slot] =
-          canEvict ? quorumRoundCounts[slot] + (isQuorumAnswering ? 1 : 0) : 0;
+      if (!canEvict) {
+        resetSlot(slot, quietNanos[slot]);
+      } else if (isRoundValid || consecutiveRoundCounts[slot] == 0) {
+        consecutiveRoundCounts[slot]++;
+        quorumRoundCounts[slot] += isQuorumAnswering ? 1 : 0;
+      }
     }
     isEvictionDue = isBatchComplete();
     if (canEvict) {
       sendPolls(nowNanos, quietSlots);
     }
+  }
+
+  /** Returns whether nobody else answers, and this node may decide alone. */
+  private boolean needsNoHelper() {
+    return quietSlots.size() == view.getMemberCount() - 1
+        && (context.config().isAvailable() || Quorums.remainsQuorum(view, quietSlots));
   }
 
   /** Lists the quiet members, detects the end of a cut, and returns whether a quorum answers. */
@@ -238,6 +260,7 @@ final class SilenceDetector {
       IntList part = slots.subList(from, Math.min(slots.size(), from + MAX_SLOTS_PER_REQUEST));
       for (int i = 0; i < Math.min(HELPER_COUNT, helperSlots.size()); i++) {
         int helperSlot = helperSlots.getInt(context.random().nextInt(helperSlots.size()));
+        askedHelperSlots.add(helperSlot);
         context.send(view.getAddress(helperSlot), new PollRequest(view.getRef(), part));
       }
     }

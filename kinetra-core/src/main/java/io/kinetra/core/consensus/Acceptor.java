@@ -37,7 +37,7 @@ public final class Acceptor {
   }
 
   public Accepted handleAccept(long nowNanos, Accept accept) {
-    if (accept.ballot() >= promisedBallot && accept.ballot() > acceptedBallot) {
+    if (isAcceptable(accept)) {
       // A value that does not fit the view throws here, before it can be decided.
       View unused = accept.value().applyTo(view);
       promisedBallot = accept.ballot();
@@ -47,6 +47,11 @@ public final class Acceptor {
       lastChangeNanos = nowNanos;
     }
     return new Accepted(view.getRef(), promisedBallot, acceptedBallot);
+  }
+
+  /** Returns whether {@link #handleAccept} would change the accepted ballot. */
+  public boolean isAcceptable(Accept accept) {
+    return accept.ballot() >= promisedBallot && accept.ballot() > acceptedBallot;
   }
 
   public @Nullable ViewDelta getAcceptedValue() {

@@ -59,7 +59,7 @@ final class CatchUp {
     // Asking random members too spares the proposer from sending a large delta to everyone.
     int slot = context.random().nextInt(view.getSlotCount());
     boolean asksInformer =
-        attemptCount % 2 == 1
+        attemptCount % 3 == 2
             || !view.isOccupied(slot)
             || view.getAddress(slot) == context.selfAddress();
     context.send(

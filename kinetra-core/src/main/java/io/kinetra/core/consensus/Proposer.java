@@ -60,6 +60,11 @@ public final class Proposer {
     handlePromise(nowNanos, selfSlot, acceptor.handlePrepare(nowNanos, prepare));
   }
 
+  /** Returns the slot of the member that owns {@code ballot}. */
+  public static int getProposerSlot(long ballot) {
+    return (int) (ballot % View.MAX_SLOT_COUNT);
+  }
+
   public State getState() {
     return state;
   }
@@ -95,7 +100,10 @@ public final class Proposer {
     state = State.ACCEPTING;
     electorate.clearAnswers();
     Accept accept = new Accept(view.getRef(), ballot, value);
-    broadcast.start(accept, Broadcast.listPeers(view, selfSlot), Broadcast.UNLIMITED);
+    broadcast.start(accept, FanOutTree.listAcceptors(view, accept), Broadcast.UNLIMITED);
+    if (FanOutTree.isUsed(view, accept)) {
+      broadcast.limitFirstRound(FanOutTree.FAN_OUT);
+    }
     handleAccepted(nowNanos, selfSlot, acceptor.handleAccept(nowNanos, accept));
   }
 

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class Broadcast {
   private List<byte[]> datagrams = new ArrayList<>();
   private long[] roundAddresses = new long[0];
   private int roundIndex;
+  private int roundLimit;
   private int remainingRoundCount;
   private long retryNanos;
   private long deadlineNanos = Durations.NEVER;
@@ -48,8 +50,14 @@ public final class Broadcast {
     message = newMessage;
     pendingAddresses = new LongLinkedOpenHashSet(addresses);
     remainingRoundCount = roundCount;
+    roundLimit = UNLIMITED;
     retryNanos = FIRST_RETRY_NANOS;
     deadlineNanos = 0;
+  }
+
+  /** Sends the first round only to the first {@code addressCount} addresses. */
+  public void limitFirstRound(int addressCount) {
+    roundLimit = addressCount;
   }
 
   /** Changes the message of later rounds. */
@@ -83,7 +91,10 @@ public final class Broadcast {
     }
     if (roundIndex == roundAddresses.length) {
       datagrams = messenger.encode(message);
-      roundAddresses = pendingAddresses.toLongArray();
+      roundAddresses =
+          Arrays.copyOf(
+              pendingAddresses.toLongArray(), Math.min(roundLimit, pendingAddresses.size()));
+      roundLimit = UNLIMITED;
       roundIndex = 0;
     }
     for (; roundIndex < roundAddresses.length; roundIndex++) {

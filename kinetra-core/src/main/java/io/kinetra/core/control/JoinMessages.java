@@ -12,6 +12,8 @@ public final class JoinMessages {
   /**
    * Describes the sender's view, and what it records about the receiver's address.
    *
+   * @param hasQuorum whether a quorum has just vouched for {@code view}
+   * @param challengeNanos the sender's clock if it asks for a notice that echoes it, or 0
    * @param subjectGeneration the present or last generation at the receiver's address, or 0
    * @param removalViewNumber the view that removed that generation, or 0 if it is a member
    * @param isPadded whether the datagram has the full size, which tests the path
@@ -21,6 +23,9 @@ public final class JoinMessages {
       int memberCount,
       int oldestGeneration,
       long oldestAddress,
+      boolean hasQuorum,
+      long challengeNanos,
+      long echoNanos,
       int configFingerprint,
       int subjectGeneration,
       int removalViewNumber,
@@ -32,6 +37,9 @@ public final class JoinMessages {
           ViewRef.readSlot(reader),
           ViewRef.readNumber(reader),
           reader.readVarLong(),
+          reader.readBoolean(),
+          Timestamps.read(reader),
+          Timestamps.read(reader),
           reader.readInt(),
           ViewRef.readNumber(reader),
           ViewRef.readNumber(reader),
@@ -48,7 +56,9 @@ public final class JoinMessages {
       view.write(writer);
       writer.writeVarLong(memberCount);
       writer.writeVarLong(oldestGeneration);
-      writer.writeVarLong(oldestAddress);
+      writer.writeVarLong(oldestAddress).writeBoolean(hasQuorum);
+      Timestamps.write(challengeNanos, writer);
+      Timestamps.write(echoNanos, writer);
       writer.writeInt(configFingerprint);
       writer.writeVarLong(subjectGeneration);
       writer.writeVarLong(removalViewNumber);

@@ -50,9 +50,15 @@ public final class LeaseMessages {
    * @param echoNanos the {@code sentNanos} of the answered vote, or 0 if unsolicited
    * @param relayNanos the relay's clock when it sent the grant
    * @param evidenceNanos a time on the relay's clock until which a quorum vouched, or 0
+   * @param isUnilateral whether only the relay vouched, which {@code available} permits
    */
   public record Grant(
-      ViewRef view, long echoNanos, long relayNanos, long evidenceNanos, int settledViewNumber)
+      ViewRef view,
+      long echoNanos,
+      long relayNanos,
+      long evidenceNanos,
+      boolean isUnilateral,
+      int settledViewNumber)
       implements ViewMessage {
     static Grant read(WireReader reader) {
       return new Grant(
@@ -60,6 +66,7 @@ public final class LeaseMessages {
           Timestamps.read(reader),
           Timestamps.read(reader),
           Timestamps.read(reader),
+          reader.readBoolean(),
           ViewRef.readNumber(reader));
     }
 
@@ -74,7 +81,7 @@ public final class LeaseMessages {
       Timestamps.write(echoNanos, writer);
       Timestamps.write(relayNanos, writer);
       Timestamps.write(evidenceNanos, writer);
-      writer.writeVarLong(settledViewNumber);
+      writer.writeBoolean(isUnilateral).writeVarLong(settledViewNumber);
     }
   }
 

@@ -35,6 +35,11 @@ public final class Lease {
     return evidenceViewNumber;
   }
 
+  /** Returns whether a quorum has vouched for the current view within three renewal intervals. */
+  public boolean hasFreshQuorum(long nowNanos) {
+    return nowNanos - evidenceNanos < durationNanos * 3 / 8;
+  }
+
   public int getSettledViewNumber() {
     return settledViewNumber;
   }
@@ -42,6 +47,11 @@ public final class Lease {
   /** Records that a quorum vouched for the current view until the local time {@code nanos}. */
   void addEvidence(long nanos) {
     evidenceNanos = Math.max(evidenceNanos, nanos);
+    extend(nanos);
+  }
+
+  /** Extends the lease as if a quorum had vouched until {@code nanos}. */
+  void extend(long nanos) {
     if (nanos > latestEvidenceNanos) {
       latestEvidenceNanos = nanos;
       evidenceViewNumber = currentViewNumber;

@@ -30,6 +30,7 @@ public final class Relay {
   private final int[] completedViewNumbers;
   private int voterCount = 1;
   private long lastTallyNanos = Durations.DISTANT_PAST;
+  private long unilateralNanos = Durations.DISTANT_PAST;
   private boolean hasUntalliedVotes;
   private int minCompletedViewNumber = NO_REPORT;
   private int membersAtMinimumCount;
@@ -78,11 +79,6 @@ public final class Relay {
     }
   }
 
-  /** Returns whether every member has reported in this view. */
-  public boolean hasAllReports() {
-    return minCompletedViewNumber != NO_REPORT;
-  }
-
   /** Counts this node's own vote, which is all that a quorum of one needs. */
   public void addOwnVote(long nowNanos, int completedViewNumber) {
     addCompletion(nowNanos, selfSlot, completedViewNumber);
@@ -91,7 +87,8 @@ public final class Relay {
 
   /** Grants leases without a quorum, which only the {@code available} policy does. */
   public void vouchAlone(long nowNanos) {
-    lease.addEvidence(nowNanos);
+    unilateralNanos = nowNanos;
+    lease.extend(nowNanos);
   }
 
   public void poll(long nowNanos) {
@@ -150,7 +147,13 @@ public final class Relay {
   }
 
   private Grant createGrant(long nowNanos, long echoNanos) {
+    boolean isUnilateral = unilateralNanos - lease.getEvidenceNanos() > 2 * renewNanos;
     return new Grant(
-        view.getRef(), echoNanos, nowNanos, lease.getEvidenceNanos(), lease.getSettledViewNumber());
+        view.getRef(),
+        echoNanos,
+        nowNanos,
+        isUnilateral ? unilateralNanos : lease.getEvidenceNanos(),
+        isUnilateral,
+        lease.getSettledViewNumber());
   }
 }

@@ -120,8 +120,11 @@ public final class Voter {
     if (clock == null || clock.generation() != view.getGeneration(slot)) {
       return;
     }
-    if (grant.evidenceNanos() != 0) {
-      lease.addEvidence(Math.min(nowNanos, clock.convertToLocal(grant.evidenceNanos(), config)));
+    long evidenceNanos = Math.min(nowNanos, clock.convertToLocal(grant.evidenceNanos(), config));
+    if (grant.isUnilateral()) {
+      lease.extend(evidenceNanos);
+    } else if (grant.evidenceNanos() != 0) {
+      lease.addEvidence(evidenceNanos);
     }
     lease.addSettledViewNumber(Math.min(grant.settledViewNumber(), view.getNumber()));
     boolean hasLiveEvidence =

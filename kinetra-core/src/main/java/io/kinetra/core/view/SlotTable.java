@@ -2,6 +2,7 @@ package io.kinetra.core.view;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.transport.Addresses;
 import java.util.Arrays;
 import java.util.List;
 
@@ -85,9 +86,10 @@ final class SlotTable {
 
   void admit(ViewDelta.Admission admission, int generation) {
     int slot = admission.slot();
-    flaggedAddresses[slot] = admission.address();
+    boolean isReturning = admission.address() == Addresses.NONE;
+    flaggedAddresses[slot] = isReturning ? getLastAddress(slot) : admission.address();
     generations[slot] = generation;
-    machineIds[slot] = admission.machineId();
+    machineIds[slot] = isReturning ? machineIds[slot] : admission.machineId();
     tags[slot] = admission.joinId();
   }
 
@@ -97,7 +99,7 @@ final class SlotTable {
 
   void vacate(int slot, int viewNumber, boolean hasLeft) {
     flaggedAddresses[slot] = getLastAddress(slot) | VACANT_FLAG | (hasLeft ? LEFT_FLAG : 0);
-    machineIds[slot] = 0;
+
     tags[slot] = viewNumber;
   }
 

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.transport.Addresses;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +24,28 @@ public record ViewDelta(
     IntList drainingSlots,
     List<Admission> admissions) {
 
-  /** A process that becomes a member; {@code joinId} identifies its request. */
-  public record Admission(int slot, long address, int machineId, int joinId) {}
+  /**
+   * A process that becomes a member; {@code joinId} identifies its request.
+   *
+   * @param address {@code NONE} if the address and the machine are those of the slot's last
+   *     occupant
+   */
+  public record Admission(int slot, long address, int machineId, int joinId) {
+    private static Admission read(WireReader reader) {
+      int slot = ViewRef.readSlot(reader);
+      long address = reader.readVarLong();
+      return new Admission(
+          slot, address, address == Addresses.NONE ? 0 : reader.readInt(), reader.readInt());
+    }
+
+    private void write(WireWriter writer) {
+      writer.writeVarLong(slot).writeVarLong(address);
+      if (address != Addresses.NONE) {
+        writer.writeInt(machineId);
+      }
+      writer.writeInt(joinId);
+    }
+  }
 
   public static ViewDelta read(WireReader reader) {
     ViewDelta delta =
@@ -35,9 +56,7 @@ public record ViewDelta(
             SlotLists.read(reader),
             new ArrayList<>());
     for (int count = ViewRef.readSlot(reader); count > 0; count--) {
-      delta.admissions.add(
-          new Admission(
-              ViewRef.readSlot(reader), reader.readVarLong(), reader.readInt(), reader.readInt()));
+      delta.admissions.add(Admission.read(reader));
     }
     return delta;
   }
@@ -48,10 +67,7 @@ public record ViewDelta(
     SlotLists.write(leftSlots, writer);
     SlotLists.write(drainingSlots, writer);
     writer.writeVarLong(admissions.size());
-    for (Admission admission : admissions) {
-      writer.writeVarLong(admission.slot()).writeVarLong(admission.address());
-      writer.writeInt(admission.machineId()).writeInt(admission.joinId());
-    }
+    admissions.forEach(admission -> admission.write(writer));
     return writer;
   }
 
@@ -92,7 +108,10 @@ public record ViewDelta(
       slots.vacate(requireOccupied(parent, slot), number, /* hasLeft= */ false);
     }
     for (Admission admission : admissions) {
-      long address = admission.address();
+      long address =
+          admission.address() == Addresses.NONE
+              ? slots.getLastAddress(admission.slot())
+              : admission.address();
       require(address > 0 && address <= SlotTable.ADDRESS_MASK, "address", address);
       require(slots.getGeneration(admission.slot()) == 0, "admitted slot", admission.slot());
       slots.admit(admission, number);

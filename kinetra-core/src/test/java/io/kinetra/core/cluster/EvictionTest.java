@@ -138,6 +138,22 @@ class EvictionTest {
     assertThat(cluster.get(4).lapseCount).isZero();
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void evictsNobodyThroughALeaderThatLosesMostDatagrams(long seed) {
+    ControlCluster cluster = ControlCluster.startFormed(seed, 3);
+    cluster.rules.add(
+        (from, to, datagram) -> {
+          boolean isLost = from * to == 0 && (from + to == 2 || cluster.random.nextDouble() < 0.6);
+          return isLost ? NetworkRule.DROP : 0;
+        });
+    cluster.runFor(300 * SECOND);
+    assertThat(cluster.listRunning(index -> index > 0))
+        .allMatch(
+            process ->
+                process.getState().isMember() && process.getState().evictionViewNumber() == 0);
+  }
+
   @Test
   void catchesUpThroughEveryViewAfterAPause() {
     ControlCluster cluster = ControlCluster.startFormed(1, 200);

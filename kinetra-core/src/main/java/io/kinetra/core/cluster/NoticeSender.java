@@ -1,0 +1,107 @@
+package io.kinetra.core.cluster;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.JoinMessages.ViewNotice;
+import io.kinetra.core.lease.Lease;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewHistory;
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/** Describes this member's view to nodes outside it, and keeps looking for lost ones. */
+final class NoticeSender {
+  private static final long INVITATION_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
+  private static final long SWEEP_INTERVAL_NANOS = 2 * Durations.SECOND;
+  private static final long SWEEP_RETRY_NANOS = 50 * Durations.MILLISECOND;
+  private static final int SWEEP_COUNT = 3;
+  private static final int MAX_SWEEP_ADDRESS_COUNT = 1_024;
+
+  private final ControlContext context;
+  private final ViewHistory history;
+  private final Lease lease;
+  private final ClusterMemory memory;
+  private long nextInvitationNanos;
+  private long nextSweepNanos;
+  private int remainingSweepCount;
+  private int lostCursor;
+  private int seedCursor;
+
+  NoticeSender(ControlContext context, ViewHistory history, Lease lease, ClusterMemory memory) {
+    this.context = context;
+    this.history = history;
+    this.lease = lease;
+    this.memory = memory;
+  }
+
+  void send(long nowNanos, long address, boolean isPadded) {
+    context.send(address, createNotice(nowNanos, address, 0, 0, isPadded));
+  }
+
+  /** Sends a notice that challenges {@code address}, answers its challenge, or both. */
+  void sendChallenge(long nowNanos, long address, long challengeNanos, long echoNanos) {
+    context.send(
+        address, createNotice(nowNanos, address, challengeNanos, echoNanos, /* isPadded= */ false));
+  }
+
+  /** Sends a notice to the next evicted address and the next absent seed, twice a second. */
+  void inviteLostNodes(long nowNanos) {
+    if (nowNanos < nextInvitationNanos) {
+      return;
+    }
+    boolean isSweep = remainingSweepCount > 0;
+    remainingSweepCount -= isSweep ? 1 : 0;
+    nextInvitationNanos = nowNanos + (isSweep ? SWEEP_RETRY_NANOS : INVITATION_INTERVAL_NANOS);
+    inviteEvictedAddresses(nowNanos, isSweep ? MAX_SWEEP_ADDRESS_COUNT : 1);
+    LongList seeds = memory.getSeeds();
+    for (int i = 0; i < seeds.size(); i++) {
+      seedCursor = (seedCursor + 1) % seeds.size();
+      if (history.getView().findSlot(seeds.getLong(seedCursor)) < 0) {
+        send(nowNanos, seeds.getLong(seedCursor), /* isPadded= */ false);
+        return;
+      }
+    }
+  }
+
+  /** When one evicted node returns, a split has probably healed: invites all of them at once. */
+  void sweepIfReturning(long nowNanos, long address) {
+    View view = history.getView();
+    int slot = view.findLastSlot(address);
+    if (nowNanos >= nextSweepNanos && slot >= 0 && view.getEvictedAddress(slot) == address) {
+      nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
+      remainingSweepCount = SWEEP_COUNT;
+      nextInvitationNanos = nowNanos;
+    }
+  }
+
+  private void inviteEvictedAddresses(long nowNanos, int maxCount) {
+    View view = history.getView();
+    int remainingCount = Math.min(maxCount, view.getSlotCount() - view.getMemberCount());
+    for (int i = 0; i < view.getSlotCount() && remainingCount > 0; i++) {
+      lostCursor = (lostCursor + 1) % view.getSlotCount();
+      if (view.getEvictedAddress(lostCursor) != Addresses.NONE) {
+        send(nowNanos, view.getEvictedAddress(lostCursor), /* isPadded= */ false);
+        remainingCount--;
+      }
+    }
+  }
+
+  private ViewNotice createNotice(
+      long nowNanos, long address, long challengeNanos, long echoNanos, boolean isPadded) {
+    View view = history.getView();
+    int slot = view.findLastSlot(address);
+    int oldestSlot = view.getOldestSlot();
+    return new ViewNotice(
+        view.getRef(),
+        view.getMemberCount(),
+        view.getGeneration(oldestSlot),
+        view.getAddress(oldestSlot),
+        lease.hasFreshQuorum(nowNanos),
+        challengeNanos,
+        echoNanos,
+        context.config().getFingerprint(),
+        slot < 0 ? 0 : view.getLastGeneration(slot),
+        slot < 0 ? 0 : view.getRemovalViewNumber(slot),
+        isPadded);
+  }
+}
