@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What clients may do with the actors of one kind. A client never supplies a message itself: each
  * method builds it from the JSON body and the authenticated caller. The functions given here run on
- * the gateway's I/O thread and must not block.
+ * the gateway's I/O threads, so they must be thread-safe and not block.
  */
 public final class ActorRoute<M, R> {
   private final ActorKind<M, R> kind;

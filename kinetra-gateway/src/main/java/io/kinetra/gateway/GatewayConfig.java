@@ -5,6 +5,13 @@ import java.util.List;
 
 /** The limits of a gateway. */
 public final class GatewayConfig {
+  public static final ConfigKey<Integer> THREAD_COUNT =
+      ConfigKey.ofInt(
+          "gateway.thread_count",
+          2,
+          1,
+          256,
+          "I/O threads, among which the connections are divided.");
   public static final ConfigKey<Long> MAX_REQUEST_SIZE =
       ConfigKey.ofSize(
           "gateway.max_request_size",
@@ -63,6 +70,7 @@ public final class GatewayConfig {
 
   public static final List<ConfigKey<?>> KEYS =
       List.of(
+          THREAD_COUNT,
           MAX_REQUEST_SIZE,
           MAX_CONNECTIONS,
           MAX_CONNECTIONS_PER_PLAYER,

@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies clients, on one thread. Without token keys, which is possible only on loopback, a
- * client is the player that it claims to be, or else an administrator.
+ * Identifies clients. Without token keys, which is possible only on loopback, a client is the
+ * player that it claims to be, or else an administrator.
  */
 public final class Authenticator {
   private static final int MAX_CACHED_TOKEN_BYTES = 16 << 20;

@@ -8,7 +8,7 @@ import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import java.time.Duration;
 
-/** Limits the request rate of each client id, across all its connections, on one thread. */
+/** Limits the request rate of each client id, across all its connections. */
 public final class RateLimiter {
   private static final int BURST_SECONDS = 2;
   private static final int MAX_CLIENT_COUNT = 100_000;
@@ -34,7 +34,7 @@ public final class RateLimiter {
                     .capacity((long) BURST_SECONDS * ratePerSecond)
                     .refillGreedy(ratePerSecond, Duration.ofSeconds(1)))
         .withNanosecondPrecision()
-        .withSynchronizationStrategy(SynchronizationStrategy.NONE)
+        .withSynchronizationStrategy(SynchronizationStrategy.SYNCHRONIZED)
         .build();
   }
 

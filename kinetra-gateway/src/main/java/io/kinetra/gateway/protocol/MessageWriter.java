@@ -1,29 +1,28 @@
 package io.kinetra.gateway.protocol;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * Writes the gateway's JSON messages, on one thread. A fencing token is a decimal string, because
- * it exceeds the integers of JavaScript. A value that Jackson cannot write is an {@link
- * UncheckedIOException}.
+ * Writes the gateway's JSON messages. A fencing token is a decimal string, because it exceeds the
+ * integers of JavaScript. A value that Jackson cannot write is an {@link UncheckedIOException}.
  */
 public final class MessageWriter {
   private interface Fields {
     void writeTo(JsonGenerator generator) throws IOException;
   }
 
-  private final ByteArrayBuilder output = new ByteArrayBuilder();
+  private MessageWriter() {}
 
   /** Returns the body of an HTTP response. */
-  public byte[] writeResult(Result result) {
+  public static byte[] writeResult(Result result) {
     return writeObject(generator -> writeResultFields(generator, result));
   }
 
   /** Returns the WebSocket message that ends the request with {@code id}. */
-  public byte[] writeResult(long id, Result result) {
+  public static byte[] writeResult(long id, Result result) {
     return writeObject(
         generator -> {
           generator.writeStringField("op", "result");
@@ -35,7 +34,7 @@ public final class MessageWriter {
   }
 
   /** Returns the message with one published state. */
-  public byte[] writeUpdate(String actor, long fencingToken, long sequence, Object value) {
+  public static byte[] writeUpdate(String actor, long fencingToken, long sequence, Object value) {
     return writeObject(
         generator -> {
           generator.writeStringField("op", "update");
@@ -47,7 +46,7 @@ public final class MessageWriter {
   }
 
   /** Returns the message that says that a watch has no activation at the moment. */
-  public byte[] writeDetached(String actor) {
+  public static byte[] writeDetached(String actor) {
     return writeObject(
         generator -> {
           generator.writeStringField("op", "detached");
@@ -78,8 +77,8 @@ public final class MessageWriter {
     generator.writeStringField("fencing_token", Long.toString(token));
   }
 
-  private byte[] writeObject(Fields fields) {
-    output.reset();
+  private static byte[] writeObject(Fields fields) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream(0);
     try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
       generator.writeStartObject();
       fields.writeTo(generator);

@@ -11,25 +11,29 @@ import java.io.IOException;
 abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
   final GatewayContext gateway;
   final Channel channel;
+  final IoThread ioThread;
+  final ActorCalls calls;
   private long deadlineNanos;
 
   Connection(Class<T> messageType, GatewayContext gateway, Channel channel) {
     super(messageType);
     this.gateway = gateway;
     this.channel = channel;
+    ioThread = new IoThread(channel.eventLoop());
+    calls = new ActorCalls(gateway.node, ioThread, gateway.failures);
     deadlineNanos = System.nanoTime() + gateway.requestTimeoutNanos;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     gateway.connections.add(this);
-    gateway.metrics.connectionCount.set(gateway.connections.size());
+    gateway.metrics.connectionCount.incrementAndGet();
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     gateway.connections.remove(this);
-    gateway.metrics.connectionCount.set(gateway.connections.size());
+    gateway.metrics.connectionCount.decrementAndGet();
   }
 
   /** Only whole messages extend the deadline, so that a trickle of bytes holds no connection. */

@@ -10,7 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs unexpected exceptions on the I/O thread at a bounded rate, and says what the client is told.
+ * Logs unexpected exceptions of the I/O threads at a bounded rate, and says what the client is
+ * told.
  */
 final class FailureLog {
   private static final Logger LOGGER = LoggerFactory.getLogger("io.kinetra.gateway");
@@ -19,7 +20,7 @@ final class FailureLog {
   private final LogThrottle throttle = new LogThrottle(5);
   private final long originNanos = System.nanoTime();
 
-  void logFailure(String context, Throwable failure) {
+  synchronized void logFailure(String context, Throwable failure) {
     if (throttle.tryAdmit(System.nanoTime() - originNanos)) {
       queue.submit(() -> LOGGER.error("{}:{}", context, LogText.formatStackTrace(failure)));
     }

@@ -6,31 +6,30 @@ import io.kinetra.gateway.Routes;
 import io.kinetra.gateway.auth.Authenticator;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.auth.RateLimiter;
-import io.kinetra.gateway.protocol.MessageWriter;
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.node.KinetraNode;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
-/** The limits and services that all connections of one gateway share. */
+/** The limits and thread-safe services that all connections of one gateway share. */
 final class GatewayContext {
   final KinetraNode node;
   final Routes routes;
   final Authenticator authenticator;
-  final Executor ioThread;
+
   final GatewayMetrics metrics;
-  final ActorCalls calls;
+
   final StaticFiles staticFiles;
   final RateLimiter addressLimiter;
   final FailureLog failures = new FailureLog();
-  final MessageWriter writer = new MessageWriter();
-  final Set<Connection<?>> connections = new HashSet<>();
-  final Map<String, Integer> webSocketCountsByPlayer = new HashMap<>();
+
+  final Set<Connection<?>> connections = ConcurrentHashMap.newKeySet();
+  private final Map<String, Integer> webSocketCountsByPlayer = new ConcurrentHashMap<>();
   final Topics topics;
 
   final int maxRequestSize;
@@ -44,18 +43,13 @@ final class GatewayContext {
   private final RateLimiter playerLimiter;
   private final RateLimiter serviceLimiter;
 
-  GatewayContext(
-      KinetraNode node,
-      Routes routes,
-      Config config,
-      Authenticator authenticator,
-      Executor ioThread) {
+  GatewayContext(KinetraNode node, Routes routes, Config config, Authenticator authenticator) {
     this.node = node;
     this.routes = routes;
     this.authenticator = authenticator;
-    this.ioThread = ioThread;
+
     metrics = new GatewayMetrics();
-    calls = new ActorCalls(node, ioThread, failures);
+
     staticFiles = new StaticFiles(routes);
     maxRequestSize = Math.toIntExact(config.get(GatewayConfig.MAX_REQUEST_SIZE));
     maxConnectionCount = config.get(GatewayConfig.MAX_CONNECTIONS);
@@ -74,6 +68,21 @@ final class GatewayContext {
   void admitRequest(Caller caller) {
     (caller.role() == Caller.Role.PLAYER ? playerLimiter : serviceLimiter)
         .admitRequest(caller.id());
+  }
+
+  /** Counts a player's WebSocket, or throws a refusal. */
+  void addWebSocket(String player) {
+    if (webSocketCountsByPlayer.merge(player, 1, Integer::sum) > maxConnectionsPerPlayer) {
+      removeWebSocket(player);
+      throw new RefusedException(
+          Reason.RATE_LIMITED,
+          "the limit is " + maxConnectionsPerPlayer + " connections per player");
+    }
+  }
+
+  void removeWebSocket(String player) {
+    webSocketCountsByPlayer.computeIfPresent(
+        player, (unused, count) -> count == 1 ? null : count - 1);
   }
 
   /** Counts {@code result} and encodes it, or an unknown outcome if its value cannot be written. */

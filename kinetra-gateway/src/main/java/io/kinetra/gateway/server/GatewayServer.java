@@ -2,6 +2,7 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.transport.Addresses;
+import io.kinetra.gateway.GatewayConfig;
 import io.kinetra.gateway.Routes;
 import io.kinetra.gateway.auth.Authenticator;
 import io.kinetra.node.DaemonThreads;
@@ -15,21 +16,13 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts connections on one I/O thread; a machine with more cores runs more nodes. */
+/** Accepts connections, and runs the periodic checks of connections, keys and certificates. */
 public final class GatewayServer {
   private static final Logger LOGGER = LoggerFactory.getLogger("io.kinetra.gateway");
   private static final int MAX_HEADER_SIZE = 16 << 10;
@@ -58,7 +51,7 @@ public final class GatewayServer {
   private final ScheduledExecutorService workers =
       Executors.newScheduledThreadPool(2, DaemonThreads.createFactory("gateway-worker"));
   private final GatewayContext gateway;
-  private final HttpApi api;
+
   private volatile @Nullable SslContext sslContext;
 
   /** Binds {@code address} and starts to serve. */
@@ -71,15 +64,9 @@ public final class GatewayServer {
       @Nullable KeyFileWatcher tokenKeys)
       throws IOException {
     sslContext = tlsFiles == null ? null : tlsFiles.loadContext();
-    ioGroup =
-        new MultiThreadIoEventLoopGroup(
-            1,
-            DaemonThreads.createFactory("gateway"),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    gateway =
-        new GatewayContext(
-            node, routes, config, new Authenticator(tokenKeys), this::executeOnIoThread);
-    api = new HttpApi(gateway);
+    ioGroup = new IoThreadGroup(config.get(GatewayConfig.THREAD_COUNT));
+    gateway = new GatewayContext(node, routes, config, new Authenticator(tokenKeys));
+
     bindPort(address);
     long reloadMillis = TimeUnit.NANOSECONDS.toMillis(config.get(NodeConfig.KEY_RELOAD_INTERVAL));
     if (tokenKeys != null) {
@@ -101,8 +88,7 @@ public final class GatewayServer {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(ioGroup)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(IoThreadGroup.getServerChannelType())
             .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_SIZE)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
             .childHandler(
@@ -131,7 +117,7 @@ public final class GatewayServer {
       // The workers do the handshakes' public-key operations, which take milliseconds.
       channel.pipeline().addLast(tls.newHandler(channel.alloc(), workers));
     }
-    HttpConnection connection = new HttpConnection(gateway, api, channel);
+    HttpConnection connection = new HttpConnection(gateway, channel);
     channel
         .pipeline()
         .addLast(
@@ -140,14 +126,6 @@ public final class GatewayServer {
             new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_SIZE)),
             connection.createAggregator(),
             connection);
-  }
-
-  private void executeOnIoThread(Runnable task) {
-    try {
-      ioGroup.execute(task);
-    } catch (RejectedExecutionException e) {
-      LOGGER.debug("A result arrived after the gateway was closed");
-    }
   }
 
   private static void scheduleTask(
@@ -178,19 +156,18 @@ public final class GatewayServer {
   }
 
   private void forEachConnection(Consumer<Connection<?>> action) {
-    List.copyOf(gateway.connections).forEach(action);
+    gateway.connections.forEach(
+        connection -> connection.ioThread.execute(() -> action.accept(connection)));
   }
 
-  private void shutDownIoThread() {
-    var unused = ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-  }
-
-  /** Flushes the results that have arrived, then closes every connection and the port. */
+  /** Sends the results that have arrived, then closes every connection and the port. */
   public void close() {
-    executeOnIoThread(() -> forEachConnection(Connection::handleNodeUnavailable));
-    // The second round trip lets the consolidated flushes run before the channels are closed.
-    executeOnIoThread(() -> executeOnIoThread(this::shutDownIoThread));
-    ioGroup.terminationFuture().awaitUninterruptibly(2, TimeUnit.SECONDS);
+    forEachConnection(Connection::handleNodeUnavailable);
+    // Shutting down closes channels at once, so each thread first runs its tasks and their flushes.
+    for (int pass = 0; pass < 2 && !ioGroup.isShuttingDown(); pass++) {
+      ioGroup.forEach(thread -> thread.submit(() -> {}).awaitUninterruptibly(1, TimeUnit.SECONDS));
+    }
+    ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     workers.shutdownNow();
   }
 }

@@ -1,6 +1,7 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.gateway.protocol.Payload;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
@@ -34,8 +35,12 @@ final class HttpApi {
   private static final AsciiString ANY_ORIGIN = AsciiString.cached("*");
 
   private final GatewayContext gateway;
+  private final ActorCalls calls;
+  private final IoThread ioThread;
 
-  HttpApi(GatewayContext gateway) {
+  HttpApi(GatewayContext gateway, ActorCalls calls, IoThread ioThread) {
+    this.calls = calls;
+    this.ioThread = ioThread;
     this.gateway = gateway;
   }
 
@@ -94,11 +99,11 @@ final class HttpApi {
         Target.authorize(gateway.routes, caller, segments[0] + "/" + decodeName(segments[1]));
     if (isCall) {
       byte[] body = ByteBufUtil.getBytes(request.content());
-      gateway.calls.ask(caller, target, segments[2], new Payload(body, 0, body.length), callback);
+      calls.ask(caller, target, segments[2], new Payload(body, 0, body.length), callback);
     } else if (method.equals(HttpMethod.PUT)) {
-      gateway.calls.create(caller, target, callback);
+      calls.create(caller, target, callback);
     } else {
-      gateway.calls.lookup(caller, target, callback);
+      calls.lookup(caller, target, callback);
     }
   }
 
@@ -200,7 +205,7 @@ final class HttpApi {
                             : createResponse(
                                 new Result.Refused(
                                     Reason.UNAVAILABLE, "the node reports no status: " + failure))),
-                gateway.ioThread);
+                ioThread);
   }
 
   private static FullHttpResponse createPreflightResponse() {
@@ -223,7 +228,7 @@ final class HttpApi {
                 createResponse(
                     value.getHttpStatus(),
                     HttpHeaderValues.APPLICATION_JSON,
-                    gateway.writer.writeResult(value)));
+                    MessageWriter.writeResult(value)));
     switch (response.status().code()) {
       case 401 -> response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       case 429, 503 -> response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);

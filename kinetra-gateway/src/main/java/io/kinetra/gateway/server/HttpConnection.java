@@ -36,9 +36,9 @@ final class HttpConnection extends Connection<FullHttpRequest> {
   private boolean isBusy;
   private boolean isClosing;
 
-  HttpConnection(GatewayContext gateway, HttpApi api, Channel channel) {
+  HttpConnection(GatewayContext gateway, Channel channel) {
     super(FullHttpRequest.class, gateway, channel);
-    this.api = api;
+    api = new HttpApi(gateway, calls, ioThread);
     isOverLimit = gateway.connections.size() >= gateway.maxConnectionCount;
   }
 

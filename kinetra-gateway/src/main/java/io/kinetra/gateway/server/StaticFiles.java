@@ -9,9 +9,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URL;
 import java.net.URLConnection;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /**
@@ -53,7 +53,7 @@ final class StaticFiles {
   }
 
   private final Routes routes;
-  private final Map<String, File> filesByPath = new HashMap<>();
+  private final Map<String, File> filesByPath = new ConcurrentHashMap<>();
 
   StaticFiles(Routes routes) {
     this.routes = routes;

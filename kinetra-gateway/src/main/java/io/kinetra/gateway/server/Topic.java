@@ -4,11 +4,13 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Watcher;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import io.kinetra.gateway.protocol.MessageWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +23,15 @@ final class Topic<M, R> {
 
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** An activation's update; without a value, its end or absence. */
-  private record Update<R>(long fencingToken, long sequence, @Nullable R value) {}
-
   private final GatewayContext gateway;
   private final Target<M, R> target;
-  private final Set<Subscription> subscriptions = new LinkedHashSet<>();
-  private final AtomicReference<@Nullable Update<R>> waitingUpdate = new AtomicReference<>();
-  private final Watch watch = new Watch();
-  private byte @Nullable [] latestMessage;
+  private final Map<Executor, FanOut> fanOutsByThread = new HashMap<>();
+  private @Nullable Update latestUpdate;
+  private volatile boolean isStopped;
+
+  // Only the data loop uses these.
+  private Cancellable watchOrTimer = () -> {};
+  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private boolean isDetached;
 
   Topic(GatewayContext gateway, Target<M, R> target) {
@@ -39,112 +41,86 @@ final class Topic<M, R> {
 
   /** Returns false if the data loop's queue is full. */
   boolean tryStart() {
-    return gateway.node.execute(watch::attach);
+    return gateway.node.execute(this::attachWatch);
   }
 
   void stop() {
-    watch.isStopped = true;
+    isStopped = true;
     // If the queue is full, the watch cancels itself on its next callback.
-    boolean unused = gateway.node.execute(system -> watch.cancel());
+    boolean unused = gateway.node.execute(system -> watchOrTimer.cancel());
   }
 
-  void addSubscription(Subscription subscription) {
-    subscriptions.add(subscription);
-    if (latestMessage != null) {
-      subscription.offerMessage(latestMessage);
-    }
+  /** Returns the part of this topic on {@code ioThread}, which is the calling thread. */
+  synchronized FanOut getFanOut(Executor ioThread) {
+    return fanOutsByThread.computeIfAbsent(
+        ioThread, unused -> new FanOut(ioThread, gateway.metrics, latestUpdate));
   }
 
-  /** Returns whether it was the last one. */
-  boolean removeSubscription(Subscription subscription) {
-    subscriptions.remove(subscription);
-    return subscriptions.isEmpty();
+  /** Runs on {@code ioThread}; returns whether the topic has no subscription left. */
+  synchronized boolean removeSubscription(Executor ioThread, Subscription subscription) {
+    fanOutsByThread.computeIfPresent(
+        ioThread, (unused, fanOut) -> fanOut.removeSubscription(subscription) ? null : fanOut);
+    return fanOutsByThread.isEmpty();
   }
 
-  /** Runs on the data loop. While the I/O thread lags, a newer update replaces the waiting one. */
-  private void handOver(Update<R> update) {
-    if (waitingUpdate.getAndSet(update) == null) {
-      gateway.ioThread.execute(this::publishWaitingUpdate);
-    }
+  private synchronized void publishUpdate(Supplier<byte[]> writer) {
+    Update update = new Update(writer);
+    latestUpdate = update;
+    fanOutsByThread.values().forEach(fanOut -> fanOut.offerUpdate(update));
   }
 
-  private void publishWaitingUpdate() {
-    Update<R> update = waitingUpdate.getAndSet(null);
-    if (update == null || (update.value() == null && isDetached)) {
-      return;
-    }
-    isDetached = update.value() == null;
-    byte[] message = writeMessage(update);
-    latestMessage = message;
-    for (Subscription subscription : subscriptions) {
-      gateway.metrics.countUpdate(subscription.offerMessage(message));
-    }
-  }
-
-  private byte[] writeMessage(Update<R> update) {
-    R value = update.value();
+  private byte[] writeUpdate(long fencingToken, long sequence, R value) {
     try {
-      if (value != null) {
-        return gateway.writer.writeUpdate(
-            target.actor(), update.fencingToken(), update.sequence(), target.route().render(value));
-      }
+      return MessageWriter.writeUpdate(
+          target.actor(), fencingToken, sequence, target.route().render(value));
     } catch (RuntimeException e) {
       gateway.failures.logFailure("An update cannot be written as JSON", e);
+      return MessageWriter.writeDetached(target.actor());
     }
-    return gateway.writer.writeDetached(target.actor());
   }
 
-  /** The part that runs on the data loop. */
-  private final class Watch implements Cancellable {
-    volatile boolean isStopped;
-    private Cancellable watchOrTimer = () -> {};
-    private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+  private void attachWatch(ActorSystem system) {
+    if (!isStopped) {
+      watchOrTimer = system.watch(target.ref(), new Listener(system));
+    }
+  }
 
-    void attach(ActorSystem system) {
-      if (!isStopped) {
-        watchOrTimer = system.watch(target.ref(), new Listener(system));
+  private final class Listener implements Watcher<R> {
+    private final ActorSystem system;
+
+    Listener(ActorSystem system) {
+      this.system = system;
+    }
+
+    @Override
+    public void onAttached(Owner owner) {
+      retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+      M message = target.route().getRefreshMessage();
+      if (message != null && !system.tell(target.ref().pinTo(owner.fencingToken()), message)) {
+        watchOrTimer.cancel();
+        onTerminated();
       }
     }
 
     @Override
-    public void cancel() {
-      watchOrTimer.cancel();
+    public void onUpdate(long fencingToken, long sequence, R value) {
+      if (isStopped) {
+        watchOrTimer.cancel();
+      } else {
+        isDetached = false;
+        publishUpdate(() -> writeUpdate(fencingToken, sequence, value));
+      }
     }
 
-    private final class Listener implements Watcher<R> {
-      private final ActorSystem system;
-
-      Listener(ActorSystem system) {
-        this.system = system;
+    @Override
+    public void onTerminated() {
+      if (!isDetached) {
+        isDetached = true;
+        publishUpdate(() -> MessageWriter.writeDetached(target.actor()));
       }
-
-      @Override
-      public void onAttached(Owner owner) {
-        retryDelayNanos = MIN_RETRY_DELAY_NANOS;
-        M message = target.route().getRefreshMessage();
-        if (message != null && !system.tell(target.ref().pinTo(owner.fencingToken()), message)) {
-          cancel();
-          onTerminated();
-        }
-      }
-
-      @Override
-      public void onUpdate(long fencingToken, long sequence, R update) {
-        if (isStopped) {
-          cancel();
-        } else {
-          handOver(new Update<>(fencingToken, sequence, update));
-        }
-      }
-
-      @Override
-      public void onTerminated() {
-        handOver(new Update<>(0, 0, null));
-        long delayNanos =
-            ThreadLocalRandom.current().nextLong(retryDelayNanos / 2, retryDelayNanos);
-        retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, retryDelayNanos * 3 / 2);
-        watchOrTimer = system.schedule(delayNanos, () -> attach(system));
-      }
+      long delayNanos = ThreadLocalRandom.current().nextLong(retryDelayNanos / 2, retryDelayNanos);
+      retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, retryDelayNanos * 3 / 2);
+      watchOrTimer = system.schedule(delayNanos, () -> attachWatch(system));
     }
   }
 }

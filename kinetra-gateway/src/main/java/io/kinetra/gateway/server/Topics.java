@@ -4,8 +4,12 @@ import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
-/** Keeps one {@link Topic} for each actor that has subscribers. */
+/**
+ * Keeps one {@link Topic} for each actor that has subscribers. Each call runs on its {@code
+ * ioThread}.
+ */
 final class Topics {
   private final GatewayContext gateway;
   private final Map<String, Topic<?, ?>> topicsByActor = new HashMap<>();
@@ -14,7 +18,8 @@ final class Topics {
     this.gateway = gateway;
   }
 
-  void subscribe(Target<?, ?> target, Subscription subscription) {
+  /** Returns the part of the actor's topic to which the caller then adds its subscription. */
+  synchronized FanOut getFanOut(Target<?, ?> target, Executor ioThread) {
     Topic<?, ?> topic = topicsByActor.get(target.actor());
     if (topic == null) {
       topic = new Topic<>(gateway, target);
@@ -24,12 +29,12 @@ final class Topics {
       topicsByActor.put(target.actor(), topic);
       gateway.metrics.topicCount.incrementAndGet();
     }
-    topic.addSubscription(subscription);
+    return topic.getFanOut(ioThread);
   }
 
-  void unsubscribe(String actor, Subscription subscription) {
+  synchronized void unsubscribe(String actor, Executor ioThread, Subscription subscription) {
     Topic<?, ?> topic = topicsByActor.get(actor);
-    if (topic != null && topic.removeSubscription(subscription)) {
+    if (topic != null && topic.removeSubscription(ioThread, subscription)) {
       topicsByActor.remove(actor);
       gateway.metrics.topicCount.decrementAndGet();
       topic.stop();

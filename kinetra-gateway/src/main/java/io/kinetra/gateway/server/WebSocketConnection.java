@@ -2,6 +2,7 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.protocol.ClientMessage;
+import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -127,15 +129,9 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
     }
     Caller candidate = gateway.authenticator.authenticate(message.getToken(), message.getPlayer());
     gateway.admitRequest(candidate);
-    gateway.calls.checkReady();
+    calls.checkReady();
     if (candidate.role() == Caller.Role.PLAYER) {
-      if (gateway.webSocketCountsByPlayer.getOrDefault(candidate.id(), 0)
-          >= gateway.maxConnectionsPerPlayer) {
-        throw new RefusedException(
-            Reason.RATE_LIMITED,
-            "the limit is " + gateway.maxConnectionsPerPlayer + " connections per player");
-      }
-      gateway.webSocketCountsByPlayer.merge(candidate.id(), 1, Integer::sum);
+      gateway.addWebSocket(candidate.id());
     }
     caller = candidate;
     token = message.getToken();
@@ -157,12 +153,10 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
           closeIfLeaving();
         };
     switch (message.getOperation()) {
-      case "call" ->
-          gateway.calls.ask(sender, target, message.getMethod(), message.getBody(), callback);
-      case "tell" ->
-          gateway.calls.tell(sender, target, message.getMethod(), message.getBody(), callback);
-      case "create" -> gateway.calls.create(sender, target, callback);
-      default -> gateway.calls.lookup(sender, target, callback);
+      case "call" -> calls.ask(sender, target, message.getMethod(), message.getBody(), callback);
+      case "tell" -> calls.tell(sender, target, message.getMethod(), message.getBody(), callback);
+      case "create" -> calls.create(sender, target, callback);
+      default -> calls.lookup(sender, target, callback);
     }
     pendingRequestCount++;
   }
@@ -178,9 +172,9 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
             Reason.FORBIDDEN, "the limit is " + gateway.maxWatchCount + " watches per connection");
       }
       // Without a lease, the topic's latest state may be that of a replaced activation.
-      gateway.calls.checkReady();
+      calls.checkReady();
       Subscription subscription = new Subscription(this::queueSubscription);
-      gateway.topics.subscribe(target, subscription);
+      gateway.topics.getFanOut(target, ioThread).addSubscription(subscription);
       subscriptionsByActor.put(target.actor(), subscription);
     }
     sendResult(message.getId(), Result.DONE);
@@ -190,7 +184,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
     Subscription subscription = subscriptionsByActor.remove(actor);
     if (subscription != null) {
       waitingSubscriptions.remove(subscription);
-      gateway.topics.unsubscribe(actor, subscription);
+      gateway.topics.unsubscribe(actor, ioThread, subscription);
     }
   }
 
@@ -219,7 +213,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
 
   private void sendResult(long id, Result result) {
     if (id != ClientMessage.NO_ID || !(result instanceof Result.Ok)) {
-      sendText(gateway.encodeResult(result, value -> gateway.writer.writeResult(id, value)));
+      sendText(gateway.encodeResult(result, value -> MessageWriter.writeResult(id, value)));
     }
   }
 
@@ -303,10 +297,9 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
   public void handlerRemoved(ChannelHandlerContext context) {
     super.handlerRemoved(context);
     isClosing = true;
-    subscriptionsByActor.forEach(gateway.topics::unsubscribe);
+    List.copyOf(subscriptionsByActor.keySet()).forEach(this::unwatchActor);
     if (caller != null && caller.role() == Caller.Role.PLAYER) {
-      gateway.webSocketCountsByPlayer.computeIfPresent(
-          caller.id(), (player, count) -> count == 1 ? null : count - 1);
+      gateway.removeWebSocket(caller.id());
     }
   }
 }

@@ -1,2 +1,2 @@
-/** The Netty server. All its state belongs to one I/O thread. */
+/** The Netty server. Each connection belongs to one I/O thread. */
 package io.kinetra.gateway.server;
