@@ -1,5 +1,6 @@
 package io.kinetra.benchmarks;
 
+import io.kinetra.benchmarks.worker.WorkerSettings.SystemName;
 import java.io.IOException;
 
 /** The selectable cases, in the order in which they run on a shared cluster. */
@@ -15,14 +16,20 @@ enum BenchmarkCase {
   FAILOVER(Setup.FAULTED, FaultCases::measureFailover),
   IDLE(Setup.LARGE, ThroughputCases::measureIdleNode),
   SPARSE(Setup.LARGE, ThroughputCases::measureSparseTraffic),
-  OPERATIONS(Setup.KINETRA_ONLY, OperationCases::measureOperations);
+  OPERATIONS(Setup.KINETRA_ONLY, OperationCases::measureOperations),
+  ROOFLINE(Setup.NO_CLUSTER, SocketCases::measureDatagramCosts);
 
   /** The cases of one setup share a cluster. */
   enum Setup {
     REPEATED,
     FAULTED,
     LARGE,
-    KINETRA_ONLY
+    KINETRA_ONLY,
+    NO_CLUSTER;
+
+    boolean isApplicable(SystemName system) {
+      return system == SystemName.KINETRA || (this != KINETRA_ONLY && this != NO_CLUSTER);
+    }
   }
 
   interface Procedure {

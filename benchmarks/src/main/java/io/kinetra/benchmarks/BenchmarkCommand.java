@@ -84,9 +84,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
       int runCount = setup == Setup.REPEATED ? repeatCount : faultRepeatCount;
       for (int run = 0; run < runCount && !selected.isEmpty(); run++) {
         for (SystemName system : systems) {
-          isSuccess &=
-              (setup == Setup.KINETRA_ONLY && system != SystemName.KINETRA)
-                  || tryRunTrial(system, setup, selected);
+          isSuccess &= !setup.isApplicable(system) || tryRunTrial(system, setup, selected);
         }
       }
     }
@@ -118,8 +116,11 @@ public final class BenchmarkCommand implements Callable<Integer> {
     try (BenchmarkCluster cluster = new BenchmarkCluster(system, logDirectory)) {
       Trial trial = new Trial(cluster, table);
       boolean isLarge = setup == Setup.LARGE;
-      cluster.start(isLarge ? largeNodeCount : 3, firstCore, isLarge ? largeCoreCount : coreCount);
-      cluster.awaitAllShards();
+      if (setup != Setup.NO_CLUSTER) {
+        cluster.start(
+            isLarge ? largeNodeCount : 3, firstCore, isLarge ? largeCoreCount : coreCount);
+        cluster.awaitAllShards();
+      }
       if (setup == Setup.REPEATED || setup == Setup.FAULTED) {
         trial.warmUp();
       }
