@@ -48,8 +48,8 @@ final class DatagramAssembler {
     }
     outgoing.updateWindowLimited(link);
     long ackDeadlineNanos = Math.min(link.ackDeadlineNanos, link.gapReportDeadlineNanos);
-    table.timers.setDeadline(
-        link.slot, Math.min(ackDeadlineNanos, outgoing.getProbeDeadlineNanos(link)));
+    table.setDeadline(
+        nowNanos, link, Math.min(ackDeadlineNanos, outgoing.getProbeDeadlineNanos(link)));
   }
 
   private boolean hasSendableSegment(Link link) {

@@ -15,6 +15,8 @@ final class Link {
 
   boolean isDropped;
   boolean isFlushScheduled;
+  boolean hasNearTimer;
+  long farTimerNanos = NEVER;
 
   // The outgoing stream.
   @Nullable SendQueue queue;

@@ -147,7 +147,7 @@ public final class LinkLayer implements Loop {
 
   /** Returns whether sent data has had no ack for {@code link.stall_timeout} and three probes. */
   public boolean isStalled(int slot) {
-    Link link = table.findLink(slot);
+    Link link = table.counters.stalledLinkCount == 0 ? null : table.findLink(slot);
     return link != null && link.isStalled;
   }
 
@@ -165,11 +165,7 @@ public final class LinkLayer implements Loop {
       return;
     }
     loopback.deliverMessages(table.getState(), table.counters);
-    while (table.timers.getFirstDeadlineNanos() <= nowNanos) {
-      int slot = table.timers.getFirstSlot();
-      table.timers.setDeadline(slot, Link.NEVER);
-      table.scheduleFlush(table.getOrCreateLink(slot));
-    }
+    table.scheduleDueFlushes(nowNanos);
     while (table.hasScheduledFlush()) {
       Link link = table.removeScheduledLink();
       if (!link.isDropped) {
@@ -185,7 +181,7 @@ public final class LinkLayer implements Loop {
       return Link.NEVER;
     }
     boolean hasWork = table.hasScheduledFlush() || loopback.getQueuedBytes() > 0;
-    return hasWork ? lastInputNanos : table.timers.getFirstDeadlineNanos();
+    return hasWork ? lastInputNanos : table.getFirstDeadlineNanos();
   }
 
   public LinkStatus getStatus() {

@@ -7,12 +7,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The links of one node by slot, the cluster state that they belong to, and their pending work. */
 final class LinkTable {
+  /** Separates retransmission timers and prompt acks from lazy acks and backed-off probes. */
+  private static final long NEAR_HORIZON_NANOS = 64_000_000;
+
   final LinkCounters counters = new LinkCounters();
-  final LinkTimers timers = new LinkTimers();
+
   final BufferPool pool = new BufferPool();
 
   /** The round-trip time over all links, which a new link starts from. */
   final PathEstimator averagePath = new PathEstimator();
+
+  private final LinkTimers nearTimers = new LinkTimers();
+
+  /** Nearly every datagram postpones a far deadline, so these fire early instead of being moved. */
+  private final LinkTimers farTimers = new LinkTimers();
 
   private final ArrayDeque<Link> flushQueue = new ArrayDeque<>();
   private @Nullable Link[] links = new Link[0];
@@ -27,7 +35,8 @@ final class LinkTable {
     int slotCount = newState.view().getSlotCount();
     if (links.length < slotCount) {
       links = Arrays.copyOf(links, slotCount);
-      timers.ensureSlotCount(slotCount);
+      nearTimers.ensureSlotCount(slotCount);
+      farTimers.ensureSlotCount(slotCount);
     }
   }
 
@@ -53,8 +62,39 @@ final class LinkTable {
   void removeLink(Link link) {
     link.isDropped = true;
     links[link.slot] = null;
-    timers.setDeadline(link.slot, Link.NEVER);
+    setDeadline(0, link, Link.NEVER);
     counters.linkCount--;
+  }
+
+  /** Ensures that {@code link} is flushed at {@code deadlineNanos}, and possibly earlier. */
+  void setDeadline(long nowNanos, Link link, long deadlineNanos) {
+    boolean isNear = deadlineNanos - nowNanos <= NEAR_HORIZON_NANOS;
+    if (isNear || link.hasNearTimer) {
+      link.hasNearTimer = isNear;
+      nearTimers.setDeadline(link.slot, isNear ? deadlineNanos : Link.NEVER);
+    }
+    boolean isCancellation = deadlineNanos == Link.NEVER && link.farTimerNanos != Link.NEVER;
+    if (isCancellation || (!isNear && deadlineNanos < link.farTimerNanos)) {
+      link.farTimerNanos = deadlineNanos;
+      farTimers.setDeadline(link.slot, deadlineNanos);
+    }
+  }
+
+  long getFirstDeadlineNanos() {
+    return Math.min(nearTimers.getFirstDeadlineNanos(), farTimers.getFirstDeadlineNanos());
+  }
+
+  void scheduleDueFlushes(long nowNanos) {
+    while (nearTimers.getFirstDeadlineNanos() <= nowNanos) {
+      Link link = getOrCreateLink(nearTimers.removeFirstSlot());
+      link.hasNearTimer = false;
+      scheduleFlush(link);
+    }
+    while (farTimers.getFirstDeadlineNanos() <= nowNanos) {
+      Link link = getOrCreateLink(farTimers.removeFirstSlot());
+      link.farTimerNanos = Link.NEVER;
+      scheduleFlush(link);
+    }
   }
 
   /** Makes the next poll send what is due on {@code link} and recompute its deadline. */

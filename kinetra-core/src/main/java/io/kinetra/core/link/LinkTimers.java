@@ -25,8 +25,10 @@ final class LinkTimers {
     return size == 0 ? Link.NEVER : deadlines[1];
   }
 
-  int getFirstSlot() {
-    return slots[1];
+  int removeFirstSlot() {
+    int slot = slots[1];
+    setDeadline(slot, Link.NEVER);
+    return slot;
   }
 
   /** Replaces the deadline of {@code slot}; {@link Link#NEVER} cancels it. */
