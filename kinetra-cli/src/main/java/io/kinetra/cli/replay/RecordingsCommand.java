@@ -48,7 +48,7 @@ public final class RecordingsCommand {
         required = true,
         paramLabel = "DIR",
         description = "Receives one directory for each node.")
-    Path outputDirectory;
+    Path outputDirectory = Path.of("");
 
     @Override
     public Integer call() throws IOException {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -45,8 +46,10 @@ public final class DemoCommand implements Callable<Integer> {
         .failures()
         .forEach(failure -> spec.commandLine().getErr().println("kinetra: " + failure));
     out.printf(
+        Locale.ROOT,
         "%nStep through what happened:%n  ./kinetra trace explain %s --actor bravo%n  ./kinetra trace view %s%n",
-        directory, directory);
+        directory,
+        directory);
     return report.violationCount() > 0
         ? ExitStatus.VIOLATION
         : result.failures().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;

@@ -101,8 +101,10 @@ public record InferredScenario(Scenario scenario, long originNanos) {
             .collect(Collectors.joining());
     return String.format(
             Locale.ROOT,
-            "# Inferred from recordings; time 0 is %.3f s of their replay. The faults are measured.\n"
-                + "# The request rates are placeholders, because recordings hold no actor traffic.\n",
+            """
+            # Inferred from recordings; time 0 is %.3f s of their replay. The faults are measured.
+            # The request rates are placeholders, because recordings hold no actor traffic.
+            """,
             originNanos / 1e9)
         + ScenarioWriter.write(scenario)
         + nodes;
