@@ -22,6 +22,7 @@
     <module>kinetra-store</module>
     <module>examples/match-backend</module>
     <module>kinetra-harness</module>
+    <module>kinetra-demo</module>
     <module>kinetra-replay</module>
     <module>kinetra-viewer</module>
     <module>kinetra-cli</module>
@@ -48,6 +49,7 @@
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-harness</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-demo</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-viewer</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-replay</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>com.esotericsoftware</groupId><artifactId>kryo</artifactId><version>5.7.1</version></dependency>

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>kinetra-harness</artifactId>
-  <description>Runs scenarios and the demo on real node processes.</description>
+  <description>Runs scenarios on real node processes.</description>
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>

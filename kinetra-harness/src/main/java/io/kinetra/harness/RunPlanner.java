@@ -116,6 +116,8 @@ final class RunPlanner {
     }
     resetDirectory(files.dataRoot().resolve(RunFiles.RECORDINGS));
     resetDirectory(files.dataRoot().resolve(RunFiles.NODES));
+    PrivateFiles.createDirectories(
+        files.dataRoot().resolve(RunFiles.NODES).resolve(RunFiles.SHARED));
     Files.deleteIfExists(files.getBandwidthFile());
   }
 
@@ -141,7 +143,7 @@ final class RunPlanner {
                 entry
                     .getFileName()
                     .toString()
-                    .matches("node-\\d{4,}(\\.log|\\.stale)?|(host|earlier)-\\d+"))) {
+                    .matches("node-\\d{4,}(\\.log|\\.stale)?|shared|(host|earlier)-\\d+"))) {
           throw new BadInputException(
               directory + " holds files that no run wrote; choose another directory");
         }

@@ -1,8 +1,8 @@
 package io.kinetra.cli.sockets;
 
 import io.kinetra.cli.ExitStatus;
+import io.kinetra.demo.Demo;
 import io.kinetra.harness.SocketRun;
-import io.kinetra.harness.demo.Demo;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.report.Report;
 import java.io.IOException;

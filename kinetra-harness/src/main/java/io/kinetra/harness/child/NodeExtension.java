@@ -14,5 +14,5 @@ public interface NodeExtension {
    * @return a task that runs on the data loop when the load is scheduled
    */
   Consumer<ActorSystem> install(
-      NodeBuilder builder, int node, NodeAddresses addresses, Consumer<String> notes);
+      NodeBuilder builder, NodePlan plan, NodeAddresses addresses, Consumer<String> notes);
 }

@@ -82,7 +82,7 @@ public final class NodeMain {
                 .asSubclass(NodeExtension.class)
                 .getConstructor()
                 .newInstance()
-                .install(builder, plan.node(), addresses, reporter::printNote);
+                .install(builder, plan, addresses, reporter::printNote);
   }
 
   public static void main(String[] arguments) {

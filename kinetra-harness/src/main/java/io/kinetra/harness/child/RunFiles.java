@@ -23,6 +23,9 @@ public record RunFiles(Path outputDirectory, Path dataRoot, Path keyFile) {
    */
   public static final String HOSTS = "hosts";
 
+  /** The name of the directory, among the data directories, that the nodes of a host share. */
+  public static final String SHARED = "shared";
+
   public static final String MANIFEST = "manifest.json";
   public static final String TRACE = "trace";
 

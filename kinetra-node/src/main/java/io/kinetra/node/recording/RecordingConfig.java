@@ -14,7 +14,7 @@ public final class RecordingConfig {
   public static final ConfigKey<Long> MAX_SIZE =
       ConfigKey.ofSize(
           "recording.max_size",
-          "512MiB",
+          "1GiB",
           "64KiB",
           "1024GiB",
           "The disk space of each loop's ring; the oldest segments are deleted first.");

@@ -1,11 +1,13 @@
 package io.kinetra.node.recording;
 
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.transport.Channel;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.zip.CRC32C;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
 /**
@@ -32,7 +34,9 @@ public final class SegmentWriter implements Closeable {
               {
                 // The data loop's inputs arrive at tens of MB/s, which only the fastest level
                 // sustains.
-                def.setLevel(1);
+                if (header.channel() == Channel.DATA && header.hasInputs()) {
+                  def.setLevel(Deflater.BEST_SPEED);
+                }
               }
             });
     output.writeInt(MAGIC);

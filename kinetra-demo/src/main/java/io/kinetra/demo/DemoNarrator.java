@@ -1,4 +1,4 @@
-package io.kinetra.harness.demo;
+package io.kinetra.demo;
 
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.harness.RunListener;
@@ -29,6 +29,7 @@ final class DemoNarrator implements RunListener {
     int host = NodeAddresses.NO_NODE;
     long fencingToken;
     long tick;
+    long savedTick;
     long lastAnswerNanos;
     boolean isAnswering;
   }
@@ -39,10 +40,21 @@ final class DemoNarrator implements RunListener {
   private final List<MatchState> matches =
       Stream.generate(MatchState::new).limit(Demo.MATCH_NAMES.size()).toList();
   private boolean hasFaultStarted;
+  private final List<String> failures = new ArrayList<>();
   private long lastRateNanos;
 
   DemoNarrator(DemoScreen screen) {
     this.screen = screen;
+  }
+
+  /** Returns what the players saw go wrong, once the run has ended. */
+  List<String> findFailures() {
+    Stream<String> silent =
+        IntStream.range(0, matches.size())
+            .filter(index -> !matches.get(index).isAnswering)
+            .mapToObj(
+                index -> "match " + Demo.MATCH_NAMES.get(index) + " did not answer at the end");
+    return Stream.concat(failures.stream(), silent).toList();
   }
 
   @Override
@@ -77,7 +89,8 @@ final class DemoNarrator implements RunListener {
               fields[1],
               Integer.parseInt(fields[2]),
               Long.parseLong(fields[3]),
-              Long.parseLong(fields[4]));
+              Long.parseLong(fields[4]),
+              Long.parseLong(fields[5]));
       case UNANSWERED -> handleSilence(scenarioNanos, fields[1]);
       case MEMBER ->
           handleMember(scenarioNanos, Integer.parseInt(fields[1]), MemberStatus.valueOf(fields[2]));
@@ -88,12 +101,7 @@ final class DemoNarrator implements RunListener {
           screen.printEvent(
               scenarioNanos,
               Tone.WARNING,
-              "node "
-                  + node
-                  + " has no lease, so it suspends match "
-                  + fields[1]
-                  + " at tick "
-                  + fields[2]);
+              "node " + node + " has no lease, so it suspends match " + fields[1]);
       case LOST ->
           screen.printEvent(
               scenarioNanos,
@@ -102,13 +110,12 @@ final class DemoNarrator implements RunListener {
                   + fields[1]
                   + " on node "
                   + node
-                  + " is told that it lost, and stops at tick "
-                  + fields[2]);
+                  + " is told that it lost, and stops");
     }
   }
 
   private void handleAnswer(
-      long scenarioNanos, String name, int host, long fencingToken, long tick) {
+      long scenarioNanos, String name, int host, long fencingToken, long tick, long savedTick) {
     MatchState match = matches.get(Demo.MATCH_NAMES.indexOf(name));
     if (match.host != NodeAddresses.NO_NODE
         && (fencingToken != match.fencingToken || host != match.host)) {
@@ -117,14 +124,20 @@ final class DemoNarrator implements RunListener {
           Tone.SUCCESS,
           String.format(
               Locale.ROOT,
-              "match %s starts anew on node %d, %.1f s after its last answer",
+              "match %s goes on from saved tick %d on node %d, after %.1f s",
               name,
+              savedTick,
               host,
               (scenarioNanos - match.lastAnswerNanos) / 1e9));
     }
     match.host = host;
     match.fencingToken = fencingToken;
+    if (savedTick < match.savedTick) {
+      failures.add(
+          "match " + name + " went back from saved tick " + match.savedTick + " to " + savedTick);
+    }
     match.tick = tick;
+    match.savedTick = savedTick;
     match.lastAnswerNanos = scenarioNanos;
     match.isAnswering = true;
   }
@@ -137,7 +150,11 @@ final class DemoNarrator implements RunListener {
       screen.printEvent(
           scenarioNanos,
           Tone.WARNING,
-          "match " + name + " is unavailable; its callers are told so");
+          "match "
+              + name
+              + " is unavailable; tick "
+              + match.savedTick
+              + " is the last confirmed as saved");
     }
   }
 
@@ -165,7 +182,7 @@ final class DemoNarrator implements RunListener {
           "view "
               + viewNumber
               + (generation == 0
-                  ? " evicts node " + node + "; its names are free when its lease has expired"
+                  ? " evicts node " + node + "; its names are free once its lease expires"
                   : " admits node " + node + " as a new generation"));
     }
   }

@@ -1,4 +1,4 @@
-package io.kinetra.harness.demo;
+package io.kinetra.demo;
 
 import io.kinetra.harness.SocketRun;
 import io.kinetra.harness.SocketSettings;
@@ -8,10 +8,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Runs the demo's scenario on this machine and shows it as it happens. */
 public final class Demo {
-  /** The featured matches; each starts on the node with its index. */
+  /** The matches; each starts on the node with its index. */
   static final List<String> MATCH_NAMES = List.of("alpha", "bravo", "charlie", "delta", "echo");
 
   static final Scenario SCENARIO =
@@ -42,6 +43,11 @@ public final class Demo {
     screen.printIntroduction();
     SocketSettings settings =
         SocketSettings.forLocalRun(outputDirectory, JVM_OPTIONS, DemoExtension.class);
-    return new SocketRun(SCENARIO, settings, new DemoNarrator(screen)).execute();
+    DemoNarrator narrator = new DemoNarrator(screen);
+    SocketRun.Result result = new SocketRun(SCENARIO, settings, narrator).execute();
+    return new SocketRun.Result(
+        result.directories(),
+        result.hostCount(),
+        Stream.concat(result.failures().stream(), narrator.findFailures().stream()).toList());
   }
 }

@@ -1,2 +1,2 @@
 /** The demo: a small local cluster whose matches are followed live through a crash and a freeze. */
-package io.kinetra.harness.demo;
+package io.kinetra.demo;

@@ -1,4 +1,4 @@
-package io.kinetra.harness.demo;
+package io.kinetra.demo;
 
 import io.kinetra.verify.scenario.WorkloadSpec;
 import java.io.PrintWriter;
@@ -43,7 +43,8 @@ final class DemoScreen {
     out.printf(
         Locale.ROOT,
         "%d real processes host %,d sessions and take %,.0f requests a second over%n"
-            + "encrypted UDP. Node 0 follows %d matches while one node is killed and one frozen.%n%n",
+            + "encrypted UDP. Bots play %d matches of 8 at 30 Hz, each saved once a second,%n"
+            + "while one node is killed and another is frozen.%n%n",
         nodeCount,
         workload.actorCount(),
         workload.requestRate() * nodeCount,

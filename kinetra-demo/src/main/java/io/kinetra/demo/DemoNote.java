@@ -1,21 +1,21 @@
-package io.kinetra.harness.demo;
+package io.kinetra.demo;
 
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The lines that the demo's nodes send to its display: the type, then fields without spaces. */
 enum DemoNote {
-  /** A match answered: name, host, fencing token, tick. */
+  /** A match answered: name, host, fencing token, tick, saved tick. */
   ANSWERED,
   /** A request to a match was refused or timed out: name. */
   UNANSWERED,
-  /** The spectator's opinion of a node changed: node, status. */
+  /** Node 0's opinion of a node changed: node, status. */
   MEMBER,
-  /** The spectator installed a view: number, node, and the node's new generation or 0. */
+  /** Node 0 installed a view: number, node, and the node's new generation or 0. */
   VIEW,
-  /** A match was suspended: name, tick. */
+  /** A match was suspended: name. */
   SUSPENDED,
-  /** A match was told that it lost its name: name, tick. */
+  /** A match was told that it lost its name: name. */
   LOST;
 
   String format(Object... fields) {

@@ -1,4 +1,4 @@
-package io.kinetra.harness.demo;
+package io.kinetra.demo;
 
 /** The meaning of a line of the demo, shown as an ANSI colour and as a mark for plain text. */
 enum Tone {

@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.kinetra</groupId>
+    <artifactId>kinetra-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>kinetra-demo</artifactId>
+  <description>Plays the example game on a local cluster while nodes fail.</description>
+
+  <dependencies>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-harness</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>match-backend</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,64 @@
+package io.kinetra.demo;
+
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Outcome;
+import io.kinetra.example.match.Arena;
+import io.kinetra.example.match.Command;
+import io.kinetra.example.match.Frame;
+import io.kinetra.example.match.Match;
+import io.kinetra.example.match.Player;
+import io.kinetra.verify.trace.NodeAddresses;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The eight players of one match, who chase the coin. The first reports what it sees. */
+final class Bots {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final ActorRef<Command, Frame> match;
+  private final NodeAddresses addresses;
+  private final Consumer<String> notes;
+  private @Nullable Arena arena;
+
+  Bots(String matchName, NodeAddresses addresses, Consumer<String> notes) {
+    this.match = Match.KIND.getRef(matchName);
+    this.addresses = addresses;
+    this.notes = notes;
+  }
+
+  /** Sends one command for each player. */
+  void steer(ActorSystem system) {
+    for (int index = 0; index < Arena.MAX_PLAYER_COUNT; index++) {
+      system.ask(match, chooseDirection(index), TIMEOUT, index == 0 ? this::report : outcome -> {});
+    }
+  }
+
+  private Command chooseDirection(int index) {
+    String name = "bot-" + index;
+    if (arena == null || index >= arena.players().size()) {
+      return new Command.Steer(name, 0, 0);
+    }
+    Player player = arena.players().get(index);
+    return new Command.Steer(
+        name,
+        Integer.signum(arena.coinX() - player.x()),
+        Integer.signum(arena.coinY() - player.y()));
+  }
+
+  private void report(Outcome<Frame> outcome) {
+    if (outcome instanceof Outcome.Ok<Frame> ok) {
+      arena = ok.value().arena();
+      notes.accept(
+          DemoNote.ANSWERED.format(
+              match.getName(),
+              addresses.findIndex(ok.host()),
+              ok.fencingToken(),
+              arena.tick(),
+              ok.value().savedTick()));
+    } else {
+      notes.accept(DemoNote.UNANSWERED.format(match.getName()));
+    }
+  }
+}
