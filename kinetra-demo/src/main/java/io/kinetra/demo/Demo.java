@@ -19,12 +19,12 @@ public final class Demo {
       ScenarioReader.readText(
           """
       name: demo
-      duration: 38s
+      duration: 31s
       cluster: {nodes: 5, machines: 5}
       workload: {actors: 10000, lifetime: 5m, rate: 2000, lookup_rate: 20, zipf: 0.8, payload: 100B}
       faults:
-        - {at: 4s, type: crash, nodes: [3], restart_after: 13s}
-        - {at: 19s, type: pause, nodes: [1], length: 14s}
+        - {at: 3s, type: crash, nodes: [3], restart_after: 10s}
+        - {at: 15s, type: pause, nodes: [1], length: 12s}
       """);
 
   /** Five optimizing compilers would take most of two cores for much of the demo. */

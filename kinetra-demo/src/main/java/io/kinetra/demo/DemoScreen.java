@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
  * is printed among them at intervals.
  */
 final class DemoScreen {
-  private static final long PLAIN_TABLE_INTERVAL_NANOS = 8_500_000_000L;
-  private static final long FIRST_PLAIN_TABLE_NANOS = 3_000_000_000L;
+  private static final long PLAIN_TABLE_INTERVAL_NANOS = 9_300_000_000L;
+  private static final long FIRST_PLAIN_TABLE_NANOS = 2_500_000_000L;
   private static final int BAR_LENGTH = 6;
   private static final int MAX_TABLE_WIDTH = 79;
 
