@@ -30,7 +30,7 @@ final class BatchedStreams {
     this.pool = pool;
     this.consumer = consumer;
     for (int i = 0; i <= partitionCount; i++) {
-      writers.add(new TraceWriter());
+      writers.add(new PaddedWriters.Trace());
     }
   }
 
@@ -58,7 +58,7 @@ final class BatchedStreams {
     List<TraceWriter.Chunk> spare = spareBatches.poll();
     List<TraceWriter.Chunk> chunks = new ArrayList<>(writers.size());
     for (int i = 0; i < writers.size(); i++) {
-      chunks.add(writers.get(i).takeChunk(spare == null ? new WireWriter() : spare.get(i).bytes()));
+      chunks.add(writers.get(i).takeChunk(spare == null ? new PaddedWriters.Wire() : spare.get(i).bytes()));
     }
     pool.submit(
         () -> {

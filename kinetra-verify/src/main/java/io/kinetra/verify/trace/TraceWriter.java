@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Record layout: type (uint8), the length of the rest (uint24), the time since the previous
  * record and the node index plus 1 (varints), then the body that {@link TraceEvent} decodes.
  */
-public final class TraceWriter {
+public class TraceWriter {
   /** Receives the stream's bytes as soon as they change. */
   interface CommitListener {
     /** Reports that the buffer changed from {@code offset} to its end. */
