@@ -13,14 +13,50 @@ public final class ActorKey {
   public static final int MAX_NAME_LENGTH = 255;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  private final int kindId;
-  private final byte[] name;
-  private final long hash;
+  /** The leading bytes of a name are fields, which saves a cache miss on each use of a key. */
+  private static final int INLINE_LENGTH = 3 * Long.BYTES;
 
-  private ActorKey(int kindId, byte[] name) {
+  private static final byte[] NO_SUFFIX = {};
+
+  private final int kindId;
+  private final int length;
+  private final long hash;
+  private final long word0;
+  private final long word1;
+  private final long word2;
+  private final byte[] suffix;
+
+  private ActorKey(int kindId, byte[] buffer, int offset, int length) {
     this.kindId = kindId;
-    this.name = name;
-    this.hash = HASHER.hashBytesToLong(name) + kindId * 0x9E3779B97F4A7C15L;
+    this.length = length;
+    hash = HASHER.hashBytesToLong(buffer, offset, length) + kindId * 0x9E3779B97F4A7C15L;
+    int end = offset + length;
+    word0 = readWord(buffer, offset, end);
+    word1 = readWord(buffer, offset + Long.BYTES, end);
+    word2 = readWord(buffer, offset + 2 * Long.BYTES, end);
+    suffix =
+        length <= INLINE_LENGTH
+            ? NO_SUFFIX
+            : Arrays.copyOfRange(buffer, offset + INLINE_LENGTH, end);
+  }
+
+  /** Reads up to eight little-endian bytes before {@code end}, and fills the rest with zeros. */
+  private static long readWord(byte[] buffer, int offset, int end) {
+    if (end - offset >= Long.BYTES) {
+      return (long) WireWriter.LONG.get(buffer, offset);
+    }
+    if (end <= offset) {
+      return 0;
+    }
+    if (end >= Long.BYTES) {
+      return (long) WireWriter.LONG.get(buffer, end - Long.BYTES)
+          >>> Byte.SIZE * (Long.BYTES - (end - offset));
+    }
+    long word = 0;
+    for (int i = end - 1; i >= offset; i--) {
+      word = word << Byte.SIZE | (buffer[i] & 0xFF);
+    }
+    return word;
   }
 
   /** Creates a key; the name must be 1 to {@link #MAX_NAME_LENGTH} bytes of well-formed UTF-8. */
@@ -39,7 +75,7 @@ public final class ActorKey {
         break;
       }
     }
-    return new ActorKey(computeKindId(kindName), name);
+    return new ActorKey(computeKindId(kindName), name, 0, name.length);
   }
 
   /** Returns the wire id of a kind; {@code String.hashCode} is fixed by its specification. */
@@ -49,11 +85,20 @@ public final class ActorKey {
 
   public static ActorKey read(WireReader reader) {
     int kindId = reader.readInt();
-    return new ActorKey(kindId, reader.readRawBytes(reader.readUnsignedByte()));
+    int length = reader.readUnsignedByte();
+    return new ActorKey(kindId, reader.getBuffer(), reader.skip(length), length);
   }
 
   public void write(WireWriter writer) {
-    writer.writeInt(kindId).writeByte(name.length).writeRawBytes(name, 0, name.length);
+    writeName(writer.writeInt(kindId).writeByte(length));
+  }
+
+  private WireWriter writeName(WireWriter writer) {
+    int end = writer.getLength() + length;
+    writer.writeLong(word0).writeLong(word1).writeLong(word2);
+    return length <= INLINE_LENGTH
+        ? writer.truncate(end)
+        : writer.writeRawBytes(suffix, 0, suffix.length);
   }
 
   public int getKindId() {
@@ -61,7 +106,11 @@ public final class ActorKey {
   }
 
   public String getName() {
-    return new String(name, StandardCharsets.UTF_8);
+    return new String(
+        writeName(new WireWriter(Math.max(length, INLINE_LENGTH))).getBuffer(),
+        0,
+        length,
+        StandardCharsets.UTF_8);
   }
 
   /** Returns a 64-bit hash of kind and name that is the same on every node. */
@@ -74,7 +123,11 @@ public final class ActorKey {
     return other instanceof ActorKey key
         && hash == key.hash
         && kindId == key.kindId
-        && Arrays.equals(name, key.name);
+        && length == key.length
+        && word0 == key.word0
+        && word1 == key.word1
+        && word2 == key.word2
+        && Arrays.equals(suffix, key.suffix);
   }
 
   @Override
