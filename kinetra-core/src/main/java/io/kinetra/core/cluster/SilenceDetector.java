@@ -159,7 +159,6 @@ final class SilenceDetector {
     }
     view = newView;
     quietSlots.removeIf(slot -> consecutiveRoundCounts[slot] == 0);
-    minAnsweringRoundCount = 0;
     askedHelperSlots.clear();
     isEvictionDue = false;
   }

@@ -98,6 +98,20 @@ class EvictionTest {
                 process.getState().isMember() && process.getState().evictionViewNumber() == 0);
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void evictsNoPausedNodeWhenAViewFollowsTheLeadersCut(long seed) {
+    ControlCluster cluster = ControlCluster.startFormed(seed, 6);
+    cluster.runFor(SECOND + cluster.random.nextLong(SECOND));
+    NetworkRule split = cluster.split(index -> index == 0);
+    cluster.start(4, new byte[0]);
+    cluster.runFor(1_700 * MILLISECOND);
+    cluster.get(5).pause(2 * SECOND);
+    cluster.rules.remove(split);
+    cluster.runFor(10 * SECOND);
+    assertThat(cluster.get(5).getState().evictionViewNumber()).isZero();
+  }
+
   @ParameterizedTest(name = "index={0}")
   @ValueSource(ints = {0, 5})
   void removesADeafNodeOnce(int index) {
