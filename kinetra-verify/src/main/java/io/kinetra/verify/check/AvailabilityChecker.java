@@ -137,7 +137,7 @@ final class AvailabilityChecker {
   }
 
   private void noteUnanswered(long faultNanos, long timeNanos) {
-    if (faultNanos != Limits.NEVER) {
+    if (faultNanos != Limits.NEVER && context.getMeasurement().hasStarted(faultNanos)) {
       failoverNanos = Math.max(failoverNanos, timeNanos - faultNanos);
     }
   }
@@ -154,14 +154,12 @@ final class AvailabilityChecker {
       if (owner.process.getEndNanos() <= timeNanos) {
         return owner.process.getEndNanos();
       }
-      if (!truth.getSituation(timeNanos).healthy().get(owner.getHost())) {
+      if (owner.process.isObserved(timeNanos)
+          && !truth.getSituation(timeNanos).healthy().get(owner.getHost())) {
         return truth.findLastDisturbance(truth.findUnhealthyStart(owner.getHost(), timeNanos));
       }
     }
-    long disturbanceNanos = truth.findLastDisturbance(timeNanos);
-    return context.getMeasurement().hasStarted(disturbanceNanos) && !truth.isSettled(timeNanos)
-        ? disturbanceNanos
-        : Limits.NEVER;
+    return truth.isSettled(timeNanos) ? Limits.NEVER : truth.findLastDisturbance(timeNanos);
   }
 
   private boolean isRecovered(Activation owner, long timeNanos) {

@@ -192,7 +192,8 @@ public final class NodeExplainer {
                       .noneMatch(
                           step ->
                               step.kind() == Step.Kind.PROBE
-                                  && step.timeNanos() == found.timeNanos()))
+                                  && Math.abs(step.timeNanos() - found.timeNanos())
+                                      < EVIDENCE_NANOS))
           .ifPresent(steps::add);
     }
   }

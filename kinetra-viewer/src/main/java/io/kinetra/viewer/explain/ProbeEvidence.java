@@ -17,6 +17,7 @@ import java.util.Optional;
 final class ProbeEvidence {
   private final List<String> sentTypes = new ArrayList<>();
   private final List<String> fates = new ArrayList<>();
+  private final List<String> reverseFates = new ArrayList<>();
   private long firstSentNanos;
   private int sentCount;
 
@@ -58,12 +59,12 @@ final class ProbeEvidence {
   private void add(TraceEvent event, Records.Datagram datagram, boolean isOutbound) {
     Enum<?> reason = datagram.getReason();
     if (reason != null) {
-      fates.add(
-          (isOutbound ? "" : "answer ")
-              + Records.formatConstant(datagram.event())
-              + " ("
-              + Records.formatConstant(reason)
-              + ")");
+      (isOutbound ? fates : reverseFates)
+          .add(
+              Records.formatConstant(datagram.event())
+                  + " ("
+                  + Records.formatConstant(reason)
+                  + ")");
     } else if (isOutbound && datagram.event() == DatagramEvent.SENT) {
       firstSentNanos = sentCount++ == 0 ? event.getTimeNanos() : firstSentNanos;
       EventText.listMessageTypes(EventFields.describe(event)).stream()
@@ -73,6 +74,7 @@ final class ProbeEvidence {
   }
 
   private Step toStep(int accuser, int accused) {
+    boolean isInferred = fates.isEmpty() && reverseFates.isEmpty();
     String text =
         "node "
             + accuser
@@ -82,9 +84,10 @@ final class ProbeEvidence {
             + accused
             + (sentTypes.isEmpty() ? "" : " (" + EventText.tally(sentTypes) + ")")
             + " and gets no answer: "
-            + (fates.isEmpty()
+            + (isInferred
                 ? "lost on the way or not processed in time"
-                : EventText.tally(fates));
-    return new Step(firstSentNanos, accuser, Step.Kind.PROBE, text, fates.isEmpty());
+                : fates.isEmpty() ? "none dropped" : EventText.tally(fates))
+            + (reverseFates.isEmpty() ? "" : "; the other way, " + EventText.tally(reverseFates));
+    return new Step(firstSentNanos, accuser, Step.Kind.PROBE, text, isInferred);
   }
 }

@@ -1,0 +1,144 @@
+package io.kinetra.cli.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.cli.KinetraCommand;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TraceCommandTest {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  @TempDir Path directory;
+
+  private record Result(int status, String out, String err) {}
+
+  @Test
+  void checkRepeatsTheReportOfTheRun() throws IOException {
+    JsonNode expected = MAPPER.readTree(run("a", 1).out());
+    Result check = execute("check", getOutput("a"), "--json");
+    assertThat(check.status()).isZero();
+    for (String key :
+        List.of(
+            "violations",
+            "trace_digest",
+            "duration_s",
+            "message_count",
+            "requests",
+            "latency_ms",
+            "detection_max_s",
+            "failover_max_s",
+            "convergence_max_s",
+            "false_death_count",
+            "overlap_count")) {
+      assertThat(MAPPER.readTree(check.out()).required(key)).as(key).isEqualTo(expected.get(key));
+    }
+  }
+
+  @Test
+  void exportsEachTypeWithItsFieldsInTimeOrder() throws IOException {
+    run("a", 1);
+    Map<String, Set<String>> fieldsByType = new TreeMap<>();
+    long previousNanos = 0;
+    for (String line : execute("trace", "export", getOutput("a")).out().lines().toList()) {
+      JsonNode event = MAPPER.readTree(line);
+      assertThat(event.required("time_ns").asLong()).isGreaterThanOrEqualTo(previousNanos);
+      previousNanos = event.get("time_ns").asLong();
+      event
+          .fieldNames()
+          .forEachRemaining(
+              fieldsByType.computeIfAbsent(event.get("type").asText(), unused -> new TreeSet<>())
+                  ::add);
+    }
+    assertThat(fieldsByType.get("process")).contains("node", "event");
+    assertThat(fieldsByType.get("fault")).contains("event", "index").doesNotContain("node");
+    assertThat(fieldsByType.get("member")).contains("member", "generation", "refutation", "status");
+    assertThat(fieldsByType.get("view"))
+        .contains("id", "number", "member_count", "added", "removed");
+    assertThat(fieldsByType.get("lease")).contains("view", "expiry_ns");
+    assertThat(fieldsByType.get("actor"))
+        .contains("name", "activation", "generation", "fencing_token", "event");
+    assertThat(fieldsByType.get("lookup"))
+        .contains("name", "start_ns", "result", "owner", "generation", "refutation", "activation");
+    assertThat(fieldsByType.get("handled"))
+        .contains("request_id", "activation", "sender", "sequence");
+    assertThat(fieldsByType.get("request"))
+        .contains("request_id", "name", "start_ns", "result", "activation", "counter");
+    assertThat(fieldsByType.get("datagram"))
+        .contains("event", "from", "to", "generation", "refutation", "size", "messages", "reason");
+    assertThat(execute("trace", "export", getOutput("a"), "--types", "fault,process").out().lines())
+        .hasSize(6);
+  }
+
+  @Test
+  void diffTellsSeedsApart() throws IOException {
+    run("a", 1);
+    run("b", 1);
+    run("c", 2);
+    assertThat(execute("trace", "diff", getOutput("a"), getOutput("b")).status()).isZero();
+    Result difference = execute("trace", "diff", getOutput("a"), getOutput("c"));
+    assertThat(difference.status()).isEqualTo(1);
+    assertThat(difference.out()).contains("< {\"time_ns\"", "> {\"time_ns\"");
+  }
+
+  @Test
+  void refusesBadInputWithOneMessage() throws IOException {
+    run("a", 1);
+    assertThat(execute("trace", "explain", getOutput("a"), "--node", "2").out())
+        .contains("node 2 crashes");
+    for (Result result :
+        List.of(
+            execute("check", getOutput("absent")),
+            execute("check", getOutput("a"), directory.toString()),
+            execute("trace", "export", getOutput("a"), "--types", "members"),
+            execute("trace", "explain", getOutput("a"), "--node", "3"),
+            execute("trace", "explain", getOutput("a"), "--actor", "nobody"),
+            execute("trace", "view", getOutput("a"), "--port", "70000"))) {
+      assertThat(result.status()).as(result.err()).isEqualTo(2);
+      assertThat(result.err().lines()).hasSize(1);
+    }
+  }
+
+  private Result run(String name, int seed) throws IOException {
+    Path scenario = directory.resolve("scenario.yaml");
+    Files.writeString(
+        scenario,
+        """
+        duration: 12s
+        cluster: {nodes: 3}
+        workload: {actors: 10, rate: 10, lookup_rate: 2}
+        faults: [{at: 1s, type: crash, nodes: [2]}]
+        """);
+    return execute(
+        "run",
+        scenario.toString(),
+        "--seed",
+        Integer.toString(seed),
+        "--output",
+        getOutput(name),
+        "--json");
+  }
+
+  private String getOutput(String name) {
+    return directory.resolve(name).toString();
+  }
+
+  private static Result execute(String... arguments) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int status = KinetraCommand.execute(new PrintWriter(out), new PrintWriter(err), arguments);
+    return new Result(status, out.toString(), err.toString());
+  }
+}

@@ -1,0 +1,95 @@
+import { TimeScale, attachSeeking, beginDrawing, createHatching, getColor } from "./canvas.js";
+import { attachTooltip, getElement } from "./dom.js";
+import { formatSeconds } from "./format.js";
+
+/** @import { Store } from "./store.js" */
+/** @import { Activation, ActorHistory } from "./types.js" */
+
+const LABEL_WIDTH = 84;
+const LANE_HEIGHT = 30;
+const AXIS_HEIGHT = 20;
+const MAX_LANE_COUNT = 6;
+
+/** Draws a name's activations, one to a lane, over the timeline's range. */
+export class ActorChart {
+  #canvas = getElement("actor-chart", HTMLCanvasElement);
+  #store;
+  /** @type {Activation[]} */
+  #lanes = [];
+
+  /** @param {Store} store */
+  constructor(store) {
+    this.#store = store;
+    attachSeeking(this.#canvas, (x) =>
+      store.seek(Math.min(store.position.to, this.#createScale().toNanos(x))),
+    );
+    attachTooltip(this.#canvas, (_, y) =>
+      describeActivation(this.#lanes[Math.floor(y / LANE_HEIGHT)]),
+    );
+  }
+
+  /** @param {ActorHistory} history */
+  draw(history) {
+    const { time } = this.#store.position;
+    const startedCount = history.activations.filter(
+      (activation) => activation.lifetime.startNanos <= time,
+    ).length;
+    const first = Math.max(
+      0,
+      Math.min(startedCount - MAX_LANE_COUNT / 2, history.activations.length - MAX_LANE_COUNT),
+    );
+    this.#lanes = history.activations.slice(first, first + MAX_LANE_COUNT);
+    const bottom = this.#lanes.length * LANE_HEIGHT + 4;
+    this.#canvas.style.height = `${bottom + AXIS_HEIGHT}px`;
+    const context = beginDrawing(this.#canvas);
+    const scale = this.#createScale();
+    scale.drawAxis(context, bottom);
+    this.#lanes.forEach((activation, lane) => {
+      const y = lane * LANE_HEIGHT + 7;
+      context.fillStyle = getColor("text");
+      context.fillText(`${first + lane + 1}. node ${activation.host}`, 0, y + 8);
+      context.fillStyle = createHatching(context);
+      scale.fillInterval(context, activation.lifetime, y, 15);
+      const overlaps = history.overlaps
+        .filter(
+          (overlap) => overlap.firstIndex === first + lane || overlap.secondIndex === first + lane,
+        )
+        .map((overlap) => overlap.interval);
+      for (const { color, intervals, offset, height } of [
+        { color: "alive", intervals: activation.running, offset: 0, height: 15 },
+        { color: "suspect", intervals: activation.suspended, offset: 0, height: 15 },
+        { color: "overlap", intervals: overlaps, offset: 0, height: 15 },
+        { color: "accent", intervals: activation.leases, offset: 17, height: 3 },
+      ]) {
+        context.fillStyle = getColor(color);
+        intervals.forEach((interval) => scale.fillInterval(context, interval, y + offset, height));
+      }
+      context.fillStyle = createHatching(context);
+      activation.gaps.forEach((gap) => scale.fillInterval(context, gap, y - 3, 26));
+      const endX = scale.toX(activation.lifetime.endNanos);
+      if (activation.ending !== "open" && endX > scale.left) {
+        context.fillStyle = getColor("muted");
+        context.fillText(activation.ending, endX + 6, y + 8);
+      }
+    });
+    scale.drawCursor(context, time, bottom);
+  }
+
+  #createScale() {
+    const { from, to } = this.#store.position;
+    return new TimeScale(
+      { startNanos: from, endNanos: to },
+      LABEL_WIDTH,
+      this.#canvas.clientWidth - 6,
+    );
+  }
+}
+
+/** @param {Activation | undefined} activation */
+function describeActivation(activation) {
+  if (!activation) {
+    return "";
+  }
+  const { host, fencingToken, lifetime, ending } = activation;
+  return `node ${host}, fencing token ${fencingToken}\n${formatSeconds(lifetime.startNanos)} s to ${formatSeconds(lifetime.endNanos)} s (${ending})`;
+}

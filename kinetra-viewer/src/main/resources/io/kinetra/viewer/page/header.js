@@ -1,0 +1,100 @@
+import { createElement, getElement, showNotice } from "./dom.js";
+import { SECOND, formatCount, formatSeconds } from "./format.js";
+
+/** @import { Store } from "./store.js" */
+/** @import { Problem, Run } from "./types.js" */
+
+const TRANSPORT_LABELS = new Map([
+  ["sim", "simulated"],
+  ["sockets", "real processes"],
+  ["replay", "replayed"],
+]);
+const CONTEXT_NANOS = 30 * SECOND;
+
+/**
+ * Shows the run's facts and verdict, and connects the jumps to its problems.
+ * @param {Store} store
+ */
+export function attachHeader(store) {
+  showFacts(store.run);
+  const { violations, first_overlaps: overlaps } = store.run.report;
+  const problems = [...violations, ...overlaps];
+  const button = getElement("first-problem", HTMLButtonElement);
+  const select = getElement("problems", HTMLSelectElement);
+  button.hidden = select.hidden = problems.length === 0;
+  button.textContent = violations.length > 0 ? "First violation" : "First overlap";
+  select.append(
+    createElement("option", "", "Jump to…"),
+    ...problems.map((problem) =>
+      createElement(
+        "option",
+        "",
+        `${problem.invariant ?? "overlap"} at ${formatSeconds(problem.time_ns)} s: ${problem.name ?? `node ${problem.node}`}`,
+      ),
+    ),
+  );
+  button.addEventListener("click", () => jumpToProblem(store, problems[0]));
+  select.addEventListener("change", () => {
+    jumpToProblem(store, problems[select.selectedIndex - 1]);
+    select.selectedIndex = 0;
+    select.blur();
+  });
+  const copyButton = getElement("copy-link", HTMLButtonElement);
+  copyButton.addEventListener("click", async () => {
+    await navigator.clipboard.writeText(store.formatLink());
+    copyButton.textContent = "Copied";
+    setTimeout(() => (copyButton.textContent = "Copy link"), 1000);
+  });
+}
+
+/** @param {Run} run */
+function showFacts(run) {
+  const { report } = run;
+  document.title = `${report.name} · Kinetra trace`;
+  getElement("run-name", HTMLElement).textContent = report.name;
+  getElement("run-facts", HTMLElement).textContent = [
+    TRANSPORT_LABELS.get(run.transport),
+    formatCount(run.nodeCount, "node"),
+    run.isExclusive ? "exclusive" : "available",
+    `seed ${report.seed}`,
+    ...(run.clockErrorNanos > 0
+      ? [`times inferred to ±${formatSeconds(run.clockErrorNanos, 4)} s`]
+      : []),
+  ].join(" · ");
+  getElement("figures", HTMLElement).textContent = [
+    `Worst detection ${report.detection_max_s.toFixed(1)} s`,
+    `failover ${report.failover_max_s.toFixed(1)} s`,
+    `convergence ${report.convergence_max_s.toFixed(1)} s`,
+    formatCount(report.false_death_count, "false death"),
+  ].join(" · ");
+  const verdict = getElement("verdict", HTMLElement);
+  const overlaps =
+    report.overlap_count > 0 ? `, ${formatCount(report.overlap_count, "overlap")}` : "";
+  verdict.textContent =
+    (report.violation_count > 0
+      ? formatCount(report.violation_count, "violation")
+      : "No violation") + overlaps;
+  verdict.classList.add(report.violation_count > 0 ? "dead" : overlaps ? "overlap" : "alive");
+  showNotice(report.warnings.join("; "));
+}
+
+/**
+ * @param {Store} store
+ * @param {Problem} problem
+ */
+function jumpToProblem(store, problem) {
+  const { time_ns: time, node } = problem;
+  showNotice(
+    [
+      ...(problem.message ? [`${problem.invariant}: ${problem.message}`] : []),
+      ...store.run.report.warnings,
+    ].join("; "),
+  );
+  store.seek(time, {
+    from: time - CONTEXT_NANOS,
+    to: time + 2 * CONTEXT_NANOS,
+    actor: problem.name ?? "",
+    node,
+    ...(node < 0 ? {} : { observer: node, nodes: String(node) }),
+  });
+}

@@ -1,0 +1,66 @@
+import { getElement } from "./dom.js";
+import { SECOND, formatSeconds } from "./format.js";
+
+/** @import { EventList } from "./event-list.js" */
+/** @import { Store } from "./store.js" */
+
+/**
+ * Connects the buttons and keys that play, step, seek and zoom.
+ * @param {Store} store
+ * @param {EventList} events
+ */
+export function attachPlayback(store, events) {
+  const playButton = getElement("play", HTMLButtonElement);
+  const speed = getElement("speed", HTMLSelectElement);
+  let frameId = 0;
+  let frameMillis = 0;
+
+  /** @param {boolean} isPlaying */
+  function setPlaying(isPlaying) {
+    cancelAnimationFrame(frameId);
+    frameId = isPlaying ? requestAnimationFrame(advance) : 0;
+    frameMillis = performance.now();
+    playButton.textContent = isPlaying ? "Pause" : "Play";
+  }
+
+  function advance() {
+    const elapsedNanos = (performance.now() - frameMillis) * 1e6 * Number(speed.value);
+    setPlaying(store.position.time + elapsedNanos < store.run.endNanos);
+    store.seek(store.position.time + elapsedNanos);
+  }
+
+  /** @param {1 | -1} direction */
+  function step(direction) {
+    setPlaying(false);
+    events.step(direction);
+  }
+
+  /** @type {{ id: string, key: string, act: () => void }[]} */
+  const controls = [
+    { id: "play", key: " ", act: () => setPlaying(frameId === 0) },
+    { id: "step-back", key: "ArrowLeft", act: () => step(-1) },
+    { id: "step-forward", key: "ArrowRight", act: () => step(1) },
+    { id: "zoom-in", key: "+", act: () => store.zoom(0.4, store.position.time) },
+    { id: "zoom-out", key: "-", act: () => store.zoom(2.5, store.position.time) },
+    { id: "zoom-reset", key: "0", act: () => store.update({ from: 0, to: store.run.endNanos }) },
+  ];
+  controls.forEach(({ id, act }) => getElement(id, HTMLElement).addEventListener("click", act));
+  addEventListener("keydown", (event) => {
+    const control = controls.find(({ key }) => key === event.key);
+    const isTyping =
+      event.target instanceof HTMLInputElement || event.target instanceof HTMLSelectElement;
+    if (control && !isTyping && !event.ctrlKey && !event.metaKey && !event.altKey) {
+      event.preventDefault();
+      control.act();
+    }
+  });
+
+  const time = getElement("time", HTMLInputElement);
+  time.addEventListener("focus", () => setPlaying(false));
+  time.addEventListener("change", () =>
+    store.seek(
+      Number.isFinite(Number(time.value)) ? Number(time.value) * SECOND : store.position.time,
+    ),
+  );
+  store.subscribe(() => (time.value = formatSeconds(store.position.time, 6)));
+}

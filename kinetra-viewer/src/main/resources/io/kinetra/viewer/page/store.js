@@ -1,0 +1,120 @@
+import { encodeParameters } from "./api.js";
+
+/** @import { Position, Run } from "./types.js" */
+
+/** The ordinal that stands after all events of one time. */
+export const LAST_ORDINAL = 2 ** 31 - 1;
+
+const LISTS = ["cluster", "node", "actor", "messages", "all"];
+const MIN_RANGE_NANOS = 1e6;
+
+/** Browsers limit how often a page may replace its address. */
+const ADDRESS_DELAY_MILLIS = 150;
+
+/** Holds the position, mirrors it in the address, and tells the panels when it changes. */
+export class Store {
+  /** @type {(() => void)[]} */
+  #listeners = [];
+  #isAddressStale = false;
+
+  /** @param {Run} run */
+  constructor(run) {
+    this.run = run;
+    this.position = this.#parseAddress();
+    addEventListener("hashchange", () => this.update(this.#parseAddress()));
+    addEventListener("resize", () => this.update({}));
+  }
+
+  /** @param {() => void} listener called now and after each change */
+  subscribe(listener) {
+    this.#listeners.push(listener);
+    listener();
+  }
+
+  /** @param {Partial<Position>} changes */
+  update(changes) {
+    this.position = this.#clamp({ ...this.position, ...changes });
+    this.#listeners.forEach((listener) => listener());
+    if (!this.#isAddressStale) {
+      this.#isAddressStale = true;
+      setTimeout(() => {
+        this.#isAddressStale = false;
+        history.replaceState(null, "", this.formatLink());
+      }, ADDRESS_DELAY_MILLIS);
+    }
+  }
+
+  /**
+   * Moves to a time, and moves the timeline's range if it does not contain that time.
+   * @param {number} time
+   * @param {Partial<Position>} changes
+   */
+  seek(time, changes = {}) {
+    const { from, to } = this.position;
+    const shift = time < from || time > to ? time - (from + to) / 2 : 0;
+    this.update({ time, ordinal: LAST_ORDINAL, from: from + shift, to: to + shift, ...changes });
+  }
+
+  /**
+   * Scales the timeline's range around a time.
+   * @param {number} factor
+   * @param {number} center
+   */
+  zoom(factor, center) {
+    const { from, to } = this.position;
+    this.update({ from: center - (center - from) * factor, to: center + (to - center) * factor });
+  }
+
+  formatLink() {
+    return `${location.origin}${location.pathname}#${encodeParameters({ ...this.position })}`;
+  }
+
+  /** @returns {Position} */
+  #parseAddress() {
+    const parameters = new URLSearchParams(location.hash.slice(1));
+    /** @type {(key: string, fallback: number) => number} */
+    const getNumber = (key, fallback) =>
+      /^-?\d+$/.test(parameters.get(key) ?? "") ? Number(parameters.get(key)) : fallback;
+    return this.#clamp({
+      time: getNumber("time", this.run.faults[0]?.startNanos ?? this.run.endNanos),
+      ordinal: getNumber("ordinal", LAST_ORDINAL),
+      from: getNumber("from", 0),
+      to: getNumber("to", this.run.endNanos),
+      observer: getNumber("observer", 0),
+      node: getNumber("node", -1),
+      actor: parameters.get("actor") ?? "",
+      list: parameters.get("list") ?? "",
+      nodes: parameters.get("nodes") ?? "",
+    });
+  }
+
+  /** @param {Position} position */
+  #clamp(position) {
+    const { endNanos, nodeCount } = this.run;
+    const length = clamp(position.to - position.from, MIN_RANGE_NANOS, endNanos);
+    const from = clamp(position.from, 0, endNanos - length);
+    const nodes = (position.nodes.match(/\d+/g) ?? [])
+      .map(Number)
+      .filter((node) => node < nodeCount);
+    return {
+      ...position,
+      time: clamp(position.time, 0, endNanos),
+      ordinal: clamp(position.ordinal, 0, LAST_ORDINAL),
+      from,
+      to: from + length,
+      observer: clamp(position.observer, 0, nodeCount - 1),
+      node: clamp(position.node, -1, nodeCount - 1),
+      list: LISTS.includes(position.list) ? position.list : "cluster",
+      nodes: [...new Set(nodes)].join(","),
+    };
+  }
+}
+
+/**
+ * @param {number} value
+ * @param {number} min
+ * @param {number} max
+ */
+function clamp(value, min, max) {
+  return Math.min(max, Math.max(min, Math.round(value) || 0));
+}

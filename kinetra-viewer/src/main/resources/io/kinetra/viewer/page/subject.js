@@ -1,0 +1,111 @@
+import { ActorChart } from "./actor-chart.js";
+import { fetchJson } from "./api.js";
+import { createElement, createRow, getElement, revealChild } from "./dom.js";
+import { formatCount, formatSeconds } from "./format.js";
+
+/** @import { Store } from "./store.js" */
+/** @import { ActorHistory, Chain } from "./types.js" */
+
+/** Shows the causal chains of the chosen actor or node; with neither chosen, of the observer. */
+export class SubjectPanel {
+  #container = getElement("chains", HTMLElement);
+  #store;
+  #chart;
+  #subjectKey = "";
+  /** @type {ActorHistory | undefined} */
+  #history;
+  /** @type {{ timeNanos: number, element: HTMLElement }[]} */
+  #steps = [];
+
+  /** @param {Store} store */
+  constructor(store) {
+    this.#store = store;
+    this.#chart = new ActorChart(store);
+    store.subscribe(async () => {
+      await this.#load();
+      this.#render();
+    });
+  }
+
+  async #load() {
+    const { actor, observer, node: chosenNode } = this.#store.position;
+    const node = chosenNode < 0 ? observer : chosenNode;
+    const key = actor ? `Actor ${actor}` : `Node ${node}`;
+    if (key === this.#subjectKey) {
+      return;
+    }
+    this.#subjectKey = key;
+    this.#container.ariaBusy = "true";
+    const { history, chains } = actor
+      ? await fetchJson("actor", { name: actor })
+      : { history: undefined, chains: await fetchJson("node", { node }) };
+    if (key === this.#subjectKey) {
+      this.#history = history?.activations.length ? history : undefined;
+      const detail = history
+        ? `${formatCount(history.activations.length, "activation")}, ${formatCount(history.overlaps.length, "overlap")}`
+        : "why its status changed";
+      getElement("subject-title", HTMLElement).replaceChildren(
+        key,
+        createElement("span", "muted", ` · ${detail}`),
+      );
+      this.#showChains(chains);
+      this.#container.ariaBusy = "false";
+    }
+  }
+
+  /** @param {Chain[]} chains */
+  #showChains(chains) {
+    this.#steps = [];
+    this.#container.replaceChildren(
+      chains.length === 0 ? createElement("p", "muted", "The trace holds no such events.") : "",
+    );
+    for (const chain of chains) {
+      this.#container.append(createElement("h3", "", chain.title));
+      for (const step of chain.steps) {
+        const kind = step.kind.toLowerCase();
+        const mark = step.isInferred ? "inferred" : kind === "gap" ? "missing" : "";
+        const element = createRow(
+          { time: formatSeconds(step.timeNanos), kind, tone: kind, text: step.text, mark },
+          () => this.#store.seek(step.timeNanos, step.node < 0 ? {} : this.#chooseNodes(step.node)),
+        );
+        this.#container.append(element);
+        this.#steps.push({ timeNanos: step.timeNanos, element });
+      }
+    }
+  }
+
+  /**
+   * Returns the changes that show the cluster through a step's node, and its messages with the subject.
+   * @param {number} stepNode
+   */
+  #chooseNodes(stepNode) {
+    const { time, observer, node } = this.#store.position;
+    const subject = this.#history
+      ? (this.#history.activations.find((activation) => activation.lifetime.endNanos >= time)
+          ?.host ?? stepNode)
+      : node < 0
+        ? observer
+        : node;
+    return { observer: stepNode, node: subject, nodes: `${stepNode},${subject}` };
+  }
+
+  #render() {
+    getElement("actor-figure", HTMLElement).hidden = !this.#history;
+    if (this.#history) {
+      this.#chart.draw(this.#history);
+    }
+    const { time } = this.#store.position;
+    const latest = Math.max(
+      ...this.#steps.map((step) => (step.timeNanos <= time ? step.timeNanos : -1)),
+    );
+    const current = this.#steps.find((step) => step.timeNanos === latest)?.element;
+    const hasMoved = current && !current.classList.contains("current");
+    for (const { timeNanos, element } of this.#steps) {
+      element.classList.toggle("future", timeNanos > time);
+      element.classList.toggle("current", timeNanos === latest);
+    }
+    if (hasMoved) {
+      revealChild(this.#container, current);
+    }
+  }
+}
