@@ -121,6 +121,7 @@ public final class SearchCommand implements Callable<Integer> {
   private void reportProgress(SearchSummary summary, long seedCount) {
     if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL_NANOS) {
       lastProgressNanos = System.nanoTime();
+      Long oldestSeed = summary.findOldestRunningSeed();
       spec.commandLine()
           .getErr()
           .println(
@@ -129,7 +130,8 @@ public final class SearchCommand implements Callable<Integer> {
                   + seedCount
                   + " seeds done, "
                   + summary.getFailureCount()
-                  + " failed");
+                  + " failed"
+                  + (oldestSeed == null ? "" : ", oldest running seed " + oldestSeed));
     }
   }
 }

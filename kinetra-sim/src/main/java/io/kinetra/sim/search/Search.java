@@ -32,6 +32,9 @@ public record Search(
           for (long offset = nextOffset.getAndIncrement();
               offset <= lastSeed - firstSeed && !isStopped.get();
               offset = nextOffset.getAndIncrement()) {
+            synchronized (summary) {
+              summary.startSeed(firstSeed + offset);
+            }
             List<Trial> trials = SeedExplorer.exploreSeed(space, firstSeed + offset, applications);
             synchronized (summary) {
               summary.addSeed(trials);

@@ -14,6 +14,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The failures, worst figures and coverage of a search, in memory that does not grow with it. */
 public final class SearchSummary {
@@ -43,6 +45,7 @@ public final class SearchSummary {
   private final Map<String, Long> faultCounts = new TreeMap<>();
   private final Map<String, Long> coverage = new LinkedHashMap<>();
   private final Map<Figure, Distribution> figures = new EnumMap<>(Figure.class);
+  private final TreeSet<Long> runningSeeds = new TreeSet<>();
   private long seedCount;
   private long runCount;
 
@@ -61,10 +64,20 @@ public final class SearchSummary {
     return Collections.unmodifiableSortedMap(failuresBySeed);
   }
 
+  /** Returns the lowest seed that has started and not ended, which identifies a run that hangs. */
+  public @Nullable Long findOldestRunningSeed() {
+    return runningSeeds.isEmpty() ? null : runningSeeds.first();
+  }
+
+  void startSeed(long seed) {
+    runningSeeds.add(seed);
+  }
+
   /** Counts a seed by its last run, whose schedule contains those of the earlier runs. */
   void addSeed(List<Trial> trials) {
     Trial last = trials.get(trials.size() - 1);
     long seed = last.scenario().seed();
+    runningSeeds.remove(seed);
     seedCount++;
     runCount += trials.size();
     last.scenario()

@@ -39,7 +39,7 @@ public record Trial(Scenario scenario, @Nullable Report report, @Nullable Violat
           report.violations().stream()
               .min(Comparator.comparingLong(Violation::timeNanos))
               .orElse(null));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
       StackTraceElement[] frames = e.getStackTrace();
       String message = e + (frames.length == 0 ? "" : " at " + frames[0]);
       return new Trial(scenario, null, new Violation(EXCEPTION, 0, message, -1, null));

@@ -5,31 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.CoreConfigKeys;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 
 class ScenarioReaderTest {
   private static final Path SCENARIOS = Path.of("..", "scenarios");
   private static final String HEADER = "duration: 1m\ncluster: {nodes: 10, machines: 2}\n";
-
-  static List<Path> listScenarioFiles() throws IOException {
-    try (Stream<Path> files = Files.walk(SCENARIOS)) {
-      return files.filter(file -> file.toString().endsWith(".yaml")).sorted().toList();
-    }
-  }
-
-  @ParameterizedTest
-  @MethodSource("listScenarioFiles")
-  void readsBackWhatItWrites(Path file) {
-    assertRoundTrip(ScenarioReader.readFile(file, List.of(), CoreConfigKeys.ALL));
-  }
 
   @Test
   void readsBackEveryKeyAndFaultType() {

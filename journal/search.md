@@ -1,0 +1,52 @@
+# Searching for violations
+
+## Problem
+
+Hand-written scenarios test the failures that somebody has thought of. The search must produce the others, say how much it
+covered, and hand over a failure small enough to read.
+
+## Aiming at roles
+
+The proposer, the relays and a name's primary are known only at run time, and the windows that matter (a Paxos round, a
+registry rebuild) last a few milliseconds of a 70 s run.
+
+| Option | Verdict |
+|---|---|
+| Selections such as `{role: proposer}`, resolved during the run | Rejected: the timeline would no longer be known in advance, so sockets on several machines could not follow it, and shrinking would move the target |
+| Predict the roles from the scenario | Rejected: slots and ages depend on the order of joins |
+| **Run, note each view's time and proposer, add one fault, run again** | Chosen. Determinism makes the second run equal up to the new fault, so it can start microseconds *before* a decision. The failure is a plain scenario. It costs 2.1 runs per seed (427 for the first 200 seeds), and each of those is checked too |
+
+## Cost
+
+The first version sent 30 to 300 requests per second per cluster and at least one request and one lookup per node. A run on 3
+to 50 nodes took 0.55 s on a loaded machine. The profile was flat: 24% checking and hashing, 10% shard tables after views, and
+most of the rest data traffic. The load is now half of that; the planted bugs show that it still suffices.
+
+## Wrong guesses
+
+- **Any violation of the same invariant counts as the same failure.** Four different P5 failures all shrank to "one node
+  crashes and restarts with an empty disk", which no protocol survives. The shrinker now keeps the message, less its numbers.
+- **Any mix of disk states is fair.** With every disk empty, nothing knows that a cluster existed. With every disk stale, a
+  recovery reuses view numbers, and so generations. 6 of the first 14 failures were of this kind. Generated and reduced
+  schedules now keep one disk intact. This also excludes schedules that replace every disk one at a time, which are fair.
+- **Failures would be in the protocol.** Of the first causes, about half were in the fabric or the checkers.
+
+## What it found
+
+| Where | Cause |
+|---|---|
+| Routing | A flush for an expired request unblocked a name early, and a later message overtook a bounced one (S3) |
+| Views | Under `available`, a stale announcement of an older, larger view made a healthy member leave its own (S2) |
+| Views | A leader with 78% loss, or one that had itself been cut off, counted that as the silence of a healthy member (S2) |
+| Views | Members cut off from the leader did not learn a view from the new member that probed them (S2) |
+| Links | Single requests timed out more than 30 s after a delay fault had ended (P5) |
+| Fabric | A queue's backlog, and CPU time already charged, outlasted the `bandwidth` or `slow` fault |
+| Checkers | A minority's own view under `available` counted as an eviction; a node that was not a member counted as an observer |
+
+The reduced scenarios are in `scenarios/regressions/`.
+
+## Planted bugs
+
+A patch with context lines breaks with each nearby edit, so a hunk here is one expression, matched without regard to
+whitespace. Only the patched files are compiled, into a class loader ahead of the product; that takes 0.25 s per patch,
+against a Maven build for a full copy. A schedule counts only if it passes without the patch.
