@@ -1,0 +1,106 @@
+package io.kinetra.benchmarks.fleet;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Measures how many plain datagrams a set of machines can exchange, each sending evenly to all
+ * others. Start it on all of them together. For each offered rate it prints what this machine
+ * received. It has no dependencies, so {@code java DatagramLimit.java} runs it.
+ */
+public final class DatagramLimit {
+  private static final int SOCKET_COUNT = 2;
+  private static final long STEP_MILLIS = 4_000;
+  private static final long SETTLE_MILLIS = 1_000;
+
+  private final LongAdder receivedCount = new LongAdder();
+  private final String[] hosts;
+  private final int ownIndex;
+  private final int datagramLength;
+  private volatile long sendIntervalNanos = 1_000_000;
+
+  private DatagramLimit(String[] hosts, int ownIndex, int datagramLength) {
+    this.hosts = hosts;
+    this.ownIndex = ownIndex;
+    this.datagramLength = datagramLength;
+  }
+
+  /**
+   * Arguments: HOSTS INDEX BASE_PORT LENGTH START_UNIX_SECONDS RATES; lists are comma-separated.
+   */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    DatagramLimit probe =
+        new DatagramLimit(
+            arguments[0].split(",", -1),
+            Integer.parseInt(arguments[1]),
+            Integer.parseInt(arguments[3]));
+    for (int i = 0; i < SOCKET_COUNT; i++) {
+      probe.openSocket(Integer.parseInt(arguments[2]) + i);
+    }
+    Thread.sleep(Math.max(0, Long.parseLong(arguments[4]) * 1_000 - System.currentTimeMillis()));
+    for (String rate : arguments[5].split(",", -1)) {
+      probe.sendIntervalNanos = SOCKET_COUNT * 1_000_000_000L / Long.parseLong(rate);
+      Thread.sleep(SETTLE_MILLIS);
+      long startCount = probe.receivedCount.sum();
+      Thread.sleep(STEP_MILLIS);
+      System.out.printf(
+          Locale.ROOT,
+          "%s:%d ",
+          rate,
+          (probe.receivedCount.sum() - startCount) * 1_000 / STEP_MILLIS);
+    }
+    System.out.println("(offered:received datagrams/s)");
+  }
+
+  private void openSocket(int port) throws IOException {
+    DatagramChannel channel =
+        DatagramChannel.open()
+            .setOption(StandardSocketOptions.SO_RCVBUF, 4 << 20)
+            .bind(new InetSocketAddress(hosts[ownIndex], port));
+    startDaemon(() -> receive(channel));
+    startDaemon(() -> send(channel, port));
+  }
+
+  private void receive(DatagramChannel channel) {
+    ByteBuffer buffer = ByteBuffer.allocateDirect(datagramLength);
+    try {
+      while (channel.receive(buffer.clear()) != null) {
+        receivedCount.increment();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void send(DatagramChannel channel, int port) {
+    InetSocketAddress[] peers = new InetSocketAddress[hosts.length - 1];
+    for (int i = 0; i < peers.length; i++) {
+      peers[i] = new InetSocketAddress(hosts[(ownIndex + 1 + i) % hosts.length], port);
+    }
+    ByteBuffer buffer = ByteBuffer.allocateDirect(datagramLength);
+    long dueNanos = System.nanoTime();
+    try {
+      for (int index = 0; channel.isOpen(); index = (index + 1) % peers.length) {
+        long nowNanos = System.nanoTime();
+        dueNanos = Math.max(dueNanos + sendIntervalNanos, nowNanos - 10_000_000);
+        LockSupport.parkNanos(dueNanos - nowNanos);
+        channel.send(buffer.clear(), peers[index]);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void startDaemon(Runnable task) {
+    Thread thread = new Thread(task);
+    thread.setDaemon(true);
+    thread.start();
+  }
+}
