@@ -9,9 +9,7 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.link.LinkLayer;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.view.View;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,7 @@ public final class DataPlane {
   private final long maxMessageSize;
   private ClusterState state = ClusterState.INITIAL;
   private ShardTable shards = ShardTable.EMPTY;
-  private @Nullable String[] hostNames = new String[0];
+
   private long nowNanos;
 
   public DataPlane(Config config, LinkLayer links, EventSink events, long nowNanos) {
@@ -45,15 +43,9 @@ public final class DataPlane {
     ShardTable previous = shards;
     if (!next.isMember()) {
       shards = ShardTable.EMPTY;
-      hostNames = new String[0];
+
     } else if (next.view().getNumber() != previous.getView().getNumber()) {
       shards = previous.advanceTo(next.view());
-      hostNames = Arrays.copyOf(hostNames, next.view().getSlotCount());
-      for (int slot = 0; slot < hostNames.length; slot++) {
-        if (!shards.hasSameMember(slot, previous)) {
-          hostNames[slot] = null;
-        }
-      }
     }
   }
 
@@ -109,12 +101,7 @@ public final class DataPlane {
 
   /** Returns the {@code host:port} of the member in {@code slot}. */
   public String getHostName(int slot) {
-    String name = hostNames[slot];
-    if (name == null) {
-      name = Addresses.format(getView().getAddress(slot));
-      hostNames[slot] = name;
-    }
-    return name;
+    return getView().getHostName(slot);
   }
 
   public Owner createOwner(int slot, int refutation, long token) {

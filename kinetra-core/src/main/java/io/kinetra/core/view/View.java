@@ -5,6 +5,7 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Addresses;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, numbered set of members, indexed by slot. A vacant slot remembers its last occupant
@@ -28,6 +29,9 @@ public final class View {
 
   private final int memberCount;
   private final int oldestSlot;
+
+  /** A cache that threads may fill concurrently, since its entries are immutable and equal. */
+  private transient @Nullable String @Nullable [] hostNames;
 
   /**
    * Creates a view.
@@ -62,6 +66,21 @@ public final class View {
     SlotTable slots = new SlotTable(1);
     slots.admit(new ViewDelta.Admission(0, address, machineId, joinId), ref.number());
     return new View(ref, slots);
+  }
+
+  /** Returns the {@code host:port} of the member in {@code slot}. */
+  public String getHostName(int slot) {
+    @Nullable String[] names = hostNames;
+    if (names == null) {
+      names = new String[slots.size()];
+      hostNames = names;
+    }
+    String name = names[slot];
+    if (name == null) {
+      name = Addresses.format(getAddress(slot));
+      names[slot] = name;
+    }
+    return name;
   }
 
   public ViewRef getRef() {
