@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -87,7 +88,7 @@ final class NettyUdpSocket implements UdpSocket {
                 received.add((DatagramPacket) message);
               }
             });
-    loop.register(channel).syncUninterruptibly();
+    ((EventLoopGroup) loop).register(channel).syncUninterruptibly();
     channel.bind(HostPort.toSocketAddress(address)).syncUninterruptibly();
     loop.runNow();
   }

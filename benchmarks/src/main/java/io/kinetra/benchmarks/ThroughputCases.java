@@ -13,7 +13,7 @@ import java.io.IOException;
 /** The cases without faults. */
 final class ThroughputCases {
   static final String HEADLINE = "Saturated, Zipf: replies per CPU-second";
-  static final String SPARSE_EFFICIENCY = "Sparse: replies per CPU-second";
+
   private static final double MAX_P99_MILLIS = 5;
   private static final double[] CAPACITY_SHARES = {0.8, 0.6, 0.45, 0.33, 0.24, 0.16, 0.1, 0.05};
   private static final int CREATED_COUNT = 600_000;
@@ -60,7 +60,7 @@ final class ThroughputCases {
   }
 
   static void measureCreation(Trial trial) throws IOException {
-    int warmUpCount = CREATED_COUNT / 4;
+    int warmUpCount = CREATED_COUNT / 2;
     long heapBytes =
         trial.cluster.activateNames(NAME_COUNT, warmUpCount, /* isHeapMeasured= */ true).heapBytes;
     Measurement result =
@@ -86,12 +86,18 @@ final class ThroughputCases {
     int rate = SPARSE_RATE_PER_PAIR * trial.cluster.getNodeCount();
     // Few requests in flight keep the traffic sparse while the compilers work.
     trial.cluster.run(
-        Load.createClosed(Names.UNIFORM, SPARSE_NAME_COUNT, 16, trial.isPekko() ? 60 : 20));
+        Load.createClosed(Names.UNIFORM, SPARSE_NAME_COUNT, 16, trial.isPekko() ? 50 : 20));
+    Measurement busy =
+        trial.cluster.run(Load.createClosed(Names.UNIFORM, SPARSE_NAME_COUNT, 16, STEP_SECONDS));
+    trial.report(
+        "Sparse, 16 in flight per node: replies per CPU-second",
+        HIGH,
+        busy.getRepliesPerCpuSecond());
     trial.cluster.run(Load.createOpen(Names.UNIFORM, SPARSE_NAME_COUNT, rate, 15));
     Measurement result =
         trial.cluster.run(
             Load.createOpen(Names.UNIFORM, SPARSE_NAME_COUNT, rate, 2 * STEP_SECONDS));
-    trial.report(SPARSE_EFFICIENCY, HIGH, result.getRepliesPerCpuSecond());
+    trial.report("Sparse: replies per CPU-second", HIGH, result.getRepliesPerCpuSecond());
     trial.report("Sparse: replies per second", HIGH, result.getReplyRate());
     trial.reportService("Sparse", result);
   }
