@@ -37,3 +37,10 @@ Three cases needed more than the rule:
 
 At 0.5 requests a second per pair the lazy ack rarely finds a carrier (2.82 datagrams against 3.00). At such
 rates the cost does not matter.
+
+## A stale estimate
+
+A generated fault schedule (`scenarios/regressions/stale-rtt-after-delay.yaml`) had requests time out 30 s after
+a 3 s delay had ended. The round-trip estimate falls by an eighth per sample, and a link with one message every
+few seconds kept a timeout above the request's deadline, so one lost datagram was final. The timeout now has a
+cap, and a link that was idle for a second takes the node's average if that is lower.

@@ -83,6 +83,7 @@ final class DatagramAssembler {
     }
     if (queue.getSegmentCount() == 0) {
       OutgoingStreams.restartTimer(nowNanos, queue);
+      link.path.expireEstimate(StreamHeader.toTicks(nowNanos), table.averagePath);
     }
     boolean isRetransmission = addLostSegments(queue);
     if (outgoing.canSendNewSegment(link, queue)

@@ -77,9 +77,9 @@ final class OutgoingStreams {
     }
     if (ackedCount > 0) {
       removeAckedSegments(nowNanos, link, queue, ackedCount);
-      int rttTicks = StreamHeader.toTicks(nowNanos) - header.echo;
-      link.path.addRttSample(rttTicks);
-      table.averagePath.addRttSample(rttTicks);
+      int nowTicks = StreamHeader.toTicks(nowNanos);
+      link.path.addRttSample(nowTicks, nowTicks - header.echo);
+      table.averagePath.addRttSample(nowTicks, nowTicks - header.echo);
     }
     queue.isBackoffSuspended = true;
     int lostCount = detectLosses(nowNanos, link, queue, header);

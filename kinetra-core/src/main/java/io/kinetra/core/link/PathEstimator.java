@@ -18,6 +18,12 @@ final class PathEstimator {
   private static final int QUEUEING_DELAY_TICKS = StreamHeader.toTicks(2_000_000);
   private static final int OUTLIER_MARGIN_TICKS = StreamHeader.toTicks(10_000_000);
 
+  private static final int STALE_SAMPLE_TICKS = StreamHeader.toTicks(1_000_000_000);
+
+  /** Leaves time for several retransmissions within a request's timeout, whatever was measured. */
+  private static final long MAX_TIMEOUT_NANOS = 350_000_000;
+
+  private int lastSampleTicks;
   private int smoothedRttTicks;
   private int rttDeviationTicks;
   private int minRttTicks = MAX_RTT_TICKS;
@@ -49,7 +55,8 @@ final class PathEstimator {
 
   long getRetransmissionTimeoutNanos(long ackDelayNanos) {
     long marginNanos = Math.max(4 * StreamHeader.toNanos(rttDeviationTicks), ackDelayNanos);
-    return StreamHeader.toNanos(smoothedRttTicks) + marginNanos + ackDelayNanos;
+    return Math.min(StreamHeader.toNanos(smoothedRttTicks) + marginNanos, MAX_TIMEOUT_NANOS)
+        + ackDelayNanos;
   }
 
   int getWindowBytes() {
@@ -57,12 +64,21 @@ final class PathEstimator {
   }
 
   /** Adds a sample. It is capped, so that one pause of either node does not slow later recovery. */
-  void addRttSample(int sampleTicks) {
+  void addRttSample(int nowTicks, int sampleTicks) {
+    lastSampleTicks = nowTicks;
     int limitTicks = 2 * smoothedRttTicks + 4 * rttDeviationTicks + OUTLIER_MARGIN_TICKS;
     int ticks = Math.max(0, Math.min(sampleTicks, Math.min(limitTicks, MAX_RTT_TICKS)));
     rttDeviationTicks += (Math.abs(ticks - smoothedRttTicks) - rttDeviationTicks) / 4;
     smoothedRttTicks += (ticks - smoothedRttTicks) / 8;
     minRttTicks = Math.min(minRttTicks, ticks);
+  }
+
+  /** Lowers an old estimate to the node's average, since a rarely used link corrects it slowly. */
+  void expireEstimate(int nowTicks, PathEstimator average) {
+    if (Integer.compareUnsigned(nowTicks - lastSampleTicks, STALE_SAMPLE_TICKS) > 0) {
+      smoothedRttTicks = Math.min(smoothedRttTicks, average.smoothedRttTicks);
+      rttDeviationTicks = Math.min(rttDeviationTicks, average.rttDeviationTicks);
+    }
   }
 
   /** Counts the outcomes that one ack reported, and adjusts the window at the end of a round. */

@@ -49,6 +49,29 @@ class LinkRecoveryTest {
         .isLessThan(10);
   }
 
+  @Test
+  void forgetsALongDelayOnALinkThatWasIdleSince() {
+    LinkNetwork network = new LinkNetwork(1, 3);
+    network.latencyNanos = 2 * SECOND;
+    RequestWorkload.run(network, 5, 20 * SECOND);
+    network.latencyNanos = MILLISECOND / 2;
+    network.runFor(10 * SECOND);
+    Node sender = network.getNode(0);
+    network.nodes.forEach(node -> node.handler = (slot, message) -> node.messages.add(message));
+    for (int i = 0; i < 100; i++) {
+      sender.sendMessage(2, new byte[1]);
+      network.runFor(20 * MILLISECOND);
+    }
+
+    network.lossRate = 1;
+    sender.sendMessage(1, new byte[1]);
+    network.runFor(MILLISECOND);
+    network.lossRate = 0;
+    network.runFor(20 * MILLISECOND);
+
+    assertThat(network.getNode(1).messages).hasSize(1);
+  }
+
   @ParameterizedTest(name = "isOneWay={0}, minLength={1}")
   @CsvSource({"false, 0", "true, 0", "false, 100", "true, 100"})
   void routesAroundABrokenPathAndReturnsToIt(boolean isOneWay, int minLength) {
