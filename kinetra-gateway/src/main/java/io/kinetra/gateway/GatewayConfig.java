@@ -8,7 +8,7 @@ public final class GatewayConfig {
   public static final ConfigKey<Integer> THREAD_COUNT =
       ConfigKey.ofInt(
           "gateway.thread_count",
-          2,
+          4,
           1,
           256,
           "I/O threads, among which the connections are divided.");
@@ -52,7 +52,7 @@ public final class GatewayConfig {
           20_000,
           1,
           100_000_000,
-          "The same for an administrator or a monitor, and for static files per client address.");
+          "Requests per second of one administrator or monitor, and of one address for pages and health checks.");
   public static final ConfigKey<Long> REQUEST_TIMEOUT =
       ConfigKey.ofDuration(
           "gateway.request_timeout",

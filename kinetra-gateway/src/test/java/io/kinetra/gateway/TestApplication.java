@@ -45,6 +45,7 @@ final class TestApplication implements GatewayApplication {
         .addMethod("say", String.class, (caller, text) -> ":" + text)
         .addMethod("count", Long.class, (caller, number) -> ":" + number)
         .addMethod("name", caller -> "name")
+        .addMethod("delay", caller -> "delay")
         .addMethod("ignore", caller -> "ignore")
         .allowWatch("refresh");
     routes
@@ -66,6 +67,10 @@ final class TestApplication implements GatewayApplication {
         ActorContext<String, String> context, String message, Reply<String> reply) {
       switch (message) {
         case "ignore" -> {}
+        case "delay" -> {
+          context.publish("delaying");
+          context.schedule(1_000_000_000, () -> reply.send("delayed"));
+        }
         case "name" -> reply.send(context.getSelf().getName());
         case "refresh" -> context.publish(text);
         default -> {

@@ -84,6 +84,20 @@ class WebSocketTest {
   }
 
   @Test
+  void deliversAPendingReplyBeforeItsNodeStops() throws Exception {
+    TestWebSocket client = gateway.openWebSocket("'player':'ann'");
+    client.request(WATCH);
+    client.takeMessage("update");
+    client.send("{'id':100,'op':'call','actor':'room/a','method':'delay'}");
+    assertThat(client.takeMessage("update").path("value").asText()).isEqualTo("delaying");
+
+    nodes.get(1).drain().join();
+
+    assertThat(client.takeMessage("result").path("value").asText()).isEqualTo("delayed");
+    assertThat(client.takeMessage("close").path("code").asInt()).isEqualTo(4503);
+  }
+
+  @Test
   void watchesTheSuccessorAfterACrash() throws Exception {
     TestWebSocket client = gateway.openWebSocket("'player':'ann'");
     client.request(WATCH);

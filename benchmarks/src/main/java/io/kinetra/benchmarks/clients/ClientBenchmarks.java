@@ -46,14 +46,19 @@ public final class ClientBenchmarks implements Callable<Integer> {
   @Option(names = "--window", description = "Calls in flight on each WebSocket.")
   int windowSize = 1;
 
-  @Option(names = "--seconds", description = "Length of each measurement, and of its warm-up.")
+  @Option(names = "--seconds", description = "Length of each measurement.")
   int seconds = 10;
+
+  @Option(
+      names = "--warm-up-seconds",
+      description = "Time for the servers' one optimizing compiler thread.")
+  int warmUpSeconds = 20;
 
   @Option(names = "--repeats")
   int repeatCount = 3;
 
   @Option(names = "--client-threads")
-  int clientThreadCount = 4;
+  int clientThreadCount = 6;
 
   @Spec CommandSpec spec;
 
@@ -94,7 +99,7 @@ public final class ClientBenchmarks implements Callable<Integer> {
                 inputRate,
                 lateness));
       }
-      clients.runFor(seconds);
+      clients.runFor(warmUpSeconds);
       lateness.inActor().reset();
       lateness.atClient().reset();
       double startCpuSeconds = servers.readCpuSeconds();
@@ -140,7 +145,7 @@ public final class ClientBenchmarks implements Callable<Integer> {
                 isWebSocket ? windowSize : 1,
                 replyCount));
       }
-      clients.runFor(seconds);
+      clients.runFor(warmUpSeconds);
       long startCount = replyCount.sum();
       double startCpuSeconds = servers.readCpuSeconds();
       clients.runFor(seconds);

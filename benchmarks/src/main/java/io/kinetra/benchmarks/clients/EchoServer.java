@@ -1,5 +1,7 @@
 package io.kinetra.benchmarks.clients;
 
+import io.kinetra.core.config.Config;
+import io.kinetra.gateway.GatewayConfig;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,7 +26,9 @@ final class EchoServer extends ChannelInboundHandlerAdapter {
   static void start(int port) {
     var unused =
         new ServerBootstrap()
-            .group(new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()))
+            .group(
+                new MultiThreadIoEventLoopGroup(
+                    Config.DEFAULT.get(GatewayConfig.THREAD_COUNT), EpollIoHandler.newFactory()))
             .channel(EpollServerSocketChannel.class)
             .childHandler(
                 new ChannelInitializer<Channel>() {

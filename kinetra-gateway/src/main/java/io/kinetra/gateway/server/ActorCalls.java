@@ -41,17 +41,25 @@ final class ActorCalls {
     submitTask(system -> system.ask(target.ref(), message, handler));
   }
 
-  /** Reports {@code ok} when this node has accepted the message, which may still be lost. */
+  /**
+   * Reports {@code ok} when this node has accepted the message, which may still be lost. Unless
+   * {@code reportsAcceptance}, only a refusal runs the callback, which saves waking the I/O thread.
+   */
   <M> void tell(
-      Caller caller, Target<M, ?> target, String method, Payload body, Consumer<Result> callback) {
+      Caller caller,
+      Target<M, ?> target,
+      String method,
+      Payload body,
+      boolean reportsAcceptance,
+      Consumer<Result> callback) {
     M message = target.route().createMessage(method, caller, body);
     submitTask(
         system -> {
-          Result result =
-              system.tell(target.ref(), message)
-                  ? Result.DONE
-                  : new Result.Refused(Reason.UNAVAILABLE);
-          ioThread.execute(() -> callback.accept(result));
+          if (!system.tell(target.ref(), message)) {
+            ioThread.execute(() -> callback.accept(new Result.Refused(Reason.UNAVAILABLE)));
+          } else if (reportsAcceptance) {
+            ioThread.execute(() -> callback.accept(Result.DONE));
+          }
         });
   }
 

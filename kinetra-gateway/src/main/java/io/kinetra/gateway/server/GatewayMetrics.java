@@ -13,6 +13,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the gateway's work and exports it, with the node's counters, for Prometheus. */
@@ -22,31 +23,31 @@ final class GatewayMetrics {
   final AtomicLong connectionCount = new AtomicLong();
   final AtomicLong topicCount = new AtomicLong();
 
-  private final AtomicLong okCount = new AtomicLong();
-  private final AtomicLong unknownCount = new AtomicLong();
-  private final AtomicLong updateCount = new AtomicLong();
-  private final AtomicLong skippedUpdateCount = new AtomicLong();
-  private final Map<Reason, AtomicLong> refusalCounts = new EnumMap<>(Reason.class);
+  private final LongAdder okCount = new LongAdder();
+  private final LongAdder unknownCount = new LongAdder();
+  private final LongAdder updateCount = new LongAdder();
+  private final LongAdder skippedUpdateCount = new LongAdder();
+  private final Map<Reason, LongAdder> refusalCounts = new EnumMap<>(Reason.class);
 
   /** Micrometer is loaded by the first scrape, so that an unmonitored node does not pay for it. */
   private @Nullable Exporter exporter;
 
   GatewayMetrics() {
     for (Reason reason : Reason.values()) {
-      refusalCounts.put(reason, new AtomicLong());
+      refusalCounts.put(reason, new LongAdder());
     }
   }
 
   void countResult(Result result) {
-    AtomicLong counter = result instanceof Result.Ok ? okCount : unknownCount;
+    LongAdder counter = result instanceof Result.Ok ? okCount : unknownCount;
     if (result instanceof Result.Refused refused) {
       counter = refusalCounts.getOrDefault(refused.reason(), counter);
     }
-    counter.incrementAndGet();
+    counter.increment();
   }
 
   void countUpdate(boolean hasReplacedOne) {
-    (hasReplacedOne ? skippedUpdateCount : updateCount).incrementAndGet();
+    (hasReplacedOne ? skippedUpdateCount : updateCount).increment();
   }
 
   /** Returns the text that Prometheus reads; any thread may call it. */
@@ -85,8 +86,8 @@ final class GatewayMetrics {
                   reason.getWireName()));
     }
 
-    private void registerCounter(String name, AtomicLong count, String... tags) {
-      FunctionCounter.builder(name, count, AtomicLong::doubleValue).tags(tags).register(registry);
+    private void registerCounter(String name, LongAdder count, String... tags) {
+      FunctionCounter.builder(name, count, LongAdder::doubleValue).tags(tags).register(registry);
     }
   }
 }

@@ -140,12 +140,22 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
 
   private void startRequest(Caller sender, ClientMessage message) {
     Target<?, ?> target = Target.authorize(gateway.routes, sender, message.getActor());
+    long id = message.getId();
+    if (id == ClientMessage.NO_ID && message.getOperation().equals("tell")) {
+      calls.tell(
+          sender,
+          target,
+          message.getMethod(),
+          message.getBody(),
+          /* reportsAcceptance= */ false,
+          refusal -> sendResult(id, refusal));
+      return;
+    }
     if (pendingRequestCount >= gateway.maxPendingRequestCount) {
       throw new RefusedException(
           Reason.OVERLOADED,
           "the limit is " + gateway.maxPendingRequestCount + " pending requests per connection");
     }
-    long id = message.getId();
     Consumer<Result> callback =
         result -> {
           pendingRequestCount--;
@@ -154,7 +164,14 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
         };
     switch (message.getOperation()) {
       case "call" -> calls.ask(sender, target, message.getMethod(), message.getBody(), callback);
-      case "tell" -> calls.tell(sender, target, message.getMethod(), message.getBody(), callback);
+      case "tell" ->
+          calls.tell(
+              sender,
+              target,
+              message.getMethod(),
+              message.getBody(),
+              /* reportsAcceptance= */ true,
+              callback);
       case "create" -> calls.create(sender, target, callback);
       default -> calls.lookup(sender, target, callback);
     }

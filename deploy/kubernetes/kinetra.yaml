@@ -1,0 +1,114 @@
+# Create the secrets, apply this file, and found the cluster once:
+#   kinetra key generate cluster.key && kinetra key generate token.key
+#   kubectl create secret generic kinetra-keys --from-file=cluster.key --from-file=token.key
+#   kubectl create secret tls kinetra-tls --cert=tls.crt --key=tls.key
+#   kubectl apply -f kinetra.yaml
+#   kubectl exec kinetra-0 -- /opt/kinetra/kinetra cluster init
+apiVersion: v1
+kind: Service
+metadata:
+  name: kinetra-seeds
+spec:
+  clusterIP: None
+  # A node becomes ready only after it has joined, so the seed name must list unready pods too.
+  publishNotReadyAddresses: true
+  selector: {app: kinetra}
+  ports:
+    - {name: admin, port: 7400}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: kinetra-gateway
+spec:
+  type: LoadBalancer
+  selector: {app: kinetra}
+  ports:
+    - {name: https, port: 443, targetPort: gateway}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: kinetra
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: kinetra}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: kinetra
+spec:
+  serviceName: kinetra-seeds
+  replicas: 5
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: kinetra}
+  template:
+    metadata:
+      labels: {app: kinetra}
+    spec:
+      # Longer than node.drain_timeout.
+      terminationGracePeriodSeconds: 45
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: kinetra}
+      containers:
+        - name: node
+          image: registry.example/game:1
+          env:
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: KINETRA_MACHINE
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            - {name: KINETRA_BIND, value: "$(POD_IP):7400"}
+            - {name: KINETRA_SEEDS, value: "kinetra-seeds:7400"}
+            - {name: KINETRA_KEY_FILE, value: /etc/kinetra/keys/cluster.key}
+            - {name: KINETRA_DATA_DIRECTORY, value: /var/lib/kinetra/node}
+            - {name: KINETRA_APP, value: /opt/game/game.jar}
+            - {name: KINETRA_GATEWAY_BIND, value: "0.0.0.0:7402"}
+            - {name: KINETRA_GATEWAY_TOKEN_KEY_FILE, value: /etc/kinetra/keys/token.key}
+            - {name: KINETRA_GATEWAY_TLS_CERTIFICATE_FILE, value: /etc/kinetra/tls/tls.crt}
+            - {name: KINETRA_GATEWAY_TLS_KEY_FILE, value: /etc/kinetra/tls/tls.key}
+            - name: JAVA_OPTS
+              value: -XX:+UseSerialGC -Xms64m -Xmn40m -XX:MaxRAMPercentage=60 -XX:+ExitOnOutOfMemoryError
+          ports:
+            - {name: control, containerPort: 7400, protocol: UDP}
+            - {name: data, containerPort: 7401, protocol: UDP}
+            - {name: admin, containerPort: 7400}
+            - {name: gateway, containerPort: 7402}
+          # No CPU limit: throttling pauses the loops.
+          resources:
+            requests: {cpu: "2", memory: 1Gi}
+            limits: {memory: 1Gi}
+          readinessProbe:
+            httpGet: {path: /health/ready, port: gateway, scheme: HTTPS}
+            periodSeconds: 2
+          livenessProbe:
+            httpGet: {path: /health/live, port: gateway, scheme: HTTPS}
+            initialDelaySeconds: 30
+            timeoutSeconds: 5
+            failureThreshold: 6
+          volumeMounts:
+            # Whole volumes, not subPath, so that rotated keys and certificates reach the node.
+            - {name: keys, mountPath: /etc/kinetra/keys, readOnly: true}
+            - {name: tls, mountPath: /etc/kinetra/tls, readOnly: true}
+            - {name: data, mountPath: /var/lib/kinetra}
+      volumes:
+        - name: keys
+          secret: {secretName: kinetra-keys, defaultMode: 0440}
+        - name: tls
+          secret: {secretName: kinetra-tls, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 2Gi}

@@ -1,0 +1,7 @@
+# The settings that all nodes share. Relative paths start at this file's directory.
+seeds: [kinetra.internal.example:7400]
+key_file: cluster.key
+app: /opt/game/game.jar
+zone: eu-1
+config:
+  node.drain_timeout: 30s

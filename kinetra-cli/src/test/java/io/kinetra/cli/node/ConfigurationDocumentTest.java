@@ -1,0 +1,84 @@
+package io.kinetra.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.config.ConfigKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Keeps docs/configuration.md and the deployment examples equal to the code. */
+class ConfigurationDocumentTest {
+  private static final Path DOCUMENT = Path.of("../docs/configuration.md");
+  private static final String TABLE_HEADER =
+      "| Key | Default | Accepted | Meaning |\n|---|---|---|---|\n";
+
+  @Test
+  void listsEveryTuningKeyWithItsDefaultAndRange() throws IOException {
+    String text = Files.readString(DOCUMENT);
+    String expected =
+        text.substring(0, text.indexOf(TABLE_HEADER))
+            + TABLE_HEADER
+            + Settings.CONFIG_KEYS.stream()
+                .sorted(Comparator.comparing(ConfigKey::name))
+                .map(ConfigurationDocumentTest::formatRow)
+                .collect(Collectors.joining());
+    if (Boolean.getBoolean("kinetra.rewriteDocs")) {
+      Files.writeString(DOCUMENT, expected);
+    }
+    assertThat(Files.readString(DOCUMENT))
+        .as(
+            "rewrite it with: ./kinetra test cli -Dtest=ConfigurationDocumentTest -Dkinetra.rewriteDocs=true")
+        .isEqualTo(expected);
+  }
+
+  private static String formatRow(ConfigKey<?> key) {
+    return "| `%s` | `%s` | %s | %s |\n"
+        .formatted(
+            key.name(),
+            key.defaultText(),
+            describeAcceptedValues(key),
+            key.description().replace("|", "\\|"));
+  }
+
+  /** A key tells its accepted values only in the message that rejects a value outside them. */
+  private static String describeAcceptedValues(ConfigKey<?> key) {
+    for (String text : new String[] {"-2000000000", "-1000h"}) {
+      try {
+        Object unused = key.parser().apply(text);
+      } catch (IllegalArgumentException e) {
+        String[] parts = String.valueOf(e.getMessage()).split("must be (between|one of) ", 2);
+        if (parts.length == 2) {
+          return parts[1].replace(" and ", " to ");
+        }
+      }
+    }
+    return "";
+  }
+
+  @Test
+  void listsEverySetting() throws IOException {
+    String text = Files.readString(DOCUMENT);
+    assertThat(Setting.values())
+        .allSatisfy(setting -> assertThat(text).contains("| `" + setting.getKey() + "` |"));
+  }
+
+  @Test
+  void deploymentExamplesUseOnlyKnownSettings() throws IOException {
+    assertThat(new Settings().addFile(Path.of("../deploy/systemd/node.yaml")).toMap())
+        .containsKey("seeds");
+    String manifest = Files.readString(Path.of("../deploy/kubernetes/kinetra.yaml"));
+    assertThat(Pattern.compile("KINETRA_\\w+").matcher(manifest).results().map(MatchResult::group))
+        .isNotEmpty()
+        .isSubsetOf(
+            Stream.of(Setting.values())
+                .map(setting -> Setting.toVariableName(setting.getKey()))
+                .toList());
+  }
+}
