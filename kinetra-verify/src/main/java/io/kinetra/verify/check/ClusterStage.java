@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.core.event.MemberCause;
 import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RunManifest;
@@ -145,6 +146,9 @@ final class ClusterStage {
     }
     tables.apply(observer, change);
     detection.onTableChange(nowNanos, observer, change.member());
+    if (change.member() == observer && (change.isLive() || change.cause() == MemberCause.VIEW)) {
+      detection.onMembershipChange(nowNanos, observer, change.isLive());
+    }
     falseDeaths.onMember(nowNanos, observer, change);
   }
 

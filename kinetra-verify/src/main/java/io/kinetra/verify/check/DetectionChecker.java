@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * P2: every live node on a crashed node's side marks that generation dead, or sees its successor,
- * within 15 s. An observer that first hears of the generation after the crash has 15 s from then.
+ * within 15 s. An observer that first hears of the generation after the crash has 15 s from then. A
+ * node that knows it is evicted observes nobody until it has rejoined.
  */
 final class DetectionChecker {
   /** A crashed generation, and the time from which each observer that has heard of it counts. */
@@ -34,6 +35,7 @@ final class DetectionChecker {
   private final int nodeCount;
   private final Int2ObjectLinkedOpenHashMap<List<Crash>> crashesByNode =
       new Int2ObjectLinkedOpenHashMap<>();
+  private final BitSet nonMembers = new BitSet();
   private long maxNanos;
   private long coveredCount;
 
@@ -85,6 +87,17 @@ final class DetectionChecker {
     }
   }
 
+  /** Runs when the observer learns that a view has admitted it, or has removed it. */
+  void onMembershipChange(long nowNanos, int observer, boolean isMember) {
+    if (!isMember) {
+      onObserverEnd(nowNanos, observer);
+      nonMembers.set(observer);
+    } else if (nonMembers.get(observer)) {
+      nonMembers.clear(observer);
+      crashesByNode.keySet().forEach(member -> onTableChange(nowNanos, observer, member));
+    }
+  }
+
   long getMaxNanos() {
     return maxNanos;
   }
@@ -94,7 +107,8 @@ final class DetectionChecker {
   }
 
   private boolean isLive(Crash crash, int observer) {
-    return tables.getLiveGeneration(observer, crash.node) == crash.generation;
+    return !nonMembers.get(observer)
+        && tables.getLiveGeneration(observer, crash.node) == crash.generation;
   }
 
   private void judge(Crash crash, int observer, long nowNanos, boolean isDetected) {

@@ -60,6 +60,15 @@ class DetectionCheckerTest {
         .assertRejected(30, "P2", "observer=3 had not marked");
   }
 
+  @Test
+  void exemptsAnEvictedObserverOnlyUntilItRejoins() {
+    markDeadExceptAtNode3()
+        .member(12, 3, 3, 1, 0, MemberStatus.DEAD, MemberCause.VIEW)
+        .assertAccepted(39);
+    history.member(20, 3, 3, 2, 0, MemberStatus.ALIVE, MemberCause.VIEW);
+    history.assertRejected(36, "P2", "observer=3 had not marked node=4 generation=1 dead 16.000 s");
+  }
+
   private ScriptedHistory markDeadExceptAtNode3() {
     return history.markDead(14, 0, 4).markDead(14, 1, 4).markDead(14, 2, 4);
   }
