@@ -13,5 +13,6 @@
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

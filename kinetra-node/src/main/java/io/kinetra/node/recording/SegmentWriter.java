@@ -24,10 +24,12 @@ public final class SegmentWriter implements Closeable {
   static final int FORMAT_VERSION = 1;
   static final int MAX_BLOCK_LENGTH = 256 << 20;
 
+  private final OutputStream file;
   private final DataOutputStream output;
 
   /** Writes the beginning of a segment to {@code file}, which {@link #close} closes. */
   public SegmentWriter(OutputStream file, String buildId, SegmentHeader header) throws IOException {
+    this.file = file;
     output =
         new DataOutputStream(
             new GZIPOutputStream(file, 16 << 10, /* syncFlush= */ true) {
@@ -56,7 +58,10 @@ public final class SegmentWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
-    output.close();
+    // The gzip stream leaves the file open if it cannot write its trailer.
+    try (file) {
+      output.close();
+    }
   }
 
   static int computeChecksum(byte[] block) {

@@ -63,7 +63,7 @@ public final class SnapshotCodec {
    * inspecting the classes takes far longer than a snapshot, so this must not run on a control
    * loop's thread.
    */
-  static SnapshotCodec createWarm() {
+  public static SnapshotCodec createWarm() {
     SnapshotCodec codec = new SnapshotCodec();
     OutputEncoder ports = new OutputEncoder((type, payload) -> {});
     ControlLoop loop =
@@ -84,7 +84,7 @@ public final class SnapshotCodec {
   }
 
   /** Returns the state of {@code loop}, which must be between two inputs. */
-  byte[] write(ControlLoop loop) {
+  public byte[] write(ControlLoop loop) {
     Output output = new Output(64 << 10, -1);
     kryo.writeObject(output, loop);
     return output.toBytes();

@@ -65,6 +65,11 @@ public final class SimulatedProcess {
     return dataTrace;
   }
 
+  /** Returns the control loop, for inspection only. */
+  public ControlLoop getControlLoop() {
+    return control.getLoop();
+  }
+
   /** Returns the data loop, for inspection only. */
   public DataLoop getDataLoop() {
     return data.getLoop();
