@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -36,10 +37,13 @@ final class BenchmarkCluster implements AutoCloseable {
   private final JvmLauncher launcher = new JvmLauncher();
   private final List<Process> workers = new ArrayList<>();
   private final SystemName system;
+  private final Map<String, String> kinetraConfig;
   private final Path directory;
 
   /** Prepares a cluster whose logs and data go to a new directory below {@code logDirectory}. */
-  BenchmarkCluster(SystemName system, Path logDirectory) throws IOException {
+  BenchmarkCluster(SystemName system, Map<String, String> kinetraConfig, Path logDirectory)
+      throws IOException {
+    this.kinetraConfig = kinetraConfig;
     this.system = system;
     directory =
         Files.createTempDirectory(
@@ -68,7 +72,8 @@ final class BenchmarkCluster implements AutoCloseable {
               directory.resolve(index + ".log")));
       writeLine(
           index,
-          new WorkerSettings(system, index, ports, directory.resolve("data-" + index).toString()));
+          new WorkerSettings(
+              system, index, ports, directory.resolve("data-" + index).toString(), kinetraConfig));
     }
     collectAnswers(nodeCount);
     for (int index = 0; index < nodeCount; index++) {

@@ -10,6 +10,8 @@ import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -51,6 +53,12 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   @Option(names = "--large-cores", description = "Cores that the idle and sparse cases share.")
   int largeCoreCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Overrides a Kinetra default, to measure its effect.")
+  Map<String, String> kinetraConfig = new TreeMap<>();
 
   @Option(names = "--log-directory", hidden = true)
   Path logDirectory = Path.of("target", "logs");
@@ -113,7 +121,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   private boolean tryRunTrial(SystemName system, Setup setup, List<BenchmarkCase> selected)
       throws InterruptedException {
-    try (BenchmarkCluster cluster = new BenchmarkCluster(system, logDirectory)) {
+    try (BenchmarkCluster cluster = new BenchmarkCluster(system, kinetraConfig, logDirectory)) {
       Trial trial = new Trial(cluster, table);
       boolean isLarge = setup == Setup.LARGE;
       if (setup != Setup.NO_CLUSTER) {

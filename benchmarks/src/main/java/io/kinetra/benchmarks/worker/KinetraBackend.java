@@ -11,19 +11,22 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
+import io.kinetra.core.config.Config;
 import io.kinetra.node.KinetraNode;
+import io.kinetra.node.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Kinetra with its default configuration. Every request is an {@code ask} with a deadline. */
+/** Kinetra through its public API. Every request is an {@code ask} with a deadline. */
 final class KinetraBackend implements Backend {
   private static final Codec<Request> REQUEST_CODEC =
       Codecs.of(
@@ -94,8 +97,13 @@ final class KinetraBackend implements Backend {
           }
         };
     List<String> addresses = settings.ports().stream().map(port -> "127.0.0.1:" + port).toList();
+    Config config = Config.DEFAULT;
+    for (Map.Entry<String, String> entry : settings.kinetraConfig().entrySet()) {
+      config = config.with(NodeConfig.ALL_KEYS, entry.getKey(), entry.getValue());
+    }
     node =
         KinetraNode.builder()
+            .config(config)
             .bind(addresses.get(settings.index()))
             .seeds(addresses)
             .machine("machine-" + settings.index())
