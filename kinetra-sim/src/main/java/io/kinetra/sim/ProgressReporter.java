@@ -11,6 +11,7 @@ final class ProgressReporter {
   private final Consumer<String> output;
   private final long startWallNanos = readWallClock();
   private long lastWallNanos = startWallNanos;
+  private long loadStartWallNanos;
   private long lastRunNanos;
   private long lastEventCount;
 
@@ -38,6 +39,20 @@ final class ProgressReporter {
     lastWallNanos = wallNanos;
     lastRunNanos = simulation.getNowNanos();
     lastEventCount = simulation.getEventCount();
+  }
+
+  /** Starts the interval that {@link #reportLoad} covers. */
+  void startLoad() {
+    loadStartWallNanos = readWallClock();
+  }
+
+  void reportLoad(long durationNanos) {
+    output.accept(
+        String.format(
+            Locale.ROOT,
+            "simulated %.3f s of load in %.2f s of wall time",
+            durationNanos / 1e9,
+            (readWallClock() - loadStartWallNanos) / 1e9));
   }
 
   private static long readWallClock() {

@@ -125,7 +125,9 @@ public final class ScenarioRunner {
     simulation.shortenEpoch();
     scheduleFaults(timeline, startNanos);
     workload.startLoad(fabric.getProcesses(), startNanos);
+    progress.startLoad();
     simulation.advanceTo(startNanos + scenario.durationNanos());
+    progress.reportLoad(scenario.durationNanos());
     long cpuNanos = fabric.getCpuNanos() - startCpuNanos;
     simulation.advanceUntil(() -> workload.isDrained(fabric.getProcesses()), DRAIN_TIMEOUT_NANOS);
     return cpuNanos;
