@@ -13,6 +13,9 @@ final class QueuePressure {
 
   private static final int DOMINANT_LEAD = 32;
 
+  /** A flow that has had the link to itself for this many requests starves nobody. */
+  private static final int SOLE_FLOW_RUN_LENGTH = 1_024;
+
   /** The stream position that ended the queue at {@link #markerNanos}. */
   private long markerPosition;
 
@@ -21,6 +24,9 @@ final class QueuePressure {
   // A Boyer-Moore majority vote over recent requests.
   private long leadingFlow;
   private int lead;
+
+  /** The requests since the last one of another flow than the leading one. */
+  private int leadingRunLength = SOLE_FLOW_RUN_LENGTH;
 
   /** Counts a request of {@code flow} on a busy link and returns whether it may be queued. */
   boolean tryAdmit(long nowNanos, Link link, long flow) {
@@ -32,7 +38,10 @@ final class QueuePressure {
       leadingFlow = flow;
     }
     lead = flow == leadingFlow ? Math.min(lead + 1, 2 * DOMINANT_LEAD) : lead - 1;
-    boolean isDominant = flow == leadingFlow && lead >= DOMINANT_LEAD;
+    leadingRunLength =
+        flow == leadingFlow ? Math.min(leadingRunLength + 1, SOLE_FLOW_RUN_LENGTH) : 0;
+    boolean isDominant =
+        flow == leadingFlow && lead >= DOMINANT_LEAD && leadingRunLength < SOLE_FLOW_RUN_LENGTH;
     return nowNanos - markerNanos < (isDominant ? FAIR_DELAY_NANOS : MAX_DELAY_NANOS);
   }
 }

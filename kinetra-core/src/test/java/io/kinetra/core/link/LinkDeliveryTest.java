@@ -154,6 +154,21 @@ class LinkDeliveryTest {
     assertThat(maxDelayNanos[0]).isLessThan(150 * MILLISECOND);
   }
 
+  @Test
+  void queuesASoleFlowThroughAShortPauseAndRefusesItDuringALongOne() {
+    LinkNetwork network = new LinkNetwork(1, 2);
+    network.getNode(1).pause(SECOND);
+    Node sender = network.getNode(0);
+    long startNanos = network.nowNanos;
+
+    while (sender.links.tryAdmitRequest(1, 1_000, 7)) {
+      sender.sendMessage(1, new byte[1_000]);
+      network.runFor(MILLISECOND);
+    }
+
+    assertThat(network.nowNanos - startNanos).isBetween(250 * MILLISECOND, 300 * MILLISECOND);
+  }
+
   /** Returns a queue for each pair whose head the receiver compares with each message. */
   private static List<ArrayDeque<byte[]>> expectMessages(LinkNetwork network) {
     List<ArrayDeque<byte[]>> expectedByPair = new ArrayList<>();
