@@ -24,12 +24,13 @@ most of the rest data traffic. The load is now half of that; the planted bugs sh
 
 ## Wrong guesses
 
-- **Any violation of the same invariant counts as the same failure.** Four different P5 failures all shrank to "one node
-  crashes and restarts with an empty disk", which no protocol survives. The shrinker now keeps the message, less its numbers.
+- **Any violation of the same invariant counts as the same failure.** Four P5 failures on 3 to 9 nodes all shrank to "one node
+  crashes and restarts with an empty disk", which no protocol survives and which hid their own causes.
+  The shrinker now keeps the message, less its numbers.
 - **Any mix of disk states is fair.** With every disk empty, nothing knows that a cluster existed. With every disk stale, a
-  recovery reuses view numbers, and so generations. 6 of the first 14 failures were of this kind. Generated and reduced
+  recovery reuses view numbers, and so generations. 6 of the next 7 reductions ended here. Generated and reduced
   schedules now keep one disk intact. This also excludes schedules that replace every disk one at a time, which are fair.
-- **Failures would be in the protocol.** Of the first causes, about half were in the fabric or the checkers.
+- **Failures would be in the protocol.** Of the first 10 causes, 4 were in the fabric or the checkers.
 
 ## What it found
 

@@ -2,6 +2,8 @@ package io.kinetra.sim.search;
 
 import static io.kinetra.sim.search.Draws.SECOND;
 
+import io.kinetra.core.CoreConfigKeys;
+import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.verify.scenario.ClusterSpec;
 import io.kinetra.verify.scenario.NetworkSpec;
@@ -9,8 +11,18 @@ import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
 import java.util.List;
 
-/** Chooses the cluster, network, policy and workload that the base scenario leaves open. */
+/** Chooses the cluster, network, configuration and workload that the base scenario leaves open. */
 final class SetupGenerator {
+
+  /** A setting whose low values make a rare path common without affecting any promise. */
+  private record Limit(String key, int min, int max, String unit) {}
+
+  private static final List<Limit> LIMITS =
+      List.of(
+          new Limit("routing.cache_size", 2, 64, ""),
+          new Limit("membership.gossip_queue_limit", 2, 32, ""),
+          new Limit("registry.transfer_rate", 64, 4_096, "KiB"),
+          new Limit("registry.reclaim_window", 1, 30, "s"));
 
   private SetupGenerator() {}
 
@@ -32,7 +44,23 @@ final class SetupGenerator {
     if (scenario.workload().actorCount() == 0) {
       scenario = scenario.withWorkload(generateWorkload(scenario.cluster().nodeCount(), draws));
     }
-    return scenario;
+    return draws.drawChance(20)
+        ? scenario.withConfig(lowerLimits(scenario.config(), draws))
+        : scenario;
+  }
+
+  private static Config lowerLimits(Config base, Draws draws) {
+    Config config = base;
+    for (Limit limit : LIMITS) {
+      if (!base.getOverrides().containsKey(limit.key()) && draws.drawChance(50)) {
+        config =
+            config.with(
+                CoreConfigKeys.ALL,
+                limit.key(),
+                draws.drawLogUniform(limit.min(), limit.max()) + limit.unit());
+      }
+    }
+    return config;
   }
 
   private static ClusterSpec generateCluster(int nodeCount, Draws draws) {

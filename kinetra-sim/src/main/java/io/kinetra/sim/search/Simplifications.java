@@ -2,7 +2,9 @@ package io.kinetra.sim.search;
 
 import static io.kinetra.sim.search.Draws.SECOND;
 
+import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.config.ConfigKey;
 import io.kinetra.verify.scenario.ClusterSpec;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.NetworkSpec;
@@ -10,6 +12,7 @@ import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -22,6 +25,7 @@ final class Simplifications {
           trial -> shortenDuration(trial.scenario()),
           trial -> removeFaults(trial.scenario()),
           trial -> removeNodes(trial.scenario()),
+          trial -> removeSettings(trial.scenario()),
           trial -> simplifySetup(trial.scenario()),
           trial -> advanceFaults(trial.scenario()),
           trial -> simplifyFaults(trial.scenario()));
@@ -77,6 +81,22 @@ final class Simplifications {
         .toList();
   }
 
+  /** Settings that the core does not know have no effect in the simulator, and are dropped. */
+  private static List<Scenario> removeSettings(Scenario scenario) {
+    SortedMap<String, String> overrides = scenario.config().getOverrides();
+    List<ConfigKey<?>> keys =
+        CoreConfigKeys.ALL.stream().filter(key -> overrides.containsKey(key.name())).toList();
+    List<Scenario> candidates = new ArrayList<>();
+    for (List<ConfigKey<?>> kept : listReductions(keys, Integer.MAX_VALUE)) {
+      Config config = Config.DEFAULT;
+      for (ConfigKey<?> key : kept) {
+        config = config.with(key, overrides.getOrDefault(key.name(), key.defaultText()));
+      }
+      candidates.add(scenario.withConfig(config));
+    }
+    return candidates;
+  }
+
   private static List<Scenario> simplifySetup(Scenario scenario) {
     WorkloadSpec load = scenario.workload();
     int actorCount = load.actorCount();
@@ -116,8 +136,7 @@ final class Simplifications {
                 localShare),
             new WorkloadSpec(actorCount, lifetime, rate, lookupRate, zipf, payload, fanOut, 0));
     return Stream.concat(
-            Stream.of(
-                scenario.withNetwork(NetworkSpec.DEFAULT), scenario.withConfig(Config.DEFAULT)),
+            Stream.of(scenario.withNetwork(NetworkSpec.DEFAULT)),
             workloads.map(scenario::withWorkload))
         .toList();
   }
