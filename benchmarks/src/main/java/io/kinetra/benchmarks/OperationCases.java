@@ -22,9 +22,12 @@ final class OperationCases {
     for (Kind kind : Kind.values()) {
       boolean hasPayload = !List.of(Kind.LOOKUP, Kind.CREATE, Kind.TIMER).contains(kind);
       for (boolean isRemote : kind == Kind.TIMER ? List.of(false) : List.of(false, true)) {
-        runOperation(trial, new Operation(kind, isRemote, 32), kind == Kind.CREATE ? 0.3 : 0.6);
+
         for (int length : hasPayload ? PAYLOAD_LENGTHS : List.of(32)) {
-          Measurement result = runOperation(trial, new Operation(kind, isRemote, length), 0.5);
+          Operation operation = new Operation(kind, isRemote, length);
+          Measurement result =
+              Trial.runUntilCompiled(
+                  kind == Kind.CREATE ? 2 : 5, () -> runOperation(trial, operation, 0.4));
           String name =
               String.format(
                   Locale.ROOT,

@@ -74,7 +74,7 @@ final class ThroughputCases {
   }
 
   static void measureIdleNode(Trial trial) throws IOException {
-    trial.cluster.run(Load.createIdle(5));
+    trial.cluster.run(Load.createIdle(3));
     Measurement result = trial.cluster.run(Load.createIdle(5));
     trial.report(
         "Idle node: % of a core", LOW, 100 * result.getCoreCount() / trial.cluster.getNodeCount());
@@ -93,10 +93,9 @@ final class ThroughputCases {
         "Sparse, 16 in flight per node: replies per CPU-second",
         HIGH,
         busy.getRepliesPerCpuSecond());
-    trial.cluster.run(Load.createOpen(Names.UNIFORM, SPARSE_NAME_COUNT, rate, 15));
-    Measurement result =
-        trial.cluster.run(
-            Load.createOpen(Names.UNIFORM, SPARSE_NAME_COUNT, rate, 2 * STEP_SECONDS));
+    Load load = Load.createOpen(Names.UNIFORM, SPARSE_NAME_COUNT, rate, 5);
+    Measurement result = Trial.runUntilCompiled(6, () -> trial.cluster.run(load));
+    trial.report("Sparse: JIT compilers, % of the CPU time", LOW, result.getCompilerPercent());
     trial.report("Sparse: replies per CPU-second", HIGH, result.getRepliesPerCpuSecond());
     trial.report("Sparse: replies per second", HIGH, result.getReplyRate());
     trial.reportService("Sparse", result);

@@ -17,6 +17,13 @@ final class Trial {
   private static final int PEKKO_WINDOW = 10_000;
   private static final int KINETRA_WINDOW = 2_000;
 
+  private static final double MAX_COMPILER_PERCENT = 5;
+
+  /** One timed step. */
+  interface Attempt {
+    Measurement run() throws IOException;
+  }
+
   final BenchmarkCluster cluster;
   private final ResultTable table;
   private double capacity;
@@ -24,6 +31,17 @@ final class Trial {
   Trial(BenchmarkCluster cluster, ResultTable table) {
     this.cluster = cluster;
     this.table = table;
+  }
+
+  /** Repeats a step until the JIT compilers are nearly idle, and returns the last result. */
+  static Measurement runUntilCompiled(int maxAttemptCount, Attempt attempt) throws IOException {
+    Measurement result = attempt.run();
+    for (int i = 1;
+        i < maxAttemptCount && result.getCompilerPercent() > MAX_COMPILER_PERCENT;
+        i++) {
+      result = attempt.run();
+    }
+    return result;
   }
 
   boolean isPekko() {
@@ -56,7 +74,8 @@ final class Trial {
 
   Measurement runSaturated(Names names) throws IOException {
     Measurement result =
-        cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), STEP_SECONDS));
+        runUntilCompiled(
+            2, () -> cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), STEP_SECONDS)));
     capacity = names == Names.ZIPF ? result.getReplyRate() / cluster.getNodeCount() : capacity;
     return result;
   }

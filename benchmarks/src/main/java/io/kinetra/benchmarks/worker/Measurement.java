@@ -11,6 +11,9 @@ public final class Measurement {
   /** The CPU time of the whole process during {@link #elapsedNanos}, kernel time included. */
   public long cpuNanos;
 
+  /** The time for which the JIT compilers were busy. */
+  public long compilerNanos;
+
   /** The correct replies that arrived during {@link #elapsedNanos}. */
   public long timelyReplyCount;
 
@@ -36,6 +39,7 @@ public final class Measurement {
   public void add(Measurement other) {
     elapsedNanos = Math.max(elapsedNanos, other.elapsedNanos);
     cpuNanos += other.cpuNanos;
+    compilerNanos += other.compilerNanos;
     timelyReplyCount += other.timelyReplyCount;
     sentCount += other.sentCount;
     replyCount += other.replyCount;
@@ -57,6 +61,10 @@ public final class Measurement {
 
   public double getRepliesPerCpuSecond() {
     return timelyReplyCount * 1e9 / cpuNanos;
+  }
+
+  public double getCompilerPercent() {
+    return 100.0 * compilerNanos / cpuNanos;
   }
 
   public double getCoreCount() {

@@ -11,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 /** Measures the wall time, CPU time and memory of this whole process. */
 public final class ProcessMeter {
   private final long startCpuNanos = readCpuNanos();
+  private final long startCompilerNanos = readCompilerNanos();
   private final long startNanos = System.nanoTime();
 
   private ProcessMeter() {}
@@ -42,9 +43,14 @@ public final class ProcessMeter {
   Measurement stop() {
     Measurement result = new Measurement();
     result.cpuNanos = readCpuNanos() - startCpuNanos;
+    result.compilerNanos = readCompilerNanos() - startCompilerNanos;
     result.elapsedNanos = System.nanoTime() - startNanos;
     result.maxResidentBytes = readResidentBytes();
     return result;
+  }
+
+  private static long readCompilerNanos() {
+    return ManagementFactory.getCompilationMXBean().getTotalCompilationTime() * 1_000_000;
   }
 
   private static long readCpuNanos() {
