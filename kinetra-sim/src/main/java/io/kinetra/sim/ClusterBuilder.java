@@ -4,6 +4,7 @@ import io.kinetra.api.Application;
 import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.view.View;
 import io.kinetra.verify.scenario.ClusterSpec;
 import io.kinetra.verify.scenario.NetworkSpec;
 import io.kinetra.verify.scenario.Scenario;
@@ -31,8 +32,9 @@ public final class ClusterBuilder {
   private NetworkSpec network = NetworkSpec.DEFAULT;
 
   ClusterBuilder(long seed, int nodeCount) {
-    if (nodeCount < 1) {
-      throw new IllegalArgumentException("nodeCount=" + nodeCount + " must be >= 1");
+    if (nodeCount < 1 || nodeCount > View.MAX_SLOT_COUNT) {
+      throw new IllegalArgumentException(
+          "nodeCount=" + nodeCount + " must be between 1 and " + View.MAX_SLOT_COUNT);
     }
     this.seed = seed;
     this.nodeCount = nodeCount;
@@ -51,8 +53,10 @@ public final class ClusterBuilder {
    * Adds nodes after the others that run only once {@link SimulatedCluster#restart} starts them.
    */
   public ClusterBuilder setSpareNodeCount(int count) {
-    if (count < 0) {
-      throw new IllegalArgumentException("spare node count=" + count + " must be >= 0");
+    int maxCount = View.MAX_SLOT_COUNT - nodeCount;
+    if (count < 0 || count > maxCount) {
+      throw new IllegalArgumentException(
+          "spare node count=" + count + " must be between 0 and " + maxCount);
     }
     spareNodeCount = count;
     return this;

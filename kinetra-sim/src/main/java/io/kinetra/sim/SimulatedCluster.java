@@ -203,6 +203,9 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** Multiplies the CPU cost of {@code node}; a factor of 1 ends the condition. */
   public SimulatedCluster setCpuFactor(int node, double factor) {
+    if (!(factor >= 1)) {
+      throw new IllegalArgumentException("CPU factor must be a number >= 1");
+    }
     return perform(new TimelineEvent.SetCpuFactor(0, node, factor));
   }
 
@@ -225,6 +228,9 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** Drops each datagram with probability {@code rate}. */
   public Cancellable addLoss(double rate) {
+    if (!(rate >= 0 && rate <= 1)) {
+      throw new IllegalArgumentException("loss rate must be between 0 and 1");
+    }
     return inject(new FaultEffect.Loss(rate, 1, 0, Selection.ALL, Selection.ALL));
   }
 
@@ -294,6 +300,10 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   private SimulatedNode getNode(int node) {
+    if (node < 0 || node >= getNodeCount()) {
+      throw new IllegalArgumentException(
+          "node=" + node + " must be between 0 and " + (getNodeCount() - 1));
+    }
     return fabric.getNodes().get(node);
   }
 

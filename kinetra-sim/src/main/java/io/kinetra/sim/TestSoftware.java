@@ -58,7 +58,7 @@ final class TestSoftware implements NodeSoftware {
 
   @Override
   public void onLoopFailure(SimulatedNode node, RuntimeException failure) {
-    throw createFailure(node, "a loop threw " + failure, failure);
+    throw createFailure(node, "the process ended with " + failure, failure);
   }
 
   @Override

@@ -19,6 +19,10 @@ public final class SimulatedNode {
   /** Clock origins lie up to 13 days apart, so a node that compares two clocks fails at once. */
   private static final long MAX_CLOCK_ORIGIN_NANOS = 1L << 50;
 
+  // Overlapping faults combine, and must neither stop a clock nor overflow a time.
+  private static final int MAX_DRIFT_PPM = 900_000;
+  private static final double MAX_CPU_FACTOR = 1e9;
+
   private final Fabric fabric;
   private final Machine machine;
   private final int index;
@@ -92,9 +96,9 @@ public final class SimulatedNode {
     } else if (step instanceof TimelineEvent.Restart restart) {
       start(restart.disk());
     } else if (step instanceof TimelineEvent.SetCpuFactor slow) {
-      setCpuFactor(slow.factor());
+      setCpuFactor(Math.min(MAX_CPU_FACTOR, slow.factor()));
     } else if (step instanceof TimelineEvent.SetClockDrift drift) {
-      setClockDrift(drift.driftPpm());
+      setClockDrift(Math.max(-MAX_DRIFT_PPM, Math.min(MAX_DRIFT_PPM, drift.driftPpm())));
     }
   }
 
@@ -118,8 +122,12 @@ public final class SimulatedNode {
             processRandom.nextLong());
     process =
         new SimulatedProcess(fabric, this, new ProcessClock(getNowNanos(), originNanos, driftPpm));
-    process.start(
-        identity, fabric.getScenario().config(), disk.restore(diskState), fabric.getSoftware());
+    try {
+      process.start(
+          identity, fabric.getScenario().config(), disk.restore(diskState), fabric.getSoftware());
+    } catch (RuntimeException e) {
+      failProcess(e);
+    }
   }
 
   void completeLeave(SimulatedProcess leaver) {
@@ -131,12 +139,13 @@ public final class SimulatedNode {
     }
   }
 
-  /** Ends the process as an exception from a loop would end a real one, and reports it. */
+  /** Ends the process as an uncaught exception would end a real one, and reports it. */
   void failProcess(RuntimeException failure) {
     // An exception's message can differ between JDKs, so only its class enters the trace.
     machine
         .trace()
-        .recordFailure(getNowNanos(), index, "a loop threw " + failure.getClass().getName());
+        .recordFailure(
+            getNowNanos(), index, "the process ended with " + failure.getClass().getName());
     endProcess(ProcessEvent.CRASH);
     fabric.getSoftware().onLoopFailure(this, failure);
   }
