@@ -96,7 +96,9 @@ public final class KinetraCommand {
       return ExitStatus.BAD_INPUT;
     }
     if (failure instanceof IOException || failure instanceof UncheckedIOException) {
-      err.println("kinetra: " + failure);
+      // The name of a subclass, such as NoSuchFileException, is part of the explanation.
+      err.println(
+          "kinetra: " + (failure.getClass() == IOException.class ? failure.getMessage() : failure));
     } else {
       failure.printStackTrace(err);
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,18 +36,16 @@ public final class ClusterCommand {
   void stopCluster(@Mixin LocalCluster cluster) throws IOException, InterruptedException {
     List<ProcessHandle> processes = cluster.findProcesses();
     processes.forEach(ProcessHandle::destroy);
-    if (!waitUntilStopped(cluster)) {
+    BooleanSupplier haveExited = () -> processes.stream().noneMatch(ClusterCommand::isRunning);
+    if (!waitUntil(haveExited)) {
       spec.commandLine()
           .getErr()
-          .println(
-              "Killing the nodes that have not stopped after " + STOP_TIMEOUT.toSeconds() + " s");
-      cluster.findProcesses().forEach(ProcessHandle::destroyForcibly);
-      if (!waitUntilStopped(cluster)) {
+          .println("Killing the nodes that still run after " + STOP_TIMEOUT.toSeconds() + " s");
+      processes.forEach(ProcessHandle::destroyForcibly);
+      if (!waitUntil(haveExited)) {
         throw new IOException("processes " + cluster.findProcesses() + " are still running");
       }
     }
-    // A node releases its lock just before its process ends.
-    processes.forEach(ProcessHandle::destroyForcibly);
     getOut()
         .println(
             processes.isEmpty()
@@ -54,16 +53,17 @@ public final class ClusterCommand {
                 : "Stopped " + processes.size() + " nodes");
   }
 
-  private static boolean waitUntilStopped(LocalCluster cluster)
-      throws IOException, InterruptedException {
+  /** A zombie counts as alive until it is reaped, but has no command any more. */
+  private static boolean isRunning(ProcessHandle process) {
+    return process.isAlive() && process.info().command().isPresent();
+  }
+
+  private static boolean waitUntil(BooleanSupplier condition) throws InterruptedException {
     long startNanos = System.nanoTime();
-    while (!cluster.findProcesses().isEmpty()) {
-      if (System.nanoTime() - startNanos > STOP_TIMEOUT.toNanos()) {
-        return false;
-      }
+    while (!condition.getAsBoolean() && System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()) {
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
-    return true;
+    return condition.getAsBoolean();
   }
 
   @Command(

@@ -3,6 +3,7 @@ package io.kinetra.cli.node;
 import io.kinetra.config.BadInputException;
 import io.kinetra.node.security.ClusterKey;
 import io.kinetra.node.security.KeyRing;
+import io.kinetra.node.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +40,7 @@ public final class KeyCommand {
     if (Files.exists(file)) {
       throw new BadInputException(file + " exists; to rotate its key, use `kinetra key add`");
     }
+    PrivateFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
     writeKeys(file, List.of(ClusterKey.generate()));
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +107,12 @@ public final class NodeCommand implements Callable<Integer> {
             .addEnvironment(System.getenv())
             .addOptions(spec.commandLine().getParseResult());
     try (KinetraNode node = startNode(settings)) {
-      node.drainOnShutdown();
+      if (!StopSignals.tryInstallHandler(
+          () -> {
+            var unused = node.drain();
+          })) {
+        node.drainOnShutdown();
+      }
       return node.getTermination()
           .handle((result, failure) -> failure == null ? ExitStatus.SUCCESS : ExitStatus.FAILURE)
           .join();
@@ -126,7 +132,11 @@ public final class NodeCommand implements Callable<Integer> {
       return startBoth(builder, gateway.orElse(null));
     } catch (FileSystemException e) {
       throw new BadInputException(
-          "cannot use " + e.getFile() + ": " + e.getClass().getSimpleName(), e);
+          "cannot use "
+              + e.getFile()
+              + ": "
+              + Objects.requireNonNullElse(e.getReason(), e.getClass().getSimpleName()),
+          e);
     } catch (IllegalArgumentException | IOException e) {
       throw new BadInputException(String.valueOf(e.getMessage()), e);
     }

@@ -78,7 +78,12 @@ public final class JvmLauncher implements AutoCloseable {
   public Process start(
       Class<?> mainClass, List<String> jvmOptions, List<String> arguments, Path logFile)
       throws IOException {
-    List<String> prefix = findUtility("setpriv", "--pdeathsig", "KILL");
+    List<String> prefix = new ArrayList<>(findUtility("setpriv", "--pdeathsig", "KILL"));
+    if (!prefix.isEmpty()) {
+      // In a shared process group, one stopped child makes the kernel send SIGHUP to all of them
+      // when the shell exits.
+      prefix.addAll(findUtility("setsid"));
+    }
     return startProcess(createBuilder(prefix, mainClass, jvmOptions, arguments, logFile));
   }
 
