@@ -55,6 +55,9 @@ final class ChangeQueue {
    * a duplicate from the admitted process is recognized by its join id.
    */
   static boolean isAdmissible(View view, JoinRequest request) {
+    if (!View.isValidAddress(request.address()) || request.floorViewNumber() == View.MAX_NUMBER) {
+      return false;
+    }
     int slot = view.findLastSlot(request.address());
     if (slot < 0) {
       return request.seenViewNumber() > 0;

@@ -37,9 +37,7 @@ public final class ControlPlane implements Loop {
     MemberSession session = lifecycle.getSession();
     if (command instanceof ControlCommand.ReportProgress) {
       progress.recordProgress(nowNanos);
-      if (lifecycle.getPhase() == NodePhase.STUCK) {
-        lifecycle.restartJoining(nowNanos);
-      }
+
     } else if (command instanceof ControlCommand.UpdateSeeds update) {
       memory.setSeeds(update.seeds());
     } else if (command instanceof ControlCommand.Drain) {
@@ -69,9 +67,7 @@ public final class ControlPlane implements Loop {
 
   @Override
   public void poll(long nowNanos) {
-    if (progress.checkStuck(nowNanos)) {
-      lifecycle.deactivate(nowNanos);
-    }
+    lifecycle.setStuck(nowNanos, progress.checkStuck(nowNanos));
     surveyor.poll(nowNanos);
     membership.poll(nowNanos);
     lifecycle.poll(nowNanos);

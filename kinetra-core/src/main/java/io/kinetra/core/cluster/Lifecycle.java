@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sequence of memberships of one process. Transitions: JOINING to MEMBER on an admission or a
- * founding; MEMBER to JOINING on a removal or a seal; either to STUCK and back to JOINING as the
- * data loop stops and resumes; and any state to LEFT, finally, once a graceful stop needs no more
- * views.
+ * founding; MEMBER to JOINING on a removal or a seal; and any state to LEFT, finally, once a
+ * graceful stop needs no more views. While the data loop is stuck, a member acts as if paused, so
+ * it is evicted only if the others have a quorum, and a non-member does not join.
  */
 final class Lifecycle {
   /**
@@ -31,6 +31,7 @@ final class Lifecycle {
   private @Nullable Joiner joiner;
   private @Nullable MemberSession session;
   private boolean isStopping;
+  private boolean isStuck;
   private boolean hasLeft;
 
   Lifecycle(long nowNanos, ControlContext context, ClusterMemory memory, ControlOutput output) {
@@ -54,16 +55,16 @@ final class Lifecycle {
   }
 
   NodePhase getPhase() {
-    if (session != null) {
-      return isStopping ? NodePhase.DRAINING : NodePhase.MEMBER;
+    if (hasLeft || isStuck) {
+      return hasLeft ? NodePhase.LEFT : NodePhase.STUCK;
     }
-    if (joiner != null) {
+    if (session == null) {
       return NodePhase.JOINING;
     }
-    return hasLeft ? NodePhase.LEFT : NodePhase.STUCK;
+    return isStopping ? NodePhase.DRAINING : NodePhase.MEMBER;
   }
 
-  /** Returns whether this process takes part in the protocol: it is neither stuck nor gone. */
+  /** Returns whether this process takes part in the protocol: it is a member or is joining. */
   boolean isActive() {
     return session != null || joiner != null;
   }
@@ -90,7 +91,7 @@ final class Lifecycle {
   /** Ends the present generation or join attempt for good, and begins a new attempt. */
   void restartJoining(long nowNanos) {
     deactivate(nowNanos);
-    if (!hasLeft) {
+    if (!hasLeft && !isStuck) {
       joiner = new Joiner(nowNanos, context, memory);
     }
   }
@@ -104,8 +105,17 @@ final class Lifecycle {
     restartJoining(nowNanos);
   }
 
+  void setStuck(long nowNanos, boolean isDataLoopStuck) {
+    if (isDataLoopStuck != isStuck) {
+      isStuck = isDataLoopStuck;
+      if (session == null || isStopping) {
+        restartJoining(nowNanos);
+      }
+    }
+  }
+
   /** Ends the present generation or join attempt, and stays silent. */
-  void deactivate(long nowNanos) {
+  private void deactivate(long nowNanos) {
     joiner = null;
     if (session != null) {
       endSession(nowNanos, session);
@@ -139,7 +149,7 @@ final class Lifecycle {
 
   void poll(long nowNanos) {
     if (session != null) {
-      session.poll(nowNanos);
+      session.poll(nowNanos, isStuck);
       checkSession(nowNanos);
     }
     if (joiner == null) {

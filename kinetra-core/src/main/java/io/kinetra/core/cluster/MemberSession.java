@@ -183,11 +183,13 @@ final class MemberSession {
     }
   }
 
-  void poll(long nowNanos) {
-    // A member that cannot carry full-size datagrams goes silent, and so is evicted.
-    isImpaired = context.membership().isImpaired(nowNanos);
+  void poll(long nowNanos, boolean isDataLoopStuck) {
+    // A member that cannot run actors or carry full-size datagrams goes silent, and so is evicted.
+    isImpaired = isDataLoopStuck || context.membership().isImpaired(nowNanos);
     learner.poll(nowNanos);
-    if (!isImpaired) {
+    if (isImpaired) {
+      leader = null;
+    } else {
       pollRoles(nowNanos);
     }
     boolean needsNoView =

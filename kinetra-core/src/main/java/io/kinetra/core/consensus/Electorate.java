@@ -3,34 +3,32 @@ package io.kinetra.core.consensus;
 import io.kinetra.core.view.Quorums;
 import io.kinetra.core.view.View;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 
 /** Counts the answers of one Paxos phase among the members of a view. */
 final class Electorate {
-  private final BitSet excludedSlots = new BitSet();
-  private final BitSet answeredSlots = new BitSet();
+  private final IntSet excludedSlots;
+  private final IntSet answeredSlots = new IntOpenHashSet();
   private final int size;
   private final int oldestSlot;
-  private int answerCount;
 
   /** Creates the electorate of {@code view} without {@code absentSlots}. */
   Electorate(View view, IntList absentSlots) {
-    absentSlots.forEach(excludedSlots::set);
+    excludedSlots = new IntOpenHashSet(absentSlots);
     size = view.getMemberCount() - absentSlots.size();
     oldestSlot = view.getOldestSlot();
   }
 
   /** Records an answer, and returns whether the answers form a quorum. */
   boolean addAnswer(int slot) {
-    if (!excludedSlots.get(slot) && !answeredSlots.get(slot)) {
-      answeredSlots.set(slot);
-      answerCount++;
+    if (!excludedSlots.contains(slot)) {
+      answeredSlots.add(slot);
     }
-    return Quorums.isQuorum(answerCount, answeredSlots.get(oldestSlot), size);
+    return Quorums.isQuorum(answeredSlots.size(), answeredSlots.contains(oldestSlot), size);
   }
 
   void clearAnswers() {
     answeredSlots.clear();
-    answerCount = 0;
   }
 }

@@ -87,6 +87,8 @@ public final class Proposer {
       if (promise.value() == null) {
         return;
       }
+      // A value that does not fit the view throws here, not when it is proposed.
+      View unused = promise.value().applyTo(view);
       valueBallot = promise.acceptedBallot();
       value = promise.value();
       broadcast.replaceMessage(new Prepare(view.getRef(), ballot, valueBallot));

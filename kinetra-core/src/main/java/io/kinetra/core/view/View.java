@@ -83,6 +83,11 @@ public final class View {
     return name;
   }
 
+  /** Returns whether {@code address} is an IPv4 address and port that a member can have. */
+  public static boolean isValidAddress(long address) {
+    return address > 0 && address <= SlotTable.ADDRESS_MASK;
+  }
+
   public ViewRef getRef() {
     return ref;
   }

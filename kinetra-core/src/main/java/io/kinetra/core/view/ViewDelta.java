@@ -112,7 +112,7 @@ public record ViewDelta(
           admission.address() == Addresses.NONE
               ? slots.getLastAddress(admission.slot())
               : admission.address();
-      require(address > 0 && address <= SlotTable.ADDRESS_MASK, "address", address);
+      require(View.isValidAddress(address), "address", address);
       require(slots.getGeneration(admission.slot()) == 0, "admitted slot", admission.slot());
       slots.admit(admission, number);
     }

@@ -200,6 +200,17 @@ class EvictionTest {
   }
 
   @Test
+  void keepsItsQuorumWhenEveryDataLoopIsStuck() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 3);
+    int viewNumber = cluster.get(0).getState().view().getNumber();
+    cluster.listRunning().forEach(process -> process.isDataLoopStuck = true);
+    cluster.runFor(60 * SECOND);
+    cluster.listRunning().forEach(process -> process.isDataLoopStuck = false);
+    cluster.waitUntilConverged(3 * SECOND);
+    assertThat(cluster.get(0).getState().view().getNumber()).isEqualTo(viewNumber);
+  }
+
+  @Test
   void doesNotMistakeAProcessPauseForAStuckLoop() {
     ControlCluster cluster = ControlCluster.startFormed(1, 3);
     int viewNumber = cluster.get(0).getState().view().getNumber();

@@ -10,6 +10,8 @@ import java.util.TreeMap;
 final class SafetyMonitor {
   private record MemberKey(long address, int generation) {}
 
+  boolean isEnabled = true;
+
   private final long seed;
   private final boolean isAvailable;
   private final NavigableMap<Integer, View> viewsByNumber = new TreeMap<>();
@@ -45,6 +47,9 @@ final class SafetyMonitor {
   }
 
   void checkState(ControlProcess process, ClusterState previous, ClusterState next) {
+    if (!isEnabled) {
+      return;
+    }
     if (!next.isMember()) {
       require(next.leaseExpiryNanos() == 0, "a non-member has a lease", process);
       return;
