@@ -30,8 +30,8 @@ import java.util.stream.Stream;
 final class TraceMerger {
   private static final int CHUNK_LENGTH = 64 << 10;
 
-  /** A recording that ends this long before the last one leaves its node unobserved. */
-  private static final long MIN_MISSING_TAIL_NANOS = 2_000_000_000;
+  /** A recording that begins or ends this far inside the others leaves its node unobserved. */
+  private static final long MIN_MISSING_NANOS = 2_000_000_000;
 
   private record Mark(long timeNanos, Runnable action) {}
 
@@ -107,7 +107,7 @@ final class TraceMerger {
     List<ProcessHistory> processes = history.processesByNode().get(node);
     if (processes.isEmpty()) {
       markGap(node, new Interval(0, history.endNanos()), "no recording");
-    } else if (!processes.get(0).hasStart() && processes.get(0).startNanos() > 0) {
+    } else if (!processes.get(0).hasStart() && processes.get(0).startNanos() > MIN_MISSING_NANOS) {
       markGap(node, new Interval(0, processes.get(0).startNanos()), "the recording begins later");
     }
   }
@@ -127,7 +127,7 @@ final class TraceMerger {
           node,
           process.hasLeft() ? ProcessEvent.STOP : ProcessEvent.CRASH);
     } else if (process.gaps().isEmpty()
-        && history.endNanos() - process.recordedEndNanos() > MIN_MISSING_TAIL_NANOS) {
+        && history.endNanos() - process.recordedEndNanos() > MIN_MISSING_NANOS) {
       markGap(
           node, new Interval(process.recordedEndNanos(), history.endNanos()), "the recording ends");
     }

@@ -34,6 +34,11 @@ public final class ProcessSurvey {
   /** A control loop that misses its deadline by this much counts as paused. */
   private static final long MIN_PAUSE_NANOS = 300_000_000;
 
+  /**
+   * A control loop's recording that ends earlier than this before its data loop's is incomplete.
+   */
+  private static final long MAX_UNFLUSHED_NANOS = 1_000_000_000;
+
   final RecordedProcess process;
   final DatagramLog sent = new DatagramLog();
   final DatagramLog received = new DatagramLog();
@@ -51,6 +56,7 @@ public final class ProcessSurvey {
   final LongArrayList storedHintHashes = new LongArrayList();
   long actorCount;
   private long deadlineNanos = NEVER;
+  private long lastControlNanos = NEVER;
 
   private ProcessSurvey(RecordedProcess process) {
     this.process = process;
@@ -93,6 +99,13 @@ public final class ProcessSurvey {
         firstNanos = Math.min(firstNanos, nowNanos);
       }
       lastNanos = Math.max(lastNanos, nowNanos);
+    }
+    if (channel == Channel.CONTROL) {
+      lastControlNanos = previousNanos;
+    } else if (previousNanos != NEVER
+        && (lastControlNanos == NEVER || previousNanos - lastControlNanos > MAX_UNFLUSHED_NANOS)) {
+      gaps.add(
+          new Interval(lastControlNanos == NEVER ? firstNanos : lastControlNanos, previousNanos));
     }
   }
 
