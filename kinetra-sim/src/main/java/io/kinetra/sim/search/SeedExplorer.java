@@ -11,6 +11,9 @@ public final class SeedExplorer {
 
   private static final List<Integer> AIMED_FAULT_COUNTS = List.of(0, 0, 1, 1, 2, 3);
 
+  /** From this size on a run takes minutes, so a seed gets at most one aimed fault. */
+  private static final int LARGE_NODE_COUNT = 500;
+
   private SeedExplorer() {}
 
   /** Returns the runs of {@code seed} in order; only the last one can have failed. */
@@ -22,6 +25,9 @@ public final class SeedExplorer {
     Draws draws = new Draws(seed);
     Scenario scenario = generateSchedule(space, seed, draws);
     int aimedCount = draws.drawElement(AIMED_FAULT_COUNTS);
+    if (scenario.cluster().nodeCount() >= LARGE_NODE_COUNT) {
+      aimedCount = Math.min(1, aimedCount);
+    }
     List<Trial> trials = new ArrayList<>();
     long earliestNanos = 0;
     while (true) {
