@@ -15,7 +15,7 @@ final class FinalityChecker {
   private record Rise(long timeNanos, int member, long previousFloor) {}
 
   private final int node;
-  private final int nodeCount;
+  private final long[] highestFloors;
   private final long handoffNanos;
   private final Violations violations;
   private final ArrayDeque<Rise> recentRises = new ArrayDeque<>();
@@ -29,9 +29,15 @@ final class FinalityChecker {
   private int earlierGeneration;
   private int ownGeneration;
 
-  FinalityChecker(ProcessLife process, int nodeCount, Limits limits, Violations violations) {
+  /**
+   * Creates the checker of one node.
+   *
+   * @param highestFloors for each member, its highest floor at any node of the partition. This
+   *     shared array stays in the cache, and spares nearly every datagram a miss in the node's own.
+   */
+  FinalityChecker(ProcessLife process, long[] highestFloors, Limits limits, Violations violations) {
     this.process = process;
-    this.nodeCount = nodeCount;
+    this.highestFloors = highestFloors;
     this.violations = violations;
     node = process.getNode();
     handoffNanos = limits.handoffNanos();
@@ -48,7 +54,7 @@ final class FinalityChecker {
 
   void onMember(long nowNanos, Records.MemberChange change) {
     if (floors.length == 0) {
-      floors = new long[nodeCount];
+      floors = new long[highestFloors.length];
     }
     int member = change.member();
     long incarnation = toIncarnation(change.generation(), change.refutation());
@@ -113,7 +119,10 @@ final class FinalityChecker {
   boolean isKnownDead(
       long nowNanos, int member, int generation, int refutation, boolean isDataLoop) {
     long incarnation = toIncarnation(generation, refutation);
-    if (member < 0 || member >= floors.length || incarnation >= floors[member]) {
+    if (member < 0
+        || incarnation >= highestFloors[member]
+        || floors.length == 0
+        || incarnation >= floors[member]) {
       return false;
     }
     expireRises(nowNanos);
@@ -129,6 +138,7 @@ final class FinalityChecker {
         recentRises.add(new Rise(nowNanos, member, floors[member]));
       }
       floors[member] = floor;
+      highestFloors[member] = Math.max(highestFloors[member], floor);
     }
   }
 

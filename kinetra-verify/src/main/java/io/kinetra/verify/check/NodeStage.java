@@ -27,6 +27,7 @@ final class NodeStage {
   private final TraceEvent event = new TraceEvent();
   private final DatagramHeader header = new DatagramHeader();
   private final @Nullable NodeState[] states;
+  private final long[] highestFloors;
 
   /** The checkers of one node; {@code host} is replaced at each start. */
   private final class NodeState {
@@ -37,7 +38,7 @@ final class NodeStage {
 
     NodeState(int node) {
       process = context.getProcess(node);
-      finality = new FinalityChecker(process, states.length, context.getLimits(), violations);
+      finality = new FinalityChecker(process, highestFloors, context.getLimits(), violations);
       host = new HostChecker(process, context.getLimits(), violations);
     }
   }
@@ -47,6 +48,7 @@ final class NodeStage {
     outbox = new Outbox(context.getShardCount());
     statistics = new TrafficStatistics(context);
     states = new NodeState[context.getManifest().nodeCount()];
+    highestFloors = new long[states.length];
   }
 
   void process(TraceWriter.Chunk chunk) {

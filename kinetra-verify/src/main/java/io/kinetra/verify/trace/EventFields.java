@@ -92,7 +92,9 @@ public final class EventFields {
   }
 
   private EventFields putActor(int node, Records.ActorChange change) {
-    put("name", change.name().format()).putActivation(node, change.fencingToken());
+    put("name", change.name().format())
+        .put("kind", change.kindName())
+        .putActivation(node, change.fencingToken());
     put("generation", change.generation()).put("fencing_token", change.fencingToken());
     return put("event", change.event()).put("reason", change.stopReason());
   }

@@ -155,6 +155,9 @@ public final class NodeTrace implements EventSink {
     WireWriter body = begin(EventType.ACTOR, nowNanos);
     writeName(body, key).writeLong(fencingToken).writeVarLong(generation);
     body.writeByte(event.ordinal()).writeByte(stopReason == null ? 0 : stopReason.ordinal() + 1);
+    if (!kindName.equals(WorkloadNames.KIND_NAME)) {
+      body.writeString(kindName);
+    }
     writer.commit();
   }
 

@@ -174,7 +174,8 @@ public final class Records {
       long fencingToken,
       int generation,
       ActorEvent event,
-      @Nullable StopReason stopReason) {
+      @Nullable StopReason stopReason,
+      String kindName) {
     public static ActorChange read(TraceEvent event) {
       WireReader body = event.openBody();
       Name name = Name.read(body);
@@ -187,7 +188,8 @@ public final class Records {
           fencingToken,
           generation,
           transition,
-          reason == 0 ? null : STOP_REASONS.get(reason - 1));
+          reason == 0 ? null : STOP_REASONS.get(reason - 1),
+          body.getRemaining() == 0 ? WorkloadNames.KIND_NAME : body.readString());
     }
   }
 

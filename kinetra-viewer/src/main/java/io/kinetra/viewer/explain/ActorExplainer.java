@@ -2,6 +2,7 @@ package io.kinetra.viewer.explain;
 
 import io.kinetra.verify.history.TraceIndex;
 import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.verify.trace.WorkloadNames;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,9 +34,11 @@ public final class ActorExplainer {
   private Chain explainActivation(int position) {
     ActorHistory.Activation activation = history.activations().get(position);
     ActorHistory.Activation successor =
-        position + 1 < history.activations().size()
-            ? history.activations().get(position + 1)
-            : null;
+        history.activations().stream()
+            .skip(position + 1L)
+            .filter(later -> later.kindName().equals(activation.kindName()))
+            .findFirst()
+            .orElse(null);
     Set<Step> steps = new LinkedHashSet<>();
     activation
         .events()
@@ -81,6 +84,9 @@ public final class ActorExplainer {
             + (position + 1)
             + " of "
             + history.name()
+            + (activation.kindName().equals(WorkloadNames.KIND_NAME)
+                ? ""
+                : " (kind " + activation.kindName() + ")")
             + ", on node "
             + activation.host()
             + ": "

@@ -13,7 +13,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * All activations of one name, in the order of their starts.
+ * All activations of one name, in the order of their starts. Those of different kinds are unrelated
+ * actors.
  *
  * @param overlaps when two of them ran at once
  */
@@ -27,6 +28,7 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
    * @param gaps when its host's events may be missing
    */
   public record Activation(
+      String kindName,
       int host,
       String fencingToken,
       Interval lifetime,
@@ -85,6 +87,7 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
     }
     Interval lifetime = new Interval(first.getTimeNanos(), endNanos);
     return new Activation(
+        Records.ActorChange.read(first).kindName(),
         first.getNode(),
         Long.toString(Records.ActorChange.read(first).fencingToken()),
         lifetime,
@@ -103,6 +106,9 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
       for (int second = first + 1;
           second < activations.size() && activations.get(second).lifetime().startNanos() < endNanos;
           second++) {
+        if (!activations.get(first).kindName().equals(activations.get(second).kindName())) {
+          continue;
+        }
         for (Interval running : activations.get(first).running()) {
           for (Interval common : running.intersect(activations.get(second).running())) {
             overlaps.add(new Overlap(first, second, common));

@@ -58,7 +58,7 @@ public final class NodeExplainer {
 
   private void addOwnEvent(TraceEvent event) {
     if (event.getType() == EventType.PROCESS) {
-      add(Step.of(event, Step.Kind.FAULT, EventText.describe(event)));
+      add(toFaultStep(event, EventText.describe(event)));
     } else if (event.getType() == EventType.GAP) {
       add(Step.of(event, Step.Kind.GAP, EventText.describe(event)));
     } else if (event.getType() == EventType.MEMBER
@@ -246,7 +246,7 @@ public final class NodeExplainer {
         Step start = active.remove(condition.id());
         if (start != null && event.getTimeNanos() >= interval.startNanos() - CHAIN_GAP_NANOS) {
           found.add(start);
-          found.add(Step.of(event, Step.Kind.FAULT, "end of " + start.text()));
+          found.add(toFaultStep(event, "end of " + start.text()));
         }
         String text =
             condition.impairments().stream()
@@ -256,12 +256,21 @@ public final class NodeExplainer {
                 .map(EventText::describeImpairment)
                 .collect(Collectors.joining("; "));
         if (!text.isEmpty()) {
-          active.put(condition.id(), Step.of(event, Step.Kind.FAULT, text));
+          active.put(condition.id(), toFaultStep(event, text));
         }
       }
     }
     found.addAll(active.values());
     return found;
+  }
+
+  private Step toFaultStep(TraceEvent event, String text) {
+    return new Step(
+        event.getTimeNanos(),
+        event.getNode(),
+        Step.Kind.FAULT,
+        text,
+        Provenance.isInferred(index, event));
   }
 
   private static String summarize(List<Step> part) {

@@ -15,6 +15,9 @@ import java.util.Optional;
 
 /** Summarizes the control datagrams between an accuser and the accused before an accusation. */
 final class ProbeEvidence {
+  private static final List<String> ONE_WAY_TYPES =
+      List.of("ack", "indirect_ack", "grant", "gossip", "poll_reply");
+
   private final List<String> sentTypes = new ArrayList<>();
   private final List<String> fates = new ArrayList<>();
   private final List<String> reverseFates = new ArrayList<>();
@@ -53,7 +56,7 @@ final class ProbeEvidence {
     }
     return evidence.sentCount == 0
         ? Optional.empty()
-        : Optional.of(evidence.toStep(accuser, accused));
+        : Optional.of(evidence.toStep(accuser, accused, Provenance.isReplay(index)));
   }
 
   private void add(TraceEvent event, Records.Datagram datagram, boolean isOutbound) {
@@ -66,14 +69,16 @@ final class ProbeEvidence {
                   + Records.formatConstant(reason)
                   + ")");
     } else if (isOutbound && datagram.event() == DatagramEvent.SENT) {
-      firstSentNanos = sentCount++ == 0 ? event.getTimeNanos() : firstSentNanos;
-      EventText.listMessageTypes(EventFields.describe(event)).stream()
-          .limit(1)
-          .forEach(sentTypes::add);
+      List<String> types = EventText.listMessageTypes(EventFields.describe(event));
+      // The silence begins with the first datagram that asks for an answer.
+      if (sentCount > 0 || !ONE_WAY_TYPES.containsAll(types) || types.isEmpty()) {
+        firstSentNanos = sentCount++ == 0 ? event.getTimeNanos() : firstSentNanos;
+        types.stream().limit(1).forEach(sentTypes::add);
+      }
     }
   }
 
-  private Step toStep(int accuser, int accused) {
+  private Step toStep(int accuser, int accused, boolean isReplay) {
     boolean isInferred = fates.isEmpty() && reverseFates.isEmpty();
     String text =
         "node "
@@ -88,6 +93,6 @@ final class ProbeEvidence {
                 ? "lost on the way or not processed in time"
                 : fates.isEmpty() ? "none dropped" : EventText.tally(fates))
             + (reverseFates.isEmpty() ? "" : "; the other way, " + EventText.tally(reverseFates));
-    return new Step(firstSentNanos, accuser, Step.Kind.PROBE, text, isInferred);
+    return new Step(firstSentNanos, accuser, Step.Kind.PROBE, text, isInferred || isReplay);
   }
 }

@@ -1,8 +1,10 @@
 package io.kinetra.viewer.server;
 
+import io.kinetra.verify.history.TraceIndex;
 import io.kinetra.verify.trace.EventFields;
 import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.viewer.explain.EventText;
+import io.kinetra.viewer.explain.Provenance;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,14 +29,26 @@ record EventPage(List<Row> rows, long fromNanos, long toNanos) {
    * @param json its exported form, as text because a browser would round 64-bit numbers
    */
   record Row(
-      long timeNanos, int ordinal, int node, String type, String tone, String text, String json) {}
+      long timeNanos,
+      int ordinal,
+      int node,
+      String type,
+      String tone,
+      String text,
+      String json,
+      boolean isInferred) {}
 
   /**
    * Cuts the page from {@code events}, which are all of the list's from {@code fromNanos} to {@code
    * toNanos}.
    */
   static EventPage cut(
-      List<TraceEvent> events, long timeNanos, int ordinal, long fromNanos, long toNanos) {
+      TraceIndex index,
+      List<TraceEvent> events,
+      long timeNanos,
+      int ordinal,
+      long fromNanos,
+      long toNanos) {
     int[] ordinals = new int[events.size()];
     int position = 0;
     for (int i = 0; i < events.size(); i++) {
@@ -47,12 +61,14 @@ record EventPage(List<Row> rows, long fromNanos, long toNanos) {
     int first = Math.max(0, position - SIDE_ROW_COUNT);
     int limit = Math.min(events.size(), position + SIDE_ROW_COUNT);
     return new EventPage(
-        IntStream.range(first, limit).mapToObj(i -> toRow(events.get(i), ordinals[i])).toList(),
+        IntStream.range(first, limit)
+            .mapToObj(i -> toRow(index, events.get(i), ordinals[i]))
+            .toList(),
         first > 0 ? events.get(first).getTimeNanos() + 1 : fromNanos,
         limit < events.size() ? events.get(limit - 1).getTimeNanos() : toNanos);
   }
 
-  private static Row toRow(TraceEvent event, int ordinal) {
+  private static Row toRow(TraceIndex index, TraceEvent event, int ordinal) {
     Map<String, Object> fields = EventFields.describe(event);
     Object tone =
         Stream.of("status", "event", "result", "type")
@@ -67,6 +83,7 @@ record EventPage(List<Row> rows, long fromNanos, long toNanos) {
         String.valueOf(fields.get("type")),
         tone.toString(),
         EventText.describe(event),
-        EventFields.formatJson(event));
+        EventFields.formatJson(event),
+        Provenance.isInferred(index, event));
   }
 }

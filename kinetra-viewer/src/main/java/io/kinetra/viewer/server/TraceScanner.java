@@ -74,7 +74,7 @@ final class TraceScanner {
       events.addAll(0, scanSlice(startNanos, fromNanos));
       fromNanos = startNanos;
     }
-    return EventPage.cut(events, timeNanos, ordinal, fromNanos, toNanos);
+    return EventPage.cut(index, events, timeNanos, ordinal, fromNanos, toNanos);
   }
 
   /** Returns the time before which all events were examined. */

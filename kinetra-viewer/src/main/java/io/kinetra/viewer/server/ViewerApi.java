@@ -49,7 +49,7 @@ final class ViewerApi {
     long timeNanos = query.getNumber("time", Long.MAX_VALUE / 4);
     int ordinal = (int) query.getNumber("ordinal", Integer.MAX_VALUE);
     Function<List<TraceEvent>, EventPage> cut =
-        events -> EventPage.cut(events, timeNanos, ordinal, 0, index.getEndNanos() + 1);
+        events -> EventPage.cut(index, events, timeNanos, ordinal, 0, index.getEndNanos() + 1);
     return switch (query.getText("list")) {
       case "cluster" -> cut.apply(overview);
       case "node" ->

@@ -128,7 +128,8 @@ export class EventList {
   #showPage() {
     const { rows, fromNanos, toNanos } = this.#page;
     this.#elements = rows.map((row) => {
-      const mark = row.type === "gap" || row.text.endsWith("payload not recorded") ? "missing" : "";
+      const isMissing = row.type === "gap" || row.text.endsWith("payload not recorded");
+      const mark = row.isInferred ? "inferred" : isMissing ? "missing" : "";
       const content = {
         time: formatSeconds(row.timeNanos, 6),
         kind: row.type,

@@ -48,45 +48,41 @@ export class SubjectPanel {
         key,
         createElement("span", "muted", ` · ${detail}`),
       );
-      this.#showChains(chains);
+      this.#showChains(chains, node);
       this.#container.ariaBusy = "false";
     }
   }
 
-  /** @param {Chain[]} chains */
-  #showChains(chains) {
+  /**
+   * Lists the steps. A click on one shows the cluster through its node, and its messages with the subject.
+   * @param {Chain[]} chains
+   * @param {number} node the subject, unless that is an actor
+   */
+  #showChains(chains, node) {
     this.#steps = [];
     this.#container.replaceChildren(
       chains.length === 0 ? createElement("p", "muted", "The trace holds no such events.") : "",
     );
-    for (const chain of chains) {
+    for (const [index, chain] of chains.entries()) {
+      const subject = this.#history?.activations[index].host ?? node;
       this.#container.append(createElement("h3", "", chain.title));
       for (const step of chain.steps) {
         const kind = step.kind.toLowerCase();
         const mark = step.isInferred ? "inferred" : kind === "gap" ? "missing" : "";
         const element = createRow(
           { time: formatSeconds(step.timeNanos), kind, tone: kind, text: step.text, mark },
-          () => this.#store.seek(step.timeNanos, step.node < 0 ? {} : this.#chooseNodes(step.node)),
+          () =>
+            this.#store.seek(
+              step.timeNanos,
+              step.node < 0
+                ? {}
+                : { observer: step.node, node: subject, nodes: `${step.node},${subject}` },
+            ),
         );
         this.#container.append(element);
         this.#steps.push({ timeNanos: step.timeNanos, element });
       }
     }
-  }
-
-  /**
-   * Returns the changes that show the cluster through a step's node, and its messages with the subject.
-   * @param {number} stepNode
-   */
-  #chooseNodes(stepNode) {
-    const { time, observer, node } = this.#store.position;
-    const subject = this.#history
-      ? (this.#history.activations.find((activation) => activation.lifetime.endNanos >= time)
-          ?.host ?? stepNode)
-      : node < 0
-        ? observer
-        : node;
-    return { observer: stepNode, node: subject, nodes: `${stepNode},${subject}` };
   }
 
   #render() {

@@ -98,7 +98,11 @@ export class Timeline {
    */
   #drawFaults(context, scale) {
     context.fillStyle = getColor("muted");
-    context.fillText("Faults", 0, FAULT_HEIGHT / 2);
+    context.fillText(
+      this.#store.run.transport === "replay" ? "Faults (inferred)" : "Faults",
+      0,
+      FAULT_HEIGHT / 2,
+    );
     const height = (FAULT_HEIGHT - 6) / Math.max(2, this.#faultRows.length);
     this.#faultRows.forEach((row, rowIndex) => {
       const y = 5 + rowIndex * height;

@@ -97,6 +97,7 @@ export interface Row {
   tone: string;
   text: string;
   json: string;
+  isInferred: boolean;
 }
 export interface EventPage {
   rows: Row[];

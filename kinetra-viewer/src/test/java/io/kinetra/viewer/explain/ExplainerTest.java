@@ -2,10 +2,18 @@ package io.kinetra.viewer.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.transport.Channel;
 import io.kinetra.verify.check.RunChecker;
+import io.kinetra.verify.check.TraceSession;
 import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.NodeTrace;
+import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RunDirectory;
+import io.kinetra.verify.trace.RunManifest;
 import io.kinetra.viewer.SimulatedRun;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -87,6 +95,29 @@ class ExplainerTest {
     assertThat(NodeExplainer.explain(RunChecker.openIndex(List.of(directory), () -> {}), 3))
         .isNotEmpty()
         .isEqualTo(expected);
+  }
+
+  @Test
+  void keepsActorsOfDifferentKindsApart() throws IOException {
+    RunManifest manifest = RunManifest.of("kinds", RunManifest.SIMULATOR, 1, 1, 1, true);
+    try (TraceSession session = new TraceSession(manifest, 1, 1, directory)) {
+      session.getPartitionWriter(0).recordProcess(0, 0, ProcessEvent.START);
+      NodeTrace trace =
+          new NodeTrace(
+              session.getPartitionWriter(0),
+              0,
+              Channel.DATA,
+              new NodeAddresses(new long[] {1}),
+              time -> time);
+      trace.onLease(1, 1, 100);
+      trace.onActor(2, "match", ActorKey.of("match", "42"), 1, 1, ActorEvent.STARTED, null);
+      trace.onActor(3, "player", ActorKey.of("player", "42"), 2, 1, ActorEvent.STARTED, null);
+      assertThat(session.finish(10, 0).violations()).isEmpty();
+    }
+    TraceIndex index = RunChecker.openIndex(List.of(directory), () -> {});
+    assertThat(Chain.format(ActorExplainer.explain(index, ActorHistory.read(index, "42"))))
+        .contains("(kind match)", "(kind player)")
+        .doesNotContain("successor", "overlap");
   }
 
   @Test
