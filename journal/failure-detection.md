@@ -52,3 +52,6 @@ of 300 nodes cost 0.84 M datagrams with it and 16.6 M without. Lifeguard's negat
   out to hear a vote from every member twice a second, so this was removed before it was committed.
 - A node that had stopped answering because its full-size datagrams were dropped kept probing. Its peers rejected those
   pings, so it marked all of them dead. It now starts no probe while impaired.
+- The detector first stopped when its node lost its membership. A search of 600 generated schedules found two in which a node,
+  sealed for a recovery that further crashes delayed, marked a crash only after 18 and 20 s. Marking the whole table dead at that
+  point would have been simpler, but those would be false deaths. `NonMemberProbing` keeps the table current instead.

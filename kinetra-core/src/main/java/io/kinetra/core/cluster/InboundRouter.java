@@ -69,6 +69,10 @@ final class InboundRouter {
 
   private @Nullable RejectReason route(long nowNanos, long source) {
     int type = reader.readUnsignedByte();
+    if (Membership.isMembershipMessage(type)
+        && (header.getGeneration() == 0 || lifecycle.getSession() == null)) {
+      return routeNonMemberProbe(nowNanos, source, type);
+    }
     if (header.getGeneration() == 0) {
       ControlMessage message = readMessage(source, type);
       return message == null ? null : routeAnonymous(nowNanos, source, message);
@@ -95,6 +99,19 @@ final class InboundRouter {
       session.handleViewMessage(nowNanos, slot, message);
     }
     return null;
+  }
+
+  /** A node that has lost its membership still pings the members of its last view. */
+  private @Nullable RejectReason routeNonMemberProbe(long nowNanos, long source, int type) {
+    if (memory.getClusterId() != 0 && header.getClusterId() != memory.getClusterId()) {
+      return RejectReason.FOREIGN_CLUSTER;
+    }
+    boolean isAccepted =
+        context
+            .membership()
+            .handleNonMemberMessage(
+                nowNanos, source, header.getGeneration(), header.getRefutation(), type, reader);
+    return isAccepted ? null : RejectReason.WRONG_GENERATION;
   }
 
   /** Returns the message, or null if it is a fragment of one that is still incomplete. */

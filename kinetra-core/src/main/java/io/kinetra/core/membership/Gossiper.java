@@ -50,7 +50,7 @@ final class Gossiper {
   }
 
   long getDeadlineNanos() {
-    return queue.size() == 0 ? Long.MAX_VALUE : nextSendNanos;
+    return queue.size() == 0 || !table.hasSelf() ? Long.MAX_VALUE : nextSendNanos;
   }
 
   void poll(long nowNanos) {

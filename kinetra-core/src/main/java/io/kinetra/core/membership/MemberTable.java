@@ -136,6 +136,16 @@ final class MemberTable {
     return statuses[slot] == DEAD;
   }
 
+  /** Returns whether this node is a member of the view. */
+  boolean hasSelf() {
+    return selfSlot >= 0;
+  }
+
+  /** Returns whether {@code entry} names this node's generation. */
+  boolean isSelf(Entry entry) {
+    return entry.slot() == selfSlot && contains(entry);
+  }
+
   /** Returns whether {@code slot} holds a member other than this node. */
   boolean isPeer(int slot) {
     return slot != selfSlot && view.isOccupied(slot);

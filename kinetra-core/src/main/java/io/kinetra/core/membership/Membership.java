@@ -41,13 +41,13 @@ public final class Membership {
   private final RoundSchedule schedule;
   private final PathMonitor pathMonitor;
   private final MessageHandler handler;
+  private final NonMemberProbing nonMemberProbing;
   private final long latenessThresholdNanos;
   private long deadlineNanos = Long.MAX_VALUE;
   private boolean isLinkProbeAllowed = true;
 
   /** Creates a detector that stays inactive until a view contains this node. */
   public Membership(NodeIdentity identity, Config config, Transport transport, EventSink events) {
-
     random = new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
     table = new MemberTable(events);
     sender = new MessageSender(table, transport);
@@ -59,13 +59,15 @@ public final class Membership {
     gossiper = new Gossiper(config, table, sender, gossipQueue, exporter, random);
     schedule = new RoundSchedule(config);
     pathMonitor = new PathMonitor(config, table, sender, random);
+    EntryMerger merger = new EntryMerger(table, prober, gossipQueue, pathMonitor);
+    nonMemberProbing = new NonMemberProbing(table, sender, prober, merger);
     handler =
         new MessageHandler(
             table,
             sender,
             pacer,
             prober,
-            new EntryMerger(table, prober, gossipQueue, pathMonitor),
+            merger,
             schedule,
             new AntiEntropy(config, table, sender, exporter, random),
             pathMonitor,
@@ -86,7 +88,7 @@ public final class Membership {
   /**
    * Installs {@code view}, which need not be the successor of the previous one.
    *
-   * @param selfSlot this node's slot, or -1 if it is not a member, which stops all traffic
+   * @param selfSlot this node's slot, or -1 if it is no longer a member
    * @param leftAddresses the removed members that are marked left; the others are marked dead
    */
   public void applyView(
@@ -107,7 +109,8 @@ public final class Membership {
       schedule.start(nowNanos, random);
       pathMonitor.start(nowNanos);
       health.recordReceive(nowNanos);
-      deadlineNanos = isMember() ? nowNanos : Long.MAX_VALUE;
+      nonMemberProbing.start();
+      deadlineNanos = nowNanos;
     }
   }
 
@@ -118,10 +121,32 @@ public final class Membership {
   public void handleMessage(
       long nowNanos, int senderSlot, int senderRefutation, int type, WireReader body) {
     MessageType messageType = MessageType.fromCode(type);
-    if (isMember() && table.isPeer(senderSlot)) {
+    if (table.hasSelf() && table.isPeer(senderSlot)) {
       health.recordReceive(nowNanos);
       handler.handle(nowNanos, senderSlot, senderRefutation, messageType, body);
     }
+  }
+
+  /**
+   * Handles a message of this cluster of which either the sender ({@code senderGeneration} 0) or
+   * this node is not a member. Throws {@code MalformedMessageException} if {@code body} cannot be
+   * decoded.
+   *
+   * @return false if the caller must reject the datagram
+   */
+  public boolean handleNonMemberMessage(
+      long nowNanos,
+      long source,
+      int senderGeneration,
+      int senderRefutation,
+      int type,
+      WireReader body) {
+    MessageType messageType = MessageType.fromCode(type);
+    return table.hasSelf()
+        ? messageType == MessageType.PING && nonMemberProbing.answerPing(source, body)
+        : messageType == MessageType.ACK
+            && nonMemberProbing.handleAck(
+                nowNanos, source, senderGeneration, senderRefutation, body);
   }
 
   /**
@@ -131,7 +156,7 @@ public final class Membership {
    * @return false if the incarnation is dead; the rejection is reported and the sender is told
    */
   public boolean noteContact(long nowNanos, int slot, int refutation) {
-    if (!isMember() || !table.isPeer(slot)) {
+    if (!table.hasSelf() || !table.isPeer(slot)) {
       return true;
     }
     health.recordReceive(nowNanos);
@@ -144,7 +169,7 @@ public final class Membership {
    * callers.
    */
   public void probePeer(long nowNanos, int slot) {
-    if (isMember()
+    if (table.hasSelf()
         && isLinkProbeAllowed
         && !isImpaired(nowNanos)
         && table.isPeer(slot)
@@ -157,14 +182,15 @@ public final class Membership {
 
   /** Fires due timers. The caller first delivers the datagrams that wait in the socket. */
   public void poll(long nowNanos) {
-    if (!isMember()) {
-      return;
-    }
     if (nowNanos - deadlineNanos > latenessThresholdNanos) {
       prober.recordLateTimer();
     }
-    if (schedule.tryAdvance(nowNanos) && table.getMemberCount() > 1) {
-      runRound(nowNanos);
+    if (schedule.tryAdvance(nowNanos)) {
+      if (!table.hasSelf()) {
+        nonMemberProbing.runRound();
+      } else if (table.getMemberCount() > 1) {
+        runRound(nowNanos);
+      }
     }
     prober.poll(nowNanos);
     pacer.poll(nowNanos);
@@ -226,10 +252,6 @@ public final class Membership {
   /** Returns the local health score: 0 if healthy, and up to 12 after late timers and late acks. */
   public int getHealthScore() {
     return health.getScore();
-  }
-
-  private boolean isMember() {
-    return table.getSelfSlot() >= 0;
   }
 
   private void runRound(long nowNanos) {

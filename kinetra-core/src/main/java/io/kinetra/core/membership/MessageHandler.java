@@ -86,7 +86,7 @@ final class MessageHandler {
    */
   private void handleNotice(long nowNanos, int slot, int refutation, boolean isReply, Entry entry) {
     boolean isAdmitted = admit(nowNanos, slot, refutation, true);
-    if (!isAboutSelf(entry) || pathMonitor.isImpaired(nowNanos)) {
+    if (!table.isSelf(entry) || pathMonitor.isImpaired(nowNanos)) {
       return;
     }
     merger.merge(nowNanos, entry, slot, true);
@@ -98,7 +98,7 @@ final class MessageHandler {
   }
 
   private void handlePing(long nowNanos, int slot, Ping ping) {
-    if (!isAboutSelf(ping.target())) {
+    if (!table.isSelf(ping.target())) {
       reject(nowNanos, slot, RejectReason.WRONG_GENERATION);
       return;
     }
@@ -144,10 +144,6 @@ final class MessageHandler {
       merger.merge(nowNanos, target, helperSlot, false);
       prober.handleAck(nowNanos, target.slot(), envelope.nonce(), helperSlot);
     }
-  }
-
-  private boolean isAboutSelf(Entry entry) {
-    return entry.slot() == table.getSelfSlot() && table.contains(entry);
   }
 
   private void reject(long nowNanos, int slot, RejectReason reason) {

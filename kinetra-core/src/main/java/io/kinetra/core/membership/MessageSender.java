@@ -35,7 +35,7 @@ final class MessageSender {
 
   /** Sends the datagram that {@link #begin} started; it can be sent again. */
   void send(int slot) {
-    transport.send(table.getView().getAddress(slot), writer.getBuffer(), 0, writer.getLength());
+    sendToAddress(table.getView().getAddress(slot));
   }
 
   void sendToAll(IntList slots) {
@@ -52,6 +52,11 @@ final class MessageSender {
   void sendAck(int slot, Envelope envelope) {
     envelope.write(begin(MessageType.ACK));
     sendPadded(slot, envelope);
+  }
+
+  void sendAckToAddress(long address, long nonce) {
+    new Envelope(nonce, -1, false).write(begin(MessageType.ACK));
+    sendToAddress(address);
   }
 
   /** Tells {@code slot} that this node has marked its current incarnation dead. */
@@ -84,6 +89,10 @@ final class MessageSender {
     if (writer.getLength() > prefixLength) {
       sendToAll(slots);
     }
+  }
+
+  private void sendToAddress(long address) {
+    transport.send(address, writer.getBuffer(), 0, writer.getLength());
   }
 
   private void sendPadded(int slot, Envelope envelope) {

@@ -92,7 +92,10 @@ final class Prober {
     probes.remove(slot);
   }
 
-  /** Discards all evidence in progress, and starts anew for each suspect or dead member. */
+  /**
+   * Discards all evidence in progress, and starts anew for each member that could refute or is
+   * suspect.
+   */
   void restart() {
     probes.clear();
     pacer.clear();
@@ -100,7 +103,7 @@ final class Prober {
     recontactSlots.clear();
     table.clearVerifiedSlots();
     for (int slot = 0; slot < table.getView().getSlotCount(); slot++) {
-      if (table.isPeer(slot) && !table.isAlive(slot)) {
+      if (table.isPeer(slot) && !table.isAlive(slot) && (table.hasSelf() || !table.isDead(slot))) {
         scheduleRecontact(slot);
       }
     }
@@ -135,6 +138,8 @@ final class Prober {
     if (table.isAlive(slot)) {
       probes.remove(slot);
       recordRoundTrip(nowNanos, probe);
+    } else if (!table.hasSelf()) {
+      probes.remove(slot);
     } else if (isVerifying) {
       // The member answers but has not refuted, so the next ping repeats the accusation.
       probes.put(slot, new Probe(slot, Trigger.REPORT));
@@ -282,13 +287,14 @@ final class Prober {
       pacer.add(ping);
     }
     probe.round = 0;
-    if (isIndirect) {
+    if (isIndirect && table.hasSelf()) {
       indirectTargets.add(target);
     }
   }
 
   private Entry createTarget(long nowNanos, int slot) {
-    return table.getEntry(slot, !table.isAlive(slot) && !health.isIsolated(nowNanos));
+    return table.getEntry(
+        slot, table.hasSelf() && !table.isAlive(slot) && !health.isIsolated(nowNanos));
   }
 
   private void flushIndirectProbes() {

@@ -81,6 +81,22 @@ class DetectionTest {
   }
 
   @Test
+  void evictedNodeStillDetectsCrashesAndAccusesNobodyElse() {
+    TestNetwork network = new TestNetwork(100, 1);
+    network.lossRate = 0.05;
+    network.applyView(TestNode.createView(IntStream.range(0, 100).map(Integer::signum).toArray()));
+    network.runWithPauses(30 * SECOND, 600 * MILLISECOND);
+    network.crash(17);
+
+    network.runFor(12 * SECOND);
+
+    assertThat(network.findChanges(slot -> slot == 0, DEAD))
+        .extracting(TestNode.Change::slot)
+        .containsExactly(0, 17);
+    assertThat(network.nodes).allMatch(node -> node.membership.getOwnRefutation() == 0);
+  }
+
+  @Test
   void stalledLinkStartsProbeAtOnce() {
     TestNetwork network =
         new TestNetwork(20, 1, Config.DEFAULT.with(MembershipConfig.PROBE_PERIOD, "1m"));

@@ -119,18 +119,6 @@ class IncarnationTest {
     assertThat(membership.getStatus(1)).isNotEqualTo(ALIVE);
   }
 
-  @Test
-  void evictedNodeMarksItselfDeadAndSendsNothing() {
-    node.applyView(nowNanos, TestNode.createView(1, 1, 1));
-
-    node.applyView(nowNanos, TestNode.createView(0, 1, 1));
-    runFor(10 * SECOND);
-
-    assertThat(node.changes).containsExactly(new TestNode.Change(SECOND, 0, 1, 0, DEAD));
-    assertThat(transport.datagrams).isEmpty();
-    assertThat(membership.getNextDeadlineNanos()).isEqualTo(Long.MAX_VALUE);
-  }
-
   private void runFor(long durationNanos) {
     long endNanos = nowNanos + durationNanos;
     membership.poll(nowNanos);

@@ -74,6 +74,9 @@ class MembershipPropertyTest {
 
     for (int i = 0; i < 500; i++) {
       nowNanos += random.nextLong(100 * MILLISECOND);
+      if (i == 400) {
+        node.applyView(nowNanos, TestNode.createView(0, 1, 1, 1, 1, 1));
+      }
       malformedCount += deliverRandomMessage(node, nowNanos, random) ? 0 : 1;
       node.membership.poll(nowNanos);
       assertThat(node.membership.getNextDeadlineNanos()).isGreaterThan(nowNanos);
@@ -117,6 +120,13 @@ class MembershipPropertyTest {
       node.membership.handleMessage(
           nowNanos,
           random.nextInt(MEMBER_COUNT + 1),
+          refutation,
+          type,
+          new WireReader().wrap(body.toByteArray()));
+      node.membership.handleNonMemberMessage(
+          nowNanos,
+          random.nextInt(MEMBER_COUNT + 2),
+          random.nextInt(2),
           refutation,
           type,
           new WireReader().wrap(body.toByteArray()));

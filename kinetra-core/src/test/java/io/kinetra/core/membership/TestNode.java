@@ -58,13 +58,19 @@ final class TestNode implements EventSink {
     membership.applyView(nowNanos, CLUSTER_ID, next, next.findSlot(slot + 1L), LongSets.EMPTY_SET);
   }
 
-  /** Delivers a datagram as the control loop does: only from a generation in the view. */
+  /** Delivers a datagram as the control loop does. */
   void receive(long nowNanos, int senderSlot, byte[] datagram) {
     WireReader reader = new WireReader().wrap(datagram);
     DatagramHeader header = new DatagramHeader();
-    if (header.tryRead(reader) && header.getGeneration() == view.getGeneration(senderSlot)) {
-      membership.handleMessage(
-          nowNanos, senderSlot, header.getRefutation(), reader.readUnsignedByte(), reader);
+    if (!header.tryRead(reader)) {
+      throw new AssertionError("wire version=" + datagram[0] + " from slot=" + senderSlot);
+    }
+    int type = reader.readUnsignedByte();
+    if (header.getGeneration() == 0 || !view.isOccupied(slot)) {
+      membership.handleNonMemberMessage(
+          nowNanos, senderSlot + 1L, header.getGeneration(), header.getRefutation(), type, reader);
+    } else if (header.getGeneration() == view.getGeneration(senderSlot)) {
+      membership.handleMessage(nowNanos, senderSlot, header.getRefutation(), type, reader);
     }
   }
 
