@@ -40,6 +40,7 @@ final class MemberTable {
   private final EventSink events;
   private final int[] statusCounts = new int[STATUSES.size()];
   private final Int2IntOpenHashMap deadRefutations = new Int2IntOpenHashMap();
+  private final IntOpenHashSet deadSlots = new IntOpenHashSet();
   private final IntLinkedOpenHashSet verifiedSlots = new IntLinkedOpenHashSet();
 
   /**
@@ -178,9 +179,7 @@ final class MemberTable {
 
   IntSet getDeadSlots() {
     if (deadSlotsSnapshot == null) {
-      IntSet slots = new IntOpenHashSet(statusCounts[DEAD]);
-      deadRefutations.keySet().intStream().filter(this::isDead).forEach(slots::add);
-      deadSlotsSnapshot = IntSets.unmodifiable(slots);
+      deadSlotsSnapshot = IntSets.unmodifiable(deadSlots.clone());
     }
     return deadSlotsSnapshot;
   }
@@ -292,7 +291,7 @@ final class MemberTable {
   }
 
   private void store(int slot, int refutation, byte status) {
-    if ((statuses[slot] == DEAD) != (status == DEAD)) {
+    if (status == DEAD ? deadSlots.add(slot) : statuses[slot] == DEAD && deadSlots.remove(slot)) {
       deadSlotsSnapshot = null;
     }
     int previousHash = hashEntry(slot);
