@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kinetra.api.Application;
 import io.kinetra.example.BundledApplication;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,7 +25,9 @@ class ApplicationLoaderTest {
   void prefersAnEditedCopyOfTheExampleToTheBundledOne() throws IOException {
     String classFile = "io/kinetra/example/BundledApplication.class";
     Files.createDirectories(directory.resolve("io/kinetra/example"));
-    Files.copy(Path.of("target/test-classes", classFile), directory.resolve(classFile));
+    try (InputStream bytes = getClass().getResourceAsStream("/" + classFile)) {
+Files.copy(bytes, directory.resolve(classFile));
+}
     declareService(BundledApplication.class.getName());
 
     Class<?> loaded = ApplicationLoader.loadApplications(List.of(directory)).get(0).getClass();
