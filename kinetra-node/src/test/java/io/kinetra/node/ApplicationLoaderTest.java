@@ -26,8 +26,8 @@ class ApplicationLoaderTest {
     String classFile = "io/kinetra/example/BundledApplication.class";
     Files.createDirectories(directory.resolve("io/kinetra/example"));
     try (InputStream bytes = getClass().getResourceAsStream("/" + classFile)) {
-Files.copy(bytes, directory.resolve(classFile));
-}
+      Files.copy(bytes, directory.resolve(classFile));
+    }
     declareService(BundledApplication.class.getName());
 
     Class<?> loaded = ApplicationLoader.loadApplications(List.of(directory)).get(0).getClass();

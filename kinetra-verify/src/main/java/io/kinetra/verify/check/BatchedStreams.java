@@ -1,6 +1,5 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.verify.trace.TraceWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +57,10 @@ final class BatchedStreams {
     List<TraceWriter.Chunk> spare = spareBatches.poll();
     List<TraceWriter.Chunk> chunks = new ArrayList<>(writers.size());
     for (int i = 0; i < writers.size(); i++) {
-      chunks.add(writers.get(i).takeChunk(spare == null ? new PaddedWriters.Wire() : spare.get(i).bytes()));
+      chunks.add(
+          writers
+              .get(i)
+              .takeChunk(spare == null ? new PaddedWriters.Wire() : spare.get(i).bytes()));
     }
     pool.submit(
         () -> {
