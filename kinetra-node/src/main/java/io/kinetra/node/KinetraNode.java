@@ -172,7 +172,7 @@ public final class KinetraNode implements AutoCloseable {
         throw new TimeoutException(
             "the node did not become ready within timeout="
                 + timeout
-                + "; a new cluster needs initialize() on one node");
+                + "; a new cluster needs initialize() on one node, and one whose majority has stopped needs recover()");
       }
       Thread.sleep(READINESS_POLL_MILLIS);
     }
@@ -189,7 +189,8 @@ public final class KinetraNode implements AutoCloseable {
   }
 
   /**
-   * Founds a cluster, unless this node or one of its seeds knows one. Call it on one node only.
+   * Founds a cluster, unless this node, its data directory or one of its seeds knows one. Call it
+   * on one node only.
    *
    * @throws IllegalStateException while a seed's DNS name has no address
    */

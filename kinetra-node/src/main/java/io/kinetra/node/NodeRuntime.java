@@ -67,6 +67,9 @@ final class NodeRuntime {
   volatile ClusterState clusterState = ClusterState.INITIAL;
   volatile boolean hasLeft;
 
+  /** Whether the data directory named a cluster at the start. */
+  final boolean hasHint;
+
   private final Deque<Closeable> resources;
   private final LogQueue logQueue;
   private final @Nullable DataDirectory dataDirectory;
@@ -117,6 +120,7 @@ final class NodeRuntime {
             this::submitCommand,
             clock.getAsLong());
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
+    hasHint = hint.length > 0;
     control =
         new ControlDriver(controlStack, identity, config, hint, new Output(), clock.getAsLong());
     controlThread = createLoopThread("kinetra-control", control::run);

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one node reports about itself and its cluster.
  *
- * @param clusterId 16 hexadecimal digits, all zero while the node knows no cluster
+ * @param clusterId 16 hexadecimal digits, all zero until this process has joined
+ * @param remembersCluster whether this process or its data directory has been in a cluster, after
+ *     which the node founds no other
  * @param keys the fingerprints of the accepted keys, beginning with the one used for sending
  * @param data the data loop's counters, or null if it did not answer within a second
  * @param rejectedDatagrams the discarded datagrams of both channels by reason
@@ -30,6 +32,7 @@ public record NodeStatus(
     long pid,
     NodePhase phase,
     String clusterId,
+    boolean remembersCluster,
     int viewNumber,
     int generation,
     int refutation,

@@ -54,6 +54,7 @@ final class StatusCollector {
         ProcessHandle.current().pid(),
         control.phase(),
         HexFormat.of().toHexDigits(state.clusterId()),
+        runtime.hasHint || state.clusterId() != 0,
         state.view().getNumber(),
         state.generation(),
         state.refutation(),

@@ -39,6 +39,10 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
     return status.path("is_leased").asBoolean();
   }
 
+  static boolean remembersCluster(JsonNode status) {
+    return status.path("remembers_cluster").asBoolean();
+  }
+
   static int getViewNumber(JsonNode status) {
     return status.path("view_number").asInt();
   }
@@ -89,6 +93,7 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
                 Comparator.comparing((Contact contact) -> isReachable(contact.status()))
                     .thenComparing(contact -> isLeased(contact.status()))
                     .thenComparing(contact -> getViewNumber(contact.status()))
+                    .thenComparing(contact -> remembersCluster(contact.status()))
                     .thenComparing(contact -> -contact.address()))
             .orElseThrow();
     JsonNode status = isReachable(best.status()) ? queryNode(best.address(), "") : best.status();

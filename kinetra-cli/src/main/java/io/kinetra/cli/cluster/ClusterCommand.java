@@ -27,6 +27,7 @@ import picocli.CommandLine.Spec;
     subcommands = UpCommand.class)
 public final class ClusterCommand {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(45);
+  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final long POLL_INTERVAL_MILLIS = 20;
 
@@ -94,7 +95,12 @@ public final class ClusterCommand {
       return;
     }
     client.admin().call(contact.address(), AdminCommands.INITIALIZE, "");
-    waitForLease(client, contact, "if it knows an earlier cluster, use `kinetra cluster recover`");
+    if (ClusterClient.remembersCluster(contact.status())) {
+      waitForLease(client, contact, REJOIN_TIMEOUT, ClusterReport.RECOVERY_ADVICE);
+    } else {
+      waitForLease(
+          client, contact, LEASE_TIMEOUT, "one of its own seeds may remember an earlier cluster");
+    }
   }
 
   @Command(
@@ -111,18 +117,23 @@ public final class ClusterCommand {
       getOut().println("The cluster has a quorum; there is nothing to recover");
       return;
     }
+    if (!ClusterClient.remembersCluster(contact.status())) {
+      throw new BadInputException(
+          "no seed remembers a cluster; found one with `kinetra cluster init`");
+    }
     client.admin().call(contact.address(), AdminCommands.RECOVER, "");
-    waitForLease(client, contact, "see its log");
+    waitForLease(client, contact, LEASE_TIMEOUT, "see its log");
   }
 
-  private void waitForLease(ClusterClient client, ClusterClient.Contact contact, String advice)
+  private void waitForLease(
+      ClusterClient client, ClusterClient.Contact contact, Duration timeout, String advice)
       throws IOException, InterruptedException {
     String address = Addresses.format(contact.address());
     spec.commandLine().getErr().println("Waiting for " + address + " to hold a lease");
-    JsonNode status = client.waitUntil(contact.address(), ClusterClient::isLeased, LEASE_TIMEOUT);
+    JsonNode status = client.waitUntil(contact.address(), ClusterClient::isLeased, timeout);
     if (!ClusterClient.isLeased(status)) {
       throw new IOException(
-          address + " holds no lease after " + LEASE_TIMEOUT.toSeconds() + " s; " + advice);
+          address + " holds no lease after " + timeout.toSeconds() + " s; " + advice);
     }
     ClusterReport.collect(client).print(getOut());
   }

@@ -18,6 +18,10 @@ import java.util.stream.IntStream;
  * @param nodes the statuses in the order of the view's members
  */
 record ClusterReport(JsonNode contact, List<JsonNode> nodes) {
+  static final String RECOVERY_ADVICE =
+      "it remembers an earlier cluster and waits for it. If all members that do not answer are down for good,"
+          + " use `kinetra cluster recover`";
+
   private static final List<String> HEADINGS =
       List.of("ADDRESS", "STATUS", "INCARNATION", "READY", "ACTORS", "PID", "KEYS", "MACHINE");
 
@@ -52,7 +56,12 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes) {
   void print(PrintWriter out) {
     String address = contact.path("address").asText();
     if (nodes.isEmpty()) {
-      out.println(address + " is in no cluster. Found a new one with `kinetra cluster init`.");
+      out.println(
+          address
+              + " is in no cluster; "
+              + (ClusterClient.remembersCluster(contact)
+                  ? RECOVERY_ADVICE
+                  : "found one with `kinetra cluster init`"));
       return;
     }
     out.println(

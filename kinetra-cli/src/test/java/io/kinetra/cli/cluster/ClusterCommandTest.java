@@ -10,6 +10,7 @@ import io.kinetra.cli.KinetraCommand;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
+import io.kinetra.node.NodeStatus;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -83,6 +84,23 @@ class ClusterCommandTest {
           .contains("NOT SERVING", "unreachable");
       assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "recover", target))
           .contains("1 members, serving");
+    }
+  }
+
+  @Test
+  void continuesAStoppedClusterOnlyByRecovery() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, builder -> {})) {
+      KinetraNode node = cluster.startAll(builder -> builder.dataDirectory(directory)).get(0);
+      NodeStatus before = node.getStatus();
+      node.drain().join();
+      KinetraNode restarted = cluster.startNode(0, builder -> builder.dataDirectory(directory));
+      String target = "--seeds=" + before.address();
+
+      assertThat(runCommand(ExitStatus.FAILURE, "cluster", "init", target))
+          .contains("cluster recover");
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "recover", target))
+          .contains(before.clusterId());
+      assertThat(restarted.getStatus().viewNumber()).isGreaterThan(before.viewNumber());
     }
   }
 

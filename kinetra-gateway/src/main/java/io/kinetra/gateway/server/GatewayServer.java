@@ -35,7 +35,7 @@ public final class GatewayServer {
   private static final Logger LOGGER = LoggerFactory.getLogger("io.kinetra.gateway");
   private static final int MAX_HEADER_SIZE = 16 << 10;
   private static final int MAX_WRITES_PER_FLUSH = 256;
-  private static final long READINESS_CHECK_MILLIS = 50;
+  private static final long READINESS_CHECK_MILLIS = 250;
   private static final long DEADLINE_CHECK_MILLIS = 1_000;
 
   /** Connections past the limit that stay open just long enough to be told so. */

@@ -98,6 +98,8 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
         || (refusal.reason() == Reason.RATE_LIMITED
             && ++rateRefusalCount > MAX_RATE_REFUSAL_COUNT)) {
       sendClose(refusal.reason());
+    } else if (refusal.reason() == Reason.UNAVAILABLE) {
+      handleNodeUnavailable();
     }
   }
 
