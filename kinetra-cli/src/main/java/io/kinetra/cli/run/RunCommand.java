@@ -68,6 +68,7 @@ public final class RunCommand implements Callable<Integer> {
     if (seed != null) {
       scenario = scenario.withSeed(seed);
     }
+    warnOfLateFaults(scenario);
     List<Application> applications = options.loadApplications();
     int threadCount =
         options.getThreadCount(
@@ -83,6 +84,17 @@ public final class RunCommand implements Callable<Integer> {
   private static int countFreeCores() {
     double load = Math.max(0, ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
     return Math.max(MIN_FREE_CORE_COUNT, Runtime.getRuntime().availableProcessors() - (int) load);
+  }
+
+  private void warnOfLateFaults(Scenario scenario) {
+    long lateCount =
+        scenario.faults().stream()
+            .filter(fault -> fault.atNanos() >= scenario.durationNanos())
+            .count();
+    if (lateCount > 0) {
+      printProgress(
+          "warning: " + lateCount + " of the faults start after the duration and do not happen");
+    }
   }
 
   private int simulate(Scenario scenario, List<Application> applications, int threadCount)
