@@ -51,6 +51,11 @@ Each of these was found on real runs after 70 scripted tests had passed.
 | The demo reported 0 evictions | Evictions were read from `dead` events caused by a view. A table that already holds the member as dead emits none, so these evictions were also never judged for S2 | Removals come from the views, unless a table reports `left`. Stricter |
 | S2 under `available` in about 1% of schedules | The fix above exposed it: a minority removes the majority from its own views, by design | A removal counts if the installer reaches half of the nodes and can reach the removed one. Verdicts are judged as before |
 | P2 for a node that knew it was evicted and could not rejoin | It has no membership and refuses all calls | It is exempt until it is admitted again, and has 15 s from then. Narrower than before |
+| P4 `not_found` under `available` for a crashed holder | Its eviction was by a side that the fix above ignores | Under `available` the holder must run on the caller's settled side, which now includes the serving side of a permanent split |
+| P5 for a side with a quorum of a view that it had never received | Only the other side had learned the view that was decided as the split began | The side must also be a quorum of the newest view that it knows |
+| P3 under `available` across sides | Each side numbers generations by itself | A merging node adopts the new side's numbers, and the restart rule ends once views branch. `exclusive` is unchanged |
+| S2 for a generation that its node had itself ended | It answers no probe for it, so the verdict is true | Such verdicts pass; its eviction is judged as before |
+| P4 on a replay with a hole | The evicting view was in the hole | Not judged within a gap |
 | Failover of 27 s for a 10 s outage | The first guess was a rarely called name, asked for after a heal. In fact a call in flight at a fault was charged to the fault before it | A fault within 1 s of a call's start is its cause |
 | Failover up to 3 s too long | A rarely called name restarts only at its next call, which measures the workload | A successor counts within 500 ms of a failed call |
 | Failover of 146 years | A host without events had been unhealthy "since ever" | Only faults within the measured interval count |

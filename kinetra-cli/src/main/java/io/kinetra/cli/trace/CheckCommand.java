@@ -1,10 +1,14 @@
 package io.kinetra.cli.trace;
 
+import io.kinetra.cli.Durations;
 import io.kinetra.cli.ExitStatus;
+import io.kinetra.config.BadInputException;
+import io.kinetra.verify.check.FigureWindow;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.report.Report;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,10 +27,32 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the report as one JSON object.")
   boolean isJson;
 
+  @Option(
+      names = "--from",
+      paramLabel = "DURATION",
+      description =
+          "Leave this much of the load, such as 120s, out of its figures. The invariants and cpu_s still cover all.")
+  @Nullable String from;
+
+  @Option(
+      names = "--to",
+      paramLabel = "DURATION",
+      description = "End the figures this long after the load began.")
+  @Nullable String to;
+
   @Override
   public Integer call() throws IOException {
-    Report report = RunChecker.check(input.directories);
+    Report report = RunChecker.check(input.directories, parseWindow());
     spec.commandLine().getOut().print(isJson ? report.toJson() + "\n" : report.toText());
     return report.violationCount() == 0 ? ExitStatus.SUCCESS : ExitStatus.VIOLATION;
+  }
+
+  private FigureWindow parseWindow() {
+    long fromNanos = from == null ? 0 : Durations.parseOption("--from", from).toNanos();
+    long toNanos = to == null ? Long.MAX_VALUE : Durations.parseOption("--to", to).toNanos();
+    if (fromNanos >= toNanos) {
+      throw new BadInputException("--from=" + from + " must be less than --to=" + to);
+    }
+    return new FigureWindow(fromNanos, toNanos);
   }
 }

@@ -11,12 +11,13 @@ final class CheckContext {
   private final RunManifest manifest;
   private final Limits limits;
   private final int shardCount;
-  private final Measurement measurement = new Measurement();
+  private final Measurement measurement;
 
   /** Each node's processes, after one that stands for the time before its first start. */
   private final List<List<ProcessLife>> processesByNode = new ArrayList<>();
 
-  CheckContext(RunManifest manifest, int shardCount) {
+  CheckContext(RunManifest manifest, int shardCount, FigureWindow window) {
+    measurement = new Measurement(window);
     this.manifest = manifest;
     this.shardCount = shardCount;
     limits = Limits.of(manifest);

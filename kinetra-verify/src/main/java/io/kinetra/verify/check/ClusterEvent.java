@@ -37,5 +37,9 @@ sealed interface ClusterEvent {
   /** The node now has suspended activations, or has none any more. */
   record Suspension(long timeNanos, int node, boolean hasSuspended) implements ClusterEvent {}
 
+  /** A restarted node took a generation that is not above {@code earlierGeneration}. */
+  record ReusedGeneration(long timeNanos, int node, int generation, int earlierGeneration)
+      implements ClusterEvent {}
+
   record LateRequest(long timeNanos, int node, Records.Request request) implements ClusterEvent {}
 }

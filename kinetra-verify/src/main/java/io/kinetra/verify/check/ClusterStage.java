@@ -13,6 +13,7 @@ final class ClusterStage {
   private final Measurement measurement;
 
   private final int nodeCount;
+  private final boolean isExclusive;
   private final Violations violations = new Violations();
   private final ProcessTable processes;
   private final ViewHistory views;
@@ -24,10 +25,16 @@ final class ClusterStage {
   private long nextSampleNanos = Limits.NEVER;
   private boolean isShuttingDown;
 
+  /**
+   * Any installation can give a side its quorum, but deriving that for each would cost O(nodes²).
+   */
+  private boolean hasNewInstallation;
+
   ClusterStage(RunManifest manifest, Limits limits, Measurement measurement) {
 
     this.measurement = measurement;
     nodeCount = manifest.nodeCount();
+    isExclusive = manifest.isExclusive();
     processes = new ProcessTable(nodeCount, limits.pauseNanos());
     views = new ViewHistory(manifest, violations);
     truth = new GroundTruth(manifest, processes, views);
@@ -88,6 +95,10 @@ final class ClusterStage {
     for (;
         nextSampleNanos < timeNanos && !isShuttingDown;
         nextSampleNanos += ConvergenceChecker.SAMPLE_PERIOD_NANOS) {
+      if (hasNewInstallation) {
+        hasNewInstallation = false;
+        truth.invalidate();
+      }
       truth.advance(nextSampleNanos + 1);
       convergence.sample(nextSampleNanos, measurement.hasStarted(nextSampleNanos));
     }
@@ -103,6 +114,7 @@ final class ClusterStage {
       convergence.onLease(node, lease.expiryNanos());
     } else if (event instanceof ClusterEvent.View view) {
       convergence.onView(node, view.change().id());
+      hasNewInstallation = true;
       if (views.install(
           nowNanos, node, view.change(), truth.getSituation(nowNanos).halfHealthy().get(node))) {
         truth.invalidate();
@@ -110,6 +122,8 @@ final class ClusterStage {
       views.drainRemovals(falseDeaths::onRemoval);
     } else if (event instanceof ClusterEvent.Suspension suspension) {
       convergence.onSuspension(node, suspension.hasSuspended());
+    } else if (event instanceof ClusterEvent.ReusedGeneration reuse) {
+      FinalityChecker.checkRestart(reuse, isExclusive || !views.hasForked(), violations);
     } else if (event instanceof ClusterEvent.LateRequest late) {
       DeliveryChecker.checkDeadline(late, truth, violations);
     } else {
@@ -147,6 +161,7 @@ final class ClusterStage {
     tables.apply(observer, change);
     detection.onTableChange(nowNanos, observer, change.member());
     if (change.member() == observer && (change.isLive() || change.cause() == MemberCause.VIEW)) {
+      processes.setDeparted(observer, !change.isLive());
       detection.onMembershipChange(nowNanos, observer, change.isLive());
     }
     falseDeaths.onMember(nowNanos, observer, change);
@@ -159,6 +174,7 @@ final class ClusterStage {
     if (event != ProcessEvent.PAUSE && event != ProcessEvent.RESUME) {
       endObserver(nowNanos, node);
       convergence.onStart(node);
+      views.onStart(node);
       isShuttingDown |= event != ProcessEvent.START && measurement.hasEnded(nowNanos);
     }
     int generation =

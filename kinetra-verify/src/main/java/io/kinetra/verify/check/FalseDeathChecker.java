@@ -141,7 +141,8 @@ final class FalseDeathChecker {
 
   /** Returns whether the generation is the one under which the node's present process runs. */
   private boolean isOwnGeneration(Records.MemberChange change) {
-    return processes.getGeneration(change.member()) == change.generation();
+    return processes.getGeneration(change.member()) == change.generation()
+        && !processes.hasDeparted(change.member());
   }
 
   private boolean addIncarnation(Records.MemberChange change) {

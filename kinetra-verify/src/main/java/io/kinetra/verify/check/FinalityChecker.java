@@ -1,9 +1,11 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.verify.trace.Records;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -17,6 +19,7 @@ final class FinalityChecker {
   private final int node;
   private final long[] highestFloors;
   private final long handoffNanos;
+  private final boolean isExclusive;
   private final Violations violations;
   private final ArrayDeque<Rise> recentRises = new ArrayDeque<>();
 
@@ -28,6 +31,7 @@ final class FinalityChecker {
   private ProcessLife process;
   private int earlierGeneration;
   private int ownGeneration;
+  private long mergeEndNanos = Limits.LONG_AGO;
 
   /**
    * Creates the checker of one node.
@@ -35,12 +39,14 @@ final class FinalityChecker {
    * @param highestFloors for each member, its highest floor at any node of the partition. This
    *     shared array stays in the cache, and spares nearly every datagram a miss in the node's own.
    */
-  FinalityChecker(ProcessLife process, long[] highestFloors, Limits limits, Violations violations) {
+  FinalityChecker(
+      ProcessLife process, long[] highestFloors, CheckContext context, Violations violations) {
     this.process = process;
     this.highestFloors = highestFloors;
     this.violations = violations;
     node = process.getNode();
-    handoffNanos = limits.handoffNanos();
+    handoffNanos = context.getLimits().handoffNanos();
+    isExclusive = context.getManifest().isExclusive();
   }
 
   void onStart(ProcessLife newProcess) {
@@ -50,14 +56,33 @@ final class FinalityChecker {
     liveMembers.clear();
     earlierGeneration = Math.max(earlierGeneration, ownGeneration);
     ownGeneration = 0;
+    mergeEndNanos = Limits.LONG_AGO;
   }
 
-  void onMember(long nowNanos, Records.MemberChange change) {
+  /** Reports a restart with an old generation, unless sides with their own numbers have existed. */
+  static void checkRestart(
+      ClusterEvent.ReusedGeneration reuse, boolean hasOneLineage, Violations violations) {
+    if (hasOneLineage) {
+      violations.add(
+          "P3",
+          reuse.timeNanos(),
+          reuse.node(),
+          "node=%d restarted with generation=%d; expected more than its earlier generation=%d",
+          reuse.node(),
+          reuse.generation(),
+          reuse.earlierGeneration());
+    }
+  }
+
+  void onMember(long nowNanos, Records.MemberChange change, Outbox outbox) {
     if (floors.length == 0) {
       floors = new long[highestFloors.length];
     }
     int member = change.member();
     long incarnation = toIncarnation(change.generation(), change.refutation());
+    if (isMerging(nowNanos) && change.isLive() && change.cause() == MemberCause.VIEW) {
+      floors[member] = 0;
+    }
     if (change.isLive() && incarnation < floors[member]) {
       violations.add(
           "P3",
@@ -76,19 +101,37 @@ final class FinalityChecker {
         nowNanos,
         member,
         change.isLive() ? toIncarnation(change.generation(), 0) : incarnation + 1);
-    if (member == node && change.isLive() && change.generation() != ownGeneration) {
+    if (member == node) {
+      onOwnEntry(nowNanos, change, outbox);
+    }
+  }
+
+  private void onOwnEntry(long nowNanos, Records.MemberChange change, Outbox outbox) {
+    if (!change.isLive()) {
+      mergeEndNanos =
+          !isExclusive && change.cause() == MemberCause.VIEW ? Limits.NEVER : mergeEndNanos;
+    } else if (change.generation() != ownGeneration) {
+      mergeEndNanos = Math.min(mergeEndNanos, nowNanos);
       ownGeneration = change.generation();
       if (ownGeneration <= earlierGeneration) {
-        violations.add(
-            "P3",
-            nowNanos,
-            node,
-            "node=%d restarted with generation=%d; expected more than its earlier generation=%d",
-            node,
-            ownGeneration,
-            earlierGeneration);
+        // One nanosecond later, so that the cluster stage has seen the admitting view.
+        outbox.add(
+            new ClusterEvent.ReusedGeneration(
+                nowNanos + 1, node, ownGeneration, earlierGeneration));
       }
     }
+  }
+
+  /**
+   * Returns whether the node is on its way to another side under the available policy. That side
+   * numbers its generations by itself, so the node's knowledge of the old side does not carry over.
+   */
+  private boolean isMerging(long nowNanos) {
+    if (mergeEndNanos != Limits.LONG_AGO && nowNanos > mergeEndNanos) {
+      mergeEndNanos = Limits.LONG_AGO;
+      Arrays.setAll(floors, member -> liveMembers.get(member) ? floors[member] : 0);
+    }
+    return nowNanos <= mergeEndNanos;
   }
 
   /** Returns whether the table holds this generation of the member as alive or suspect. */
@@ -119,10 +162,10 @@ final class FinalityChecker {
   boolean isKnownDead(
       long nowNanos, int member, int generation, int refutation, boolean isDataLoop) {
     long incarnation = toIncarnation(generation, refutation);
-    if (member < 0
-        || incarnation >= highestFloors[member]
-        || floors.length == 0
-        || incarnation >= floors[member]) {
+    if (member < 0 || incarnation >= highestFloors[member] || floors.length == 0) {
+      return false;
+    }
+    if (isMerging(nowNanos) || incarnation >= floors[member]) {
       return false;
     }
     expireRises(nowNanos);

@@ -148,8 +148,7 @@ final class GroundTruth {
 
   private void appendSituation() {
     Situation situation =
-        new SituationBuilder(
-                network, processes, views.getLatestGenerations(), manifest.isExclusive())
+        new SituationBuilder(network, processes, views, manifest.isExclusive())
             .build(!conditions.isEmpty());
     if (situations.isEmpty() || !situation.equals(situations.get(situations.size() - 1))) {
       situationTimes.add(nowNanos);

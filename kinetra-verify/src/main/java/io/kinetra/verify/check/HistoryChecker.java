@@ -27,11 +27,11 @@ final class HistoryChecker {
   private final ProbeStatistics probes;
   private long globalEventCount;
 
-  HistoryChecker(RunManifest manifest, int partitionCount, TaskPool pool) {
+  HistoryChecker(RunManifest manifest, int partitionCount, TaskPool pool, FigureWindow window) {
     this.pool = pool;
     context =
         new CheckContext(
-            manifest, Math.max(1, Math.min(MAX_SHARD_COUNT, manifest.nodeCount() / 4)));
+            manifest, Math.max(1, Math.min(MAX_SHARD_COUNT, manifest.nodeCount() / 4)), window);
     clusterStage = new ClusterStage(manifest, context.getLimits(), context.getMeasurement());
     superseded = new SupersededActivations(manifest.nodeCount(), context.getLimits());
     probes = new ProbeStatistics(context.getMeasurement());

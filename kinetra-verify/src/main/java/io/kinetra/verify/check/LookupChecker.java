@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RequestResult;
 import io.kinetra.verify.trace.WorkloadNames;
+import java.util.BitSet;
 
 /**
  * P4, for lookups: one returns the current owner or fails. It never returns an incarnation that the
@@ -53,21 +54,28 @@ final class LookupChecker {
       return;
     }
     Activation newest = names.findNewest(lookup.nameId());
-    // Under the available policy, a side cannot know the names of another.
-    boolean isAuthoritative =
-        context.getManifest().isExclusive()
-            || (truth.isSettled(nowNanos) && truth.getSituation(nowNanos).isFaultFree());
     if (newest != null
-        && isAuthoritative
-        && !newest.hasEnded()
         && newest.stateNanos < startNanos
-        && newest.process.isObserved(nowNanos)
-        && !truth.isRemoved(newest.getHost(), newest.generation, nowNanos)) {
+        && mustBeFound(newest, answer.node(), nowNanos)) {
       report(
           violations,
           answer,
           "not_found, although activation=" + newest + " held the name throughout");
     }
+  }
+
+  private boolean mustBeFound(Activation holder, int caller, long nowNanos) {
+    if (context.getManifest().isExclusive()) {
+      return !holder.hasEnded()
+          && holder.process.isObserved(nowNanos)
+          && !truth.isRemoved(holder.getHost(), holder.generation, nowNanos);
+    }
+    // Under the available policy each side evicts by itself and cannot know the names of another.
+    BitSet core = truth.getSituation(nowNanos).core();
+    return holder.isRunning(nowNanos)
+        && truth.isSettled(nowNanos)
+        && core.get(caller)
+        && core.get(holder.getHost());
   }
 
   private void checkOwner(NameEvent.Answer answer, long startNanos) {

@@ -4,9 +4,14 @@ import io.kinetra.verify.trace.RunPhase;
 
 /** The measured interval and the first fault, which are known before a batch's stages run. */
 final class Measurement {
+  private final FigureWindow window;
   private long startNanos = Limits.NEVER;
   private long endNanos = Limits.NEVER;
   private long firstFaultNanos = Limits.NEVER;
+
+  Measurement(FigureWindow window) {
+    this.window = window;
+  }
 
   void onPhase(long nowNanos, RunPhase phase) {
     if (phase == RunPhase.MEASUREMENT_START) {
@@ -28,8 +33,13 @@ final class Measurement {
     return timeNanos >= endNanos;
   }
 
+  /** Returns whether the time counts for the figures. */
   boolean contains(long timeNanos) {
-    return hasStarted(timeNanos) && !hasEnded(timeNanos);
+    long elapsedNanos = timeNanos - startNanos;
+    return hasStarted(timeNanos)
+        && !hasEnded(timeNanos)
+        && elapsedNanos >= window.fromNanos()
+        && elapsedNanos < window.toNanos();
   }
 
   boolean isBeforeFaults(long timeNanos) {
@@ -38,10 +48,16 @@ final class Measurement {
 
   /** Returns the start, or {@code runEndNanos} if the measurement never began. */
   long getStartNanos(long runEndNanos) {
-    return Math.min(startNanos, runEndNanos);
+    return limit(window.fromNanos(), runEndNanos);
   }
 
   long getEndNanos(long runEndNanos) {
-    return Math.min(endNanos, runEndNanos);
+    return limit(window.toNanos(), runEndNanos);
+  }
+
+  private long limit(long elapsedNanos, long runEndNanos) {
+    long lastNanos = Math.min(endNanos, runEndNanos);
+    long firstNanos = Math.min(startNanos, lastNanos);
+    return firstNanos + Math.min(elapsedNanos, lastNanos - firstNanos);
   }
 }

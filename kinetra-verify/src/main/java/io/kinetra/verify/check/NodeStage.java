@@ -38,7 +38,7 @@ final class NodeStage {
 
     NodeState(int node) {
       process = context.getProcess(node);
-      finality = new FinalityChecker(process, highestFloors, context.getLimits(), violations);
+      finality = new FinalityChecker(process, highestFloors, context, violations);
       host = new HostChecker(process, context.getLimits(), violations);
     }
   }
@@ -138,7 +138,7 @@ final class NodeStage {
       return;
     }
     boolean wasLive = state.finality.isLive(change.member(), change.generation());
-    state.finality.onMember(nowNanos, change);
+    state.finality.onMember(nowNanos, change, outbox);
     if (!wasLive || !change.isLive()) {
       outbox.add(new ClusterEvent.Member(nowNanos, node, change));
     }

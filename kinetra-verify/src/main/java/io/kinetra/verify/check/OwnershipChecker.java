@@ -58,7 +58,9 @@ final class OwnershipChecker {
   void checkTransition(NameEvent.Transition transition, long nowNanos) {
     Activation activation = transition.activation();
     if (transition.event() == ActorEvent.LOST) {
-      if (isExclusive && !truth.isRemoved(activation.getHost(), activation.generation, nowNanos)) {
+      if (isExclusive
+          && activation.process.isObserved(nowNanos)
+          && !truth.isRemoved(activation.getHost(), activation.generation, nowNanos)) {
         report(
             "P4",
             transition.timeNanos(),

@@ -11,6 +11,7 @@ final class ProcessTable {
   private final long maxPauseNanos;
   private final BitSet running = new BitSet();
   private final BitSet unobserved = new BitSet();
+  private final BitSet departed = new BitSet();
   private final BitSet paused = new BitSet();
   private final BitSet frozen = new BitSet();
   private final int[] generations;
@@ -57,6 +58,7 @@ final class ProcessTable {
     }
     running.set(node, event == ProcessEvent.START);
     unobserved.clear(node);
+    departed.clear(node);
     generations[node] = 0;
     earlierPauseNanos[node] = 0;
     return true;
@@ -93,6 +95,15 @@ final class ProcessTable {
 
   int getGeneration(int node) {
     return generations[node];
+  }
+
+  /** Sets whether the process has reported the end of its own generation and has no new one yet. */
+  void setDeparted(int node, boolean hasDeparted) {
+    departed.set(node, hasDeparted);
+  }
+
+  boolean hasDeparted(int node) {
+    return departed.get(node);
   }
 
   boolean isRunning(int node) {

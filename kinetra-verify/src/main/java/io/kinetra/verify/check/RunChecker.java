@@ -32,7 +32,8 @@ public final class RunChecker {
   private final @Nullable IndexBuilder index;
   private final TaskPool pool;
 
-  private RunChecker(Trace trace, TaskPool pool, @Nullable IndexBuilder index) {
+  private RunChecker(
+      Trace trace, TaskPool pool, @Nullable IndexBuilder index, FigureWindow window) {
     this.trace = trace;
     this.pool = pool;
     this.index = index;
@@ -40,7 +41,7 @@ public final class RunChecker {
         trace.getManifests().stream().mapToLong(RunManifest::clockErrorNanos).max().orElse(0);
     manifest = trace.getManifest().withHost(0, 0, clockErrorNanos);
     partitionCount = Math.min(MAX_PARTITION_COUNT, manifest.nodeCount());
-    checker = new HistoryChecker(manifest, partitionCount, pool);
+    checker = new HistoryChecker(manifest, partitionCount, pool, window);
     streams = new BatchedStreams(partitionCount, pool, this::processBatch);
   }
 
@@ -53,7 +54,15 @@ public final class RunChecker {
     Path indexPath = trace.getDirectories().get(0).getHistoryPath();
     return check(
         trace,
-        isWritable(trace) && TraceIndex.tryOpen(trace, indexPath) == null ? indexPath : null);
+        isWritable(trace) && TraceIndex.tryOpen(trace, indexPath) == null ? indexPath : null,
+        FigureWindow.WHOLE);
+  }
+
+  /** Checks the whole run, but takes the figures of the load from {@code window} only. */
+  public static Report check(List<Path> directories, FigureWindow window) throws IOException {
+    return window.equals(FigureWindow.WHOLE)
+        ? check(directories)
+        : check(Trace.open(directories), null, window);
   }
 
   /** Opens the index of a run. If there is none, it calls {@code onBuild} and builds one. */
@@ -69,7 +78,7 @@ public final class RunChecker {
       indexPath = Files.createTempFile("kinetra-", ".index");
       indexPath.toFile().deleteOnExit();
     }
-    check(trace, indexPath);
+    check(trace, indexPath, FigureWindow.WHOLE);
     return Objects.requireNonNull(TraceIndex.tryOpen(trace, indexPath));
   }
 
@@ -77,13 +86,14 @@ public final class RunChecker {
     return Files.isWritable(trace.getDirectories().get(0).path());
   }
 
-  private static Report check(Trace trace, @Nullable Path indexPath) throws IOException {
+  private static Report check(Trace trace, @Nullable Path indexPath, FigureWindow window)
+      throws IOException {
     try (IndexBuilder index =
             indexPath == null
                 ? null
                 : new IndexBuilder(indexPath, trace.getManifest().nodeCount());
         TaskPool pool = new TaskPool(Runtime.getRuntime().availableProcessors())) {
-      return new RunChecker(trace, pool, index).run();
+      return new RunChecker(trace, pool, index, window).run();
     } catch (MalformedMessageException e) {
       throw new BadInputException("the trace has a damaged record: " + e.getMessage());
     }

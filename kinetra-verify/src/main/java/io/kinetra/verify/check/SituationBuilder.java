@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 final class SituationBuilder {
   private final Network network;
   private final ProcessTable processes;
+  private final ViewHistory views;
   private final int nodeCount;
   private final boolean isExclusive;
   private final int[] viewGenerations;
@@ -24,10 +25,11 @@ final class SituationBuilder {
   private int electorateSize;
 
   SituationBuilder(
-      Network network, ProcessTable processes, int[] viewGenerations, boolean isExclusive) {
+      Network network, ProcessTable processes, ViewHistory views, boolean isExclusive) {
     this.network = network;
     this.processes = processes;
-    this.viewGenerations = viewGenerations;
+    this.views = views;
+    viewGenerations = views.getLatestGenerations();
     this.isExclusive = isExclusive;
     nodeCount = viewGenerations.length;
     frozen = processes.copyFrozen();
@@ -143,21 +145,22 @@ final class SituationBuilder {
     if (!isExclusive) {
       return side.stream().anyMatch(node -> processes.getGeneration(node) != 0);
     }
-    BitSet sideVoters = (BitSet) side.clone();
-    sideVoters.and(voters);
-    int doubledCount = 2 * sideVoters.cardinality();
-    return doubledCount > electorateSize
-        || (doubledCount > 0 && doubledCount == electorateSize && hasOldest(sideVoters));
+    // A side that missed the latest view can learn it only through a quorum of the view that it
+    // knows.
+    return isQuorum(side, viewGenerations) && isQuorum(side, views.findNewestGenerations(side));
   }
 
-  /**
-   * Returns whether {@code nodes} holds every member of the lowest generation, hence the oldest.
-   */
-  private boolean hasOldest(BitSet nodes) {
-    int oldest =
-        Arrays.stream(viewGenerations).filter(generation -> generation != 0).min().orElse(0);
-    return IntStream.range(0, nodeCount)
-        .allMatch(node -> viewGenerations[node] != oldest || nodes.get(node));
+  /** A tie counts only with every member of the lowest generation, and hence with the oldest. */
+  private boolean isQuorum(BitSet side, int[] generations) {
+    int[] members = IntStream.range(0, nodeCount).filter(node -> generations[node] != 0).toArray();
+    IntPredicate canVote =
+        node -> side.get(node) && processes.getGeneration(node) == generations[node];
+    long doubledCount = 2 * Arrays.stream(members).filter(canVote).count();
+    if (doubledCount != members.length || doubledCount == 0) {
+      return doubledCount > members.length;
+    }
+    int oldest = Arrays.stream(members).map(node -> generations[node]).min().orElseThrow();
+    return Arrays.stream(members).filter(node -> generations[node] == oldest).allMatch(canVote);
   }
 
   private BitSet select(IntPredicate predicate) {

@@ -56,7 +56,7 @@ public final class TraceSession implements AutoCloseable {
             : new IndexBuilder(directory.getHistoryPath(), manifest.nodeCount());
     pool = new TaskPool(threadCount);
     streams = new BatchedStreams(partitionCount, pool, this::processBatch);
-    checker = new HistoryChecker(manifest, partitionCount, pool);
+    checker = new HistoryChecker(manifest, partitionCount, pool, FigureWindow.WHOLE);
     digest = new TraceDigest(partitionCount + 1);
   }
 

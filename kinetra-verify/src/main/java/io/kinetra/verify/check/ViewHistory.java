@@ -7,6 +7,9 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +27,18 @@ final class ViewHistory {
   private final Int2LongOpenHashMap idsByNumber = new Int2LongOpenHashMap();
   private final Long2LongOpenHashMap removalTimes = new Long2LongOpenHashMap();
   private final List<Removal> newRemovals = new ArrayList<>();
+  private final Entry[] installed;
+  private final Entry empty;
   private Entry latest;
+  private boolean hasForked;
 
   ViewHistory(RunManifest manifest, Violations violations) {
     this.violations = violations;
     isExclusive = manifest.isExclusive();
-    latest = new Entry(0, new int[manifest.nodeCount()]);
+    empty = new Entry(0, new int[manifest.nodeCount()]);
+    latest = empty;
+    installed = new Entry[manifest.nodeCount()];
+    Arrays.fill(installed, empty);
     removalTimes.defaultReturnValue(Limits.NEVER);
   }
 
@@ -41,11 +50,14 @@ final class ViewHistory {
   /** Notes an installation, and returns whether the view is the new latest one. */
   boolean install(long nowNanos, int node, Records.ViewChange change, boolean isOnLargerSide) {
     Entry previous = change.isFirst() ? null : viewsById.get(change.previousId());
+    installed[node] = viewsById.getOrDefault(change.id(), empty);
     if (viewsById.containsKey(change.id()) || (previous == null && !change.isFirst())) {
       return false;
     }
     Entry view = new Entry(change.number(), applyChange(previous, change));
     viewsById.put(change.id(), view);
+    installed[node] = view;
+    hasForked |= view.number() <= latest.number() || (previous != null && previous != latest);
     if (isExclusive && idsByNumber.containsKey(view.number())) {
       violations.add(
           "S1",
@@ -89,6 +101,24 @@ final class ViewHistory {
   void drainRemovals(Consumer<Removal> consumer) {
     newRemovals.forEach(consumer);
     newRemovals.clear();
+  }
+
+  void onStart(int node) {
+    installed[node] = empty;
+  }
+
+  /** Returns the generations in the highest view that any of {@code nodes} has installed. */
+  int[] findNewestGenerations(BitSet nodes) {
+    return nodes.stream()
+        .mapToObj(node -> installed[node])
+        .max(Comparator.comparingInt(Entry::number))
+        .orElse(empty)
+        .generations();
+  }
+
+  /** Returns whether the views have ever branched, as the available policy allows. */
+  boolean hasForked() {
+    return hasForked;
   }
 
   int getViewCount() {

@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.view.View;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.trace.ProcessEvent;
 import java.util.List;
@@ -50,6 +51,16 @@ class ConvergenceCheckerTest {
       history.process(10, node, ProcessEvent.CRASH).markDead(15, 0, node).markDead(15, 1, node);
     }
     assertThat(history.assertAccepted(100).coverage().settledSeconds()).isZero();
+  }
+
+  @Test
+  void doesNotApplyToASideThatIsAQuorumOnlyOfAViewThatItMissed() {
+    history.partition(10, 1_000, 2).changeView(10.1, List.of(0, 1, 2), List.of(2));
+    assertThat(history.check(100).violations())
+        .noneMatch(violation -> violation.invariant().equals("P5"));
+    history.atNode(
+        11, 0, trace -> trace.onView(ScriptedHistory.toNanos(11), View.EMPTY, history.getView()));
+    history.assertRejected(100, "P5", "member=2");
   }
 
   @Test

@@ -75,6 +75,15 @@ class FalseDeathCheckerTest {
   }
 
   @Test
+  void acceptsAVerdictOnAGenerationThatItsNodeEndedButNotItsEviction() {
+    history
+        .member(19, 4, 4, 1, 0, MemberStatus.DEAD, MemberCause.VIEW)
+        .markDead(22, 0, 4)
+        .assertAccepted(23);
+    history.evictLastNode(24).assertRejected(25, "S2", "was evicted");
+  }
+
+  @Test
   void treatsBackToBackPausesAsOneLongPause() {
     history.pause(16, 18, 4).pause(18.1, 20, 4).markDead(20, 0, 4).assertAccepted(25);
   }

@@ -51,10 +51,26 @@ class FinalityCheckerTest {
   }
 
   @Test
+  void forgetsTheOldSidesGenerationsOnlyWhenMergingUnderTheAvailablePolicy() {
+    history.member(10, 0, 0, 1, 0, MemberStatus.DEAD, MemberCause.VIEW);
+    history
+        .member(11, 0, 4, 1, 0, MemberStatus.ALIVE, MemberCause.VIEW)
+        .member(11, 0, 0, 2, 0, MemberStatus.ALIVE, MemberCause.VIEW);
+    history.assertRejected(20, "P3", "set member=4");
+    history.useAvailablePolicy().assertAccepted(20);
+    history
+        .pause(11, 15, 4)
+        .markDead(14, 0, 4)
+        .member(16, 0, 4, 1, 0, MemberStatus.ALIVE, MemberCause.VIEW)
+        .assertRejected(20, "P3", "set member=4");
+  }
+
+  @Test
   void rejectsARestartWithTheOldGeneration() {
     history.process(10, 3, ProcessEvent.CRASH).process(11, 3, ProcessEvent.START);
     history
         .member(12, 3, 3, 1, 5, MemberStatus.ALIVE, MemberCause.VIEW)
         .assertRejected(20, "P3", "node=3 restarted with generation=1");
+    history.useAvailablePolicy().assertRejected(20, "P3", "node=3 restarted with generation=1");
   }
 }

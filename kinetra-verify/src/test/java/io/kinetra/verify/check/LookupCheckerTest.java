@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.trace.ProcessEvent;
 import org.junit.jupiter.api.Test;
 
 class LookupCheckerTest {
@@ -37,6 +38,15 @@ class LookupCheckerTest {
     history
         .endLookup(2, 3, new Outcome.Refused<>(Refusal.NOT_FOUND))
         .assertRejected(10, "P4", "not_found");
+  }
+
+  @Test
+  void requiresARunningHolderUnderTheAvailablePolicy() {
+    history
+        .useAvailablePolicy()
+        .endLookup(40, 40.1, new Outcome.Refused<>(Refusal.NOT_FOUND))
+        .assertRejected(41, "P4", "not_found");
+    history.process(2, 4, ProcessEvent.CRASH).lose(1, 8, 0.3).evictLastNode(6).assertAccepted(41);
   }
 
   @Test

@@ -179,6 +179,10 @@ public final class ScriptedHistory {
     return this;
   }
 
+  public View getView() {
+    return view;
+  }
+
   /** Removes node 4 from the view of the others. */
   public ScriptedHistory evictLastNode(double seconds) {
     return changeView(seconds, List.of(0, 1, 2, 3), List.of(0, 1, 2, 3));

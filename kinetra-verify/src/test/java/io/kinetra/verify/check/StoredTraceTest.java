@@ -61,6 +61,18 @@ class StoredTraceTest {
   }
 
   @Test
+  void takesFiguresFromAWindowAndViolationsFromTheWholeRun() throws IOException {
+    createHistory(9).check(40, 1, directory);
+    Report report =
+        RunChecker.check(
+            List.of(directory),
+            new FigureWindow(ScriptedHistory.toNanos(12), ScriptedHistory.toNanos(15)));
+    assertThat(report.durationSeconds()).isEqualTo(3);
+    assertThat(report.requests().ok()).isEqualTo(3_000);
+    assertThat(report.violations()).hasSize(1);
+  }
+
+  @Test
   void seeksToAnyTime() throws IOException {
     createHistory(9).check(40, 1, directory);
     TraceEvent event =
