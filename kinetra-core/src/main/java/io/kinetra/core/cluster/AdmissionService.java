@@ -70,6 +70,7 @@ final class AdmissionService {
     FencedView snapshot = history.findView(request.view());
     if (snapshot != null) {
       boolean hasFence = snapshot.fenceNanos() != ClusterState.NO_FENCE;
+      boolean isLast = request.firstSlot() + PAGE_SLOT_COUNT >= snapshot.view().getSlotCount();
       byte[] slots = snapshot.view().encodeSlots(request.firstSlot(), PAGE_SLOT_COUNT);
       context.send(
           source,
@@ -79,7 +80,8 @@ final class AdmissionService {
               request.firstSlot(),
               hasFence,
               hasFence ? snapshot.fenceNanos() - nowNanos : 0,
-              slots));
+              slots,
+              isLast ? history.encodeStepsBefore(request.view().number()) : new byte[0]));
     }
   }
 

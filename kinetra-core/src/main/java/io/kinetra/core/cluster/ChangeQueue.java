@@ -1,6 +1,5 @@
 package io.kinetra.core.cluster;
 
-import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.JoinMessages.JoinRequest;
 import io.kinetra.core.control.Report.Intent;
@@ -27,13 +26,15 @@ final class ChangeQueue {
   private static final long MAX_BATCH_NANOS = Durations.SECOND;
   private static final long JOIN_EXPIRY_NANOS = 1_600 * Durations.MILLISECOND;
   private static final int CROWD_SIZE = 8;
-  private static final int ADMISSION_LENGTH = 18;
-  private static final int MIN_ADMISSION_LIMIT = 64;
-  private static final int MAX_ADMISSION_LIMIT = 1_024;
+
+  /** Six datagrams: about 450 new or 1,150 returning members. */
+  private static final int MAX_ADMISSION_BYTE_COUNT = 8_192;
+
+  private static final int NEW_ADMISSION_LENGTH = 18;
+  private static final int RETURNING_ADMISSION_LENGTH = 7;
 
   private record PendingJoin(JoinRequest request, long receivedNanos) {}
 
-  private final ControlConfig config;
   private final int selfSlot;
   private final Long2ObjectLinkedOpenHashMap<PendingJoin> joins =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -42,9 +43,9 @@ final class ChangeQueue {
   private View view;
   private long firstChangeNanos = Durations.NEVER;
   private long lastChangeNanos;
+  private int pendingByteCount;
 
-  ChangeQueue(ControlConfig config, View view, int selfSlot) {
-    this.config = config;
+  ChangeQueue(View view, int selfSlot) {
     this.view = view;
     this.selfSlot = selfSlot;
   }
@@ -79,6 +80,8 @@ final class ChangeQueue {
             join ->
                 nowNanos - join.receivedNanos() > JOIN_EXPIRY_NANOS
                     || !isAdmissible(view, join.request()));
+    pendingByteCount =
+        joins.values().stream().mapToInt(join -> estimateLength(join.request())).sum();
     firstChangeNanos = joins.isEmpty() ? Durations.NEVER : firstChangeNanos;
   }
 
@@ -89,6 +92,7 @@ final class ChangeQueue {
         ? joins.size() < View.MAX_SLOT_COUNT
         : previous.request().seenViewNumber() <= request.seenViewNumber()) {
       joins.put(request.address(), new PendingJoin(request, nowNanos));
+      pendingByteCount += previous == null ? estimateLength(request) : 0;
       noteChange(nowNanos, previous == null);
     }
   }
@@ -104,7 +108,9 @@ final class ChangeQueue {
 
   /** Returns when the batch is complete, or {@code NEVER} if it is empty. */
   long getDueNanos() {
-    if (firstChangeNanos == Durations.NEVER || joins.size() >= getAdmissionLimit()) {
+    boolean isFull =
+        joins.size() >= view.getMemberCount() || pendingByteCount >= MAX_ADMISSION_BYTE_COUNT;
+    if (firstChangeNanos == Durations.NEVER || isFull) {
       return firstChangeNanos;
     }
     // A crowd of joiners is a healed split or a deploy, and each further view would move shards
@@ -160,6 +166,7 @@ final class ChangeQueue {
    */
   private List<JoinRequest> selectJoins(long nowNanos, IntSet evictedSlots, IntSet leftSlots) {
     List<JoinRequest> requests = new ArrayList<>();
+    int byteCount = 0;
     for (PendingJoin join : joins.values()) {
       int slot = view.findSlot(join.request().address());
       boolean replacesMember =
@@ -167,8 +174,10 @@ final class ChangeQueue {
       int continuingCount =
           view.getMemberCount() - evictedSlots.size() - leftSlots.size() - (replacesMember ? 1 : 0);
       if (nowNanos - join.receivedNanos() <= JOIN_EXPIRY_NANOS
-          && requests.size() < Math.min(continuingCount, getAdmissionLimit())) {
+          && requests.size() < continuingCount
+          && byteCount < MAX_ADMISSION_BYTE_COUNT) {
         requests.add(join.request());
+        byteCount += estimateLength(join.request());
         if (replacesMember) {
           evictedSlots.add(slot);
         }
@@ -177,11 +186,10 @@ final class ChangeQueue {
     return requests;
   }
 
-  /** Limits a delta to what the leader can send to all members within a second. */
-  private int getAdmissionLimit() {
-    long affordableCount = config.sendBytesPerSecond() / ADMISSION_LENGTH / view.getMemberCount();
-    long limit = Math.max(MIN_ADMISSION_LIMIT, Math.min(MAX_ADMISSION_LIMIT, affordableCount));
-    return (int) Math.min(limit, view.getMemberCount());
+  private int estimateLength(JoinRequest request) {
+    return view.findLastSlot(request.address()) < 0
+        ? NEW_ADMISSION_LENGTH
+        : RETURNING_ADMISSION_LENGTH;
   }
 
   /** Gives a returning address its previous slot, and a new address the lowest unclaimed one. */

@@ -20,7 +20,7 @@ import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.membership.Membership;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.view.View;
-import io.kinetra.core.view.ViewHistory.FencedView;
+import io.kinetra.core.view.ViewHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,9 +197,9 @@ final class InboundRouter {
     } else if (message instanceof Welcome welcome) {
       joiner.handleWelcome(nowNanos, source, welcome);
     } else if (message instanceof SnapshotPage page) {
-      FencedView admittingView = joiner.handlePage(nowNanos, page);
-      if (admittingView != null) {
-        lifecycle.becomeMember(nowNanos, admittingView);
+      ViewHistory history = joiner.handlePage(nowNanos, page);
+      if (history != null) {
+        lifecycle.becomeMember(nowNanos, history);
       }
     }
   }

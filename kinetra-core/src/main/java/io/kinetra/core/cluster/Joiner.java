@@ -10,6 +10,7 @@ import io.kinetra.core.control.JoinMessages.Welcome;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.view.SnapshotAssembler;
 import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewHistory;
 import io.kinetra.core.view.ViewHistory.FencedView;
 import io.kinetra.core.view.ViewRef;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -130,8 +131,10 @@ final class Joiner {
     }
   }
 
-  /** Stores a page, and returns the admitting view once it is complete. */
-  @Nullable FencedView handlePage(long nowNanos, SnapshotPage page) {
+  /**
+   * Stores a page, and returns the history that begins at the admitting view once that is complete.
+   */
+  @Nullable ViewHistory handlePage(long nowNanos, SnapshotPage page) {
     Welcome accepted = welcome;
     if (accepted == null || !page.view().equals(accepted.view())) {
       return null;
@@ -159,7 +162,9 @@ final class Joiner {
     }
     memory.recordRemoval(accepted.previousGeneration(), accepted.removalViewNumber());
     long fenceNanos = nowNanos + context.config().getUpperBound(page.fenceRemainingNanos());
-    return new FencedView(view, page.hasFence() ? fenceNanos : ClusterState.NO_FENCE);
+    return new ViewHistory(
+        new FencedView(view, page.hasFence() ? fenceNanos : ClusterState.NO_FENCE),
+        page.earlierSteps());
   }
 
   void poll(long nowNanos) {

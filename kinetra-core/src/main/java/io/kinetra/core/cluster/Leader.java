@@ -53,7 +53,7 @@ final class Leader {
     this.selfSlot = selfSlot;
     this.acceptor = acceptor;
     detector = new SilenceDetector(nowNanos, context, view, selfSlot);
-    changes = new ChangeQueue(context.config(), view, selfSlot);
+    changes = new ChangeQueue(view, selfSlot);
     viewStartNanos = nowNanos;
   }
 

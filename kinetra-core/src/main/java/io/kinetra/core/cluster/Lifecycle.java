@@ -5,6 +5,7 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.Report.Intent;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewHistory;
 import io.kinetra.core.view.ViewHistory.FencedView;
 import io.kinetra.core.view.ViewRef;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -69,9 +70,9 @@ final class Lifecycle {
     return session != null || joiner != null;
   }
 
-  void becomeMember(long nowNanos, FencedView admittingView) {
+  void becomeMember(long nowNanos, ViewHistory history) {
     joiner = null;
-    session = new MemberSession(nowNanos, context, memory, publisher, admittingView);
+    session = new MemberSession(nowNanos, context, memory, publisher, history);
   }
 
   /** Founds a view of one. Above number 1, members of earlier views may still hold leases. */
@@ -85,7 +86,10 @@ final class Lifecycle {
             (int) context.random().nextLong());
     long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     becomeMember(
-        nowNanos, new FencedView(view, viewNumber == 1 ? ClusterState.NO_FENCE : fenceNanos));
+        nowNanos,
+        new ViewHistory(
+            new FencedView(view, viewNumber == 1 ? ClusterState.NO_FENCE : fenceNanos),
+            new byte[0]));
   }
 
   /** Ends the present generation or join attempt for good, and begins a new attempt. */

@@ -63,21 +63,21 @@ final class MemberSession {
       ControlContext context,
       ClusterMemory memory,
       StatePublisher publisher,
-      FencedView first) {
+      ViewHistory history) {
     this.context = context;
     this.memory = memory;
     this.publisher = publisher;
-    history = new ViewHistory(first);
-    selfSlot = first.view().findSlot(context.selfAddress());
-    acceptor = new Acceptor(first.view());
+    this.history = history;
+    selfSlot = getView().findSlot(context.selfAddress());
+    acceptor = new Acceptor(getView());
     lease = new Lease(context.config());
     learner = new Learner(context, history);
     notices = new NoticeSender(context, history, lease, memory);
     arbiter = new MergeArbiter(history, lease, notices);
     admissions = new AdmissionService(context, history, notices, selfSlot);
-    context.messenger().setIdentity(memory.getClusterId(), first.view().getNumber());
+    context.messenger().setIdentity(memory.getClusterId(), getView().getNumber());
     announceView(nowNanos, new LongOpenHashSet());
-    voter = new Voter(nowNanos, context, first.view(), selfSlot, acceptor, lease);
+    voter = new Voter(nowNanos, context, getView(), selfSlot, acceptor, lease);
   }
 
   View getView() {

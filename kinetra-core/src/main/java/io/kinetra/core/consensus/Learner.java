@@ -1,7 +1,6 @@
 package io.kinetra.core.consensus;
 
 import io.kinetra.core.control.Broadcast;
-import io.kinetra.core.control.ConsensusMessages.CatchUpRequest;
 import io.kinetra.core.control.ConsensusMessages.Decision;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.MessageType;
@@ -10,8 +9,6 @@ import io.kinetra.core.view.View;
 import io.kinetra.core.view.ViewDelta;
 import io.kinetra.core.view.ViewHistory;
 import io.kinetra.core.view.ViewRef;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +25,6 @@ public final class Learner {
   private final ViewHistory history;
   private final CatchUp catchUp;
   private final Broadcast announcement;
-  private final LongSet forwardedSources = new LongLinkedOpenHashSet(0);
-  private @Nullable ViewRef forwardedView;
 
   public Learner(ControlContext context, ViewHistory history) {
     this.context = context;
@@ -51,8 +46,6 @@ public final class Learner {
       context.send(
           source,
           createDecision(senderView, delta, message.getType() == MessageType.CATCH_UP_REQUEST));
-    } else if (message.getType() == MessageType.CATCH_UP_REQUEST) {
-      forwardRequest(source, senderView);
     }
     return false;
   }
@@ -68,10 +61,6 @@ public final class Learner {
   public @Nullable ViewDelta learn(
       long nowNanos, long source, Decision decision, @Nullable ViewDelta acceptedValue) {
     noteNewerView(nowNanos, source, decision.latestViewNumber());
-    if (decision.parent().equals(forwardedView) && decision.value() != null) {
-      forwardedSources.forEach(requester -> context.send(requester, decision));
-      forwardedSources.clear();
-    }
     ViewRef current = history.getView().getRef();
     ViewDelta delta = decision.value() == null ? acceptedValue : decision.value();
     boolean isNext =
@@ -111,29 +100,6 @@ public final class Learner {
 
   public long getNextDeadlineNanos() {
     return Math.min(catchUp.getNextDeadlineNanos(), announcement.getNextDeadlineNanos());
-  }
-
-  /**
-   * Fetches a decision from before this node's admission for a member that asks for it, since this
-   * node may be the only one ahead that the member reaches.
-   */
-  private void forwardRequest(long source, ViewRef senderView) {
-    View view = history.getView();
-    int ownGeneration = view.getGeneration(view.findSlot(context.selfAddress()));
-    int slot = context.random().nextInt(view.getSlotCount());
-    boolean isOldEnough = view.isOccupied(slot) && view.getGeneration(slot) <= senderView.number();
-    long holder = view.getAddress(isOldEnough ? slot : view.getOldestSlot());
-    if (senderView.number() >= ownGeneration
-        || view.getGeneration(view.getOldestSlot()) > senderView.number()
-        || holder == source) {
-      return;
-    }
-    if (!senderView.equals(forwardedView)) {
-      forwardedView = senderView;
-      forwardedSources.clear();
-    }
-    forwardedSources.add(source);
-    context.send(holder, new CatchUpRequest(senderView));
   }
 
   /** Replies that arrive just after a decision are normal, and need no answer. */

@@ -163,6 +163,7 @@ public final class JoinMessages {
    *
    * @param hasFence whether any member was evicted up to {@code view}
    * @param fenceRemainingNanos the time until the fence of {@code view}; negative if it has passed
+   * @param earlierSteps in the last page, the latest decisions up to {@code view}
    */
   @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
   public record SnapshotPage(
@@ -171,7 +172,8 @@ public final class JoinMessages {
       int firstSlot,
       boolean hasFence,
       long fenceRemainingNanos,
-      byte[] slots)
+      byte[] slots,
+      byte[] earlierSteps)
       implements ControlMessage {
     static SnapshotPage read(WireReader reader) {
       return new SnapshotPage(
@@ -180,6 +182,7 @@ public final class JoinMessages {
           ViewRef.readSlot(reader),
           reader.readBoolean(),
           reader.readSignedVarLong(),
+          reader.readBytes(),
           reader.readBytes());
     }
 
@@ -195,7 +198,7 @@ public final class JoinMessages {
       writer.writeVarLong(firstSlot);
       writer.writeBoolean(hasFence);
       writer.writeSignedVarLong(fenceRemainingNanos);
-      writer.writeBytes(slots);
+      writer.writeBytes(slots).writeBytes(earlierSteps);
     }
   }
 

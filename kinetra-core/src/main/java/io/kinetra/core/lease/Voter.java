@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
  */
 public final class Voter {
   private static final int MAX_CLOCK_COUNT = 64;
+  private static final int STANDBY_RANK_COUNT = 8;
   private static final int LAPSED_RANK_COUNT = 8;
   private static final int LAPSED_RANDOM_PEER_COUNT = 2;
 
@@ -38,6 +39,7 @@ public final class Voter {
   private long cycleStartNanos;
   private long nextCycleNanos;
   private long retryDeadlineNanos = Durations.NEVER;
+  private long standbyEndNanos;
   private long roundTripNanos;
   private int retryCount;
   private int rankCount = 1;
@@ -132,6 +134,12 @@ public final class Voter {
             ? nowNanos - lastNewsNanos < 2 * renewNanos || !isOlderThan(nowNanos, 6)
             : grant.relayNanos() - grant.evidenceNanos() < 6 * renewNanos;
     ranks.recordAnswer(nowNanos, slot, hasLiveEvidence);
+    if (grant.evidenceNanos() != 0
+        && isLagging(grant.relayNanos() - grant.evidenceNanos())
+        && slot == ranks.findLeaderSlot(nowNanos)) {
+      nextCycleNanos = nowNanos < standbyEndNanos ? nextCycleNanos : nowNanos;
+      standbyEndNanos = nowNanos + config.leaseNanos();
+    }
     if (!hadRecentGrant && hasRecentGrant(nowNanos, slot)) {
       // The vote that this grant answers did not count, because it lacked the relay's clock.
       sendVote(nowNanos, slot);
@@ -189,7 +197,14 @@ public final class Voter {
     } else if (isOlderThan(nowNanos, 3)) {
       rankCount = Math.max(rankCount + 1, isOlderThan(nowNanos, 5) ? 4 : 2);
     }
-    rankCount = Math.min(rankCount, ranks.size());
+    if (lease.hasEvidence()
+        && isLagging(nowNanos - lease.getEvidenceNanos())
+        && isLeader(nowNanos)) {
+      standbyEndNanos = nowNanos + config.leaseNanos();
+    }
+    rankCount =
+        Math.min(
+            Math.max(rankCount, nowNanos < standbyEndNanos ? STANDBY_RANK_COUNT : 1), ranks.size());
     sendVotes(nowNanos);
     if (isLapsed) {
       voteAtRandomPeers(nowNanos);
@@ -210,6 +225,15 @@ public final class Voter {
       return maxNanos - context.random().nextLong(maxNanos / 2);
     }
     return isLapsed ? 2 * renewNanos : renewNanos - context.random().nextLong(renewNanos / 16);
+  }
+
+  /**
+   * Returns whether evidence this old at the leader shows that its quorum needs paused members.
+   * Should the leader pause too, another relay could not collect their votes in time, so it gets
+   * them now.
+   */
+  private boolean isLagging(long evidenceAgeNanos) {
+    return evidenceAgeNanos > renewNanos * 7 / 5;
   }
 
   /** Returns whether the latest evidence is older than {@code cycleCount} renewal intervals. */

@@ -15,37 +15,62 @@ import org.jspecify.annotations.Nullable;
 public final class ViewHistory {
   private static final int MAX_STEP_COUNT = 512;
   private static final int MAX_BYTE_COUNT = 128 << 10;
+  private static final int MAX_INHERITED_BYTE_COUNT = 768;
 
   /** A view, and the local time after which no lease of a member evicted up to it remains. */
   public record FencedView(View view, long fenceNanos) {}
 
-  /** One transition; {@code undoLog} holds the parent's entries for the slots that changed. */
-  private static final class Step {
-    final ViewRef parent;
-    final int parentSlotCount;
-    final long parentFenceNanos;
-    final byte[] encodedDelta;
-    final byte[] undoLog;
-
-    Step(FencedView from, ViewDelta delta) {
-      parent = from.view().getRef();
-      parentSlotCount = from.view().getSlotCount();
-      parentFenceNanos = from.fenceNanos();
-      encodedDelta = delta.encode();
-      undoLog = encodeUndoLog(from.view(), delta);
-    }
-
+  /**
+   * One transition.
+   *
+   * @param undoLog null if the step precedes this member's admission
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
+  private record Step(ViewRef parent, byte[] encodedDelta, @Nullable UndoLog undoLog) {
     int countBytes() {
-      return encodedDelta.length + undoLog.length;
+      return encodedDelta.length + (undoLog == null ? 0 : undoLog.slots().length);
     }
   }
+
+  /** What a step overwrote; {@code slots} holds the parent's entries for the changed slots. */
+  @SuppressWarnings("ArrayRecordComponent") // Logs are never compared.
+  private record UndoLog(int slotCount, long fenceNanos, byte[] slots) {}
 
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
   private FencedView current;
   private int byteCount;
 
-  public ViewHistory(FencedView first) {
+  /**
+   * Starts a history at {@code first}.
+   *
+   * @param earlierSteps the result of {@link #encodeStepsBefore} for that view at another member
+   */
+  public ViewHistory(FencedView first, byte[] earlierSteps) {
     current = first;
+    WireReader reader = new WireReader().wrap(earlierSteps);
+    while (reader.getRemaining() > 0) {
+      ViewRef parent = ViewRef.read(reader);
+      steps.addFirst(new Step(parent, ViewDelta.read(reader).encode(), null));
+      byteCount += steps.getFirst().countBytes();
+    }
+  }
+
+  /**
+   * Encodes the last steps up to the view {@code number}, for a joiner. It may be the only survivor
+   * that can tell a lagging member about them.
+   */
+  public byte[] encodeStepsBefore(int number) {
+    WireWriter writer = new WireWriter();
+    for (Iterator<Step> iterator = steps.descendingIterator(); iterator.hasNext(); ) {
+      Step step = iterator.next();
+      if (step.parent.number() < number) {
+        if (writer.getLength() + step.encodedDelta.length > MAX_INHERITED_BYTE_COUNT) {
+          break;
+        }
+        step.parent.write(writer).writeRawBytes(step.encodedDelta, 0, step.encodedDelta.length);
+      }
+    }
+    return writer.toByteArray();
   }
 
   public View getView() {
@@ -58,7 +83,10 @@ public final class ViewHistory {
 
   /** Makes {@code next}, the result of {@code delta}, the current view. */
   public void append(ViewDelta delta, FencedView next) {
-    steps.addLast(new Step(current, delta));
+    View parent = getView();
+    UndoLog undoLog =
+        new UndoLog(parent.getSlotCount(), getFenceNanos(), encodeUndoLog(parent, delta));
+    steps.addLast(new Step(parent.getRef(), delta.encode(), undoLog));
     byteCount += steps.getLast().countBytes();
     current = next;
     while (steps.size() > 1 && (steps.size() > MAX_STEP_COUNT || byteCount > MAX_BYTE_COUNT)) {
@@ -101,24 +129,24 @@ public final class ViewHistory {
       return current;
     }
     Step target = findStep(ref);
-    if (target == null) {
+    if (target == null || target.undoLog == null) {
       return null;
     }
-    SlotTable slots = new SlotTable(getView().getSlots(), target.parentSlotCount);
+    SlotTable slots = new SlotTable(getView().getSlots(), target.undoLog.slotCount());
     SlotTable discarded = new SlotTable(1);
     for (Iterator<Step> iterator = steps.descendingIterator(); iterator.hasNext(); ) {
       Step step = iterator.next();
-      if (step.parent.number() < ref.number()) {
+      if (step.parent.number() < ref.number() || step.undoLog == null) {
         break;
       }
-      WireReader reader = new WireReader().wrap(step.undoLog);
+      WireReader reader = new WireReader().wrap(step.undoLog.slots());
       while (reader.getRemaining() > 0) {
         int slot = reader.readVarInt();
         boolean isInRange = slot < slots.size();
         (isInRange ? slots : discarded).readSlot(isInRange ? slot : 0, reader);
       }
     }
-    return new FencedView(new View(ref, slots), target.parentFenceNanos);
+    return new FencedView(new View(ref, slots), target.undoLog.fenceNanos());
   }
 
   private @Nullable Step findStep(ViewRef parent) {

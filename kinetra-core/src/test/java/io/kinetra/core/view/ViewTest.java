@@ -60,7 +60,7 @@ class ViewTest {
   @ValueSource(longs = {1, 2, 3})
   void reconstructsEveryLoggedViewAndItsSnapshot(long seed) {
     SeededRandom random = new SeededRandom(seed);
-    ViewHistory history = new ViewHistory(new FencedView(FOUNDER, 0));
+    ViewHistory history = new ViewHistory(new FencedView(FOUNDER, 0), new byte[0]);
     List<View> views = new ArrayList<>(List.of(FOUNDER));
     for (int i = 1; i <= 40; i++) {
       ViewRef parent = history.getView().getRef();
@@ -89,7 +89,7 @@ class ViewTest {
 
   @Test
   void boundsTheHistory() {
-    ViewHistory history = new ViewHistory(new FencedView(FOUNDER, 0));
+    ViewHistory history = new ViewHistory(new FencedView(FOUNDER, 0), new byte[0]);
     for (int number = 2; number < 600; number++) {
       ViewDelta delta = new ViewDelta(number, IntList.of(), IntList.of(), IntList.of(), List.of());
       history.append(delta, new FencedView(delta.applyTo(history.getView()), 0));
