@@ -52,3 +52,14 @@ Rendezvous hashing gives each of 1,200 nodes a Poisson number of the 16,384 shar
 busiest node, which would then carry twice the load. A constant table of which slot takes which shard as the slot
 count grows is exact (13 or 14) and still a function of the view alone. Vacant slots fall through to a per-shard
 probe sequence. A rejoining node gets its old slot, so its suspended actors are reclaimed without network traffic.
+
+## Pacing
+
+The first pacer gave each member 128 MiB/s divided by the member count, and charged only the bytes of each message. In
+`heal-storm.yaml` under `available` the data channel still reached 550 MB/s for a second, with 90,000 queue drops and a
+probe p99 of 268 ms in that second. Entries left in hash order, so each had a datagram to itself, and the answers and hints
+that a claim causes were free. Entries now leave in shard order, a claim is charged three times, and the rate is 64 MiB/s.
+
+Halving the rate would have doubled the time for which a restarted node's shards lack their entries. So the rate is
+divided by the number of moved shards where that is less than the member count: one restart among 1,200 nodes has about
+13 senders, not 1,200.

@@ -157,6 +157,7 @@ public final class DataLoop implements Loop {
     if (!plane.getShards().equals(previous)) {
       boolean hasLostShards = false;
       if (state.isMember()) {
+        transfers.handleView(previous);
         hasLostShards = directory.handleView(previous);
       } else {
         directory.handleGenerationEnd();

@@ -53,10 +53,10 @@ public final class DataConfig {
   public static final ConfigKey<Long> TRANSFER_RATE =
       ConfigKey.ofSize(
           "registry.transfer_rate",
-          "128MiB",
+          "64MiB",
           "1KiB",
           "1024GiB",
-          "Registry bytes per second after a view change, divided among the members.");
+          "Registry bytes per second after a view change, divided among the nodes that send.");
   public static final ConfigKey<Long> RECLAIM_WINDOW =
       ConfigKey.ofDuration(
           "registry.reclaim_window",

@@ -9,6 +9,7 @@ import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The host's side of the registry: it claims, publishes, reclaims and releases this node's names.
  */
 public final class Registrar<T extends Registration> {
+  /** The claim itself, its answer and the hint for the backup. */
+  private static final int MESSAGES_PER_CLAIM = 3;
+
   private final DataPlane plane;
   private final TransferQueue transfers;
   private final Object2ObjectOpenHashMap<ActorKey, T> registrations =
@@ -89,14 +93,18 @@ public final class Registrar<T extends Registration> {
       return;
     }
     hasRemoteState = false;
+    List<T> outdated = new ArrayList<>();
     for (T registration : registrations.values()) {
       boolean wasQueued = registration.isPrimaryOutdated || registration.isBackupOutdated;
       markOutdated(registration, previous);
       hasRemoteState |= registration.isRemote || !registration.isRegistered;
       if (!wasQueued && (registration.isPrimaryOutdated || registration.isBackupOutdated)) {
-        transfers.add(() -> sendUpdates(registration));
+        outdated.add(registration);
       }
     }
+    // Consecutive records of one shard share datagrams.
+    outdated.sort(Comparator.comparingInt(registration -> ShardTable.getShard(registration.key)));
+    outdated.forEach(registration -> transfers.add(() -> sendUpdates(registration)));
   }
 
   /** Accepts a grant only for the outstanding claim, so never one from a former primary. */
@@ -180,7 +188,9 @@ public final class Registrar<T extends Registration> {
         } else {
           sendClaim(registration);
         }
-        messageCount += primary == plane.getSelfSlot() ? 0 : 1;
+        if (primary != plane.getSelfSlot()) {
+          messageCount += registration.isRegistered ? 1 : MESSAGES_PER_CLAIM;
+        }
       }
       if (registration.isBackupOutdated && registration.isRemote) {
         sendHint(registration);

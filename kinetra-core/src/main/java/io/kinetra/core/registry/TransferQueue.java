@@ -5,6 +5,7 @@ import io.kinetra.core.cluster.DataOutput;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.link.AckFence;
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TransferQueue {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
-  private static final long MIN_BYTES_PER_SECOND = 64 * 1024;
-  private static final long BURST_NANOS = 10_000_000;
+  private static final long MIN_BYTES_PER_SECOND = 32 * 1024;
+  private static final long BURST_NANOS = 20_000_000;
   private static final int MAX_TRANSFERS_PER_POLL = 4_096;
 
   private final DataPlane plane;
@@ -27,6 +28,9 @@ public final class TransferQueue {
 
   /** The time by which the bytes sent so far would have left at the paced rate. */
   private long busyUntilNanos;
+
+  /** An estimate of the members that share the rate: each moved shard has about one sender. */
+  private int senderCount = 1;
 
   private int fencedView;
   private @Nullable AckFence fence;
@@ -42,6 +46,16 @@ public final class TransferQueue {
     queue.add(transfer);
   }
 
+  /** Sets the rate for the transfers of a new view; call it before they are added. */
+  public void handleView(ShardTable previous) {
+    int movedCount = queue.isEmpty() ? 1 : senderCount;
+    int memberCount = plane.getView().getMemberCount();
+    for (int shard = 0; shard < ShardTable.SHARD_COUNT && movedCount < memberCount; shard++) {
+      movedCount += plane.getShards().hasSamePrimary(shard, previous) ? 0 : 1;
+    }
+    senderCount = movedCount;
+  }
+
   public void handleGenerationEnd() {
     queue.clear();
     fence = null;
@@ -54,8 +68,7 @@ public final class TransferQueue {
       return;
     }
     long nowNanos = plane.getNowNanos();
-    long bytesPerSecond =
-        Math.max(MIN_BYTES_PER_SECOND, clusterBytesPerSecond / plane.getView().getMemberCount());
+    long bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, clusterBytesPerSecond / senderCount);
     busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
     for (int i = 0;
         i < MAX_TRANSFERS_PER_POLL && !queue.isEmpty() && busyUntilNanos < nowNanos + BURST_NANOS;
