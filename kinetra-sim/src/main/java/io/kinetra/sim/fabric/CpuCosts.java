@@ -5,17 +5,23 @@ package io.kinetra.sim.fabric;
  * docs/simulator.md} gives the measurements behind these values.
  */
 final class CpuCosts {
-  /** One pass of a loop: waking, polling the socket and firing timers. */
-  static final long PASS_NANOS = 2_000;
+  /** One pass of a loop: polling the socket and firing timers. */
+  private static final long PASS_NANOS = 1_000;
+
+  /** Waking a thread that has slept for long, whose caches are then cold. */
+  private static final long WAKE_NANOS = 13_000;
+
+  /** The sleep after which waking costs all of {@link #WAKE_NANOS}. */
+  private static final long COLD_SLEEP_NANOS = 200_000;
 
   /** The kernel's and the cipher's share of receiving one datagram. */
-  static final long RECEIVE_NANOS = 2_500;
+  static final long RECEIVE_NANOS = 2_000;
 
   /** The kernel's and the cipher's share of sending one datagram. */
-  static final long SEND_NANOS = 3_500;
+  static final long SEND_NANOS = 3_000;
 
   /** Coding and handling one byte of a datagram, which stands for the messages in it. */
-  static final long BYTE_NANOS = 2;
+  static final long BYTE_NANOS = 4;
 
   /** One input from the other loop, an effect or the driver. */
   static final long INPUT_NANOS = 500;
@@ -24,4 +30,9 @@ final class CpuCosts {
   static final long VIEW_MEMBER_NANOS = 100;
 
   private CpuCosts() {}
+
+  /** Returns the fixed cost of a pass that follows {@code idleNanos} without work. */
+  static long getPassNanos(long idleNanos) {
+    return PASS_NANOS + WAKE_NANOS * Math.min(idleNanos, COLD_SLEEP_NANOS) / COLD_SLEEP_NANOS;
+  }
 }

@@ -170,7 +170,7 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   private void runPass(long nowNanos, @Nullable Datagram arrival) {
     L target = getLoop();
     long localNanos = clock.read(nowNanos);
-    chargeCpu(CpuCosts.PASS_NANOS);
+    chargeCpu(CpuCosts.getPassNanos(nowNanos - busyUntilNanos));
     try {
       deliverInputs(target, localNanos, priorityInputs);
       deliverInputs(target, localNanos, inputs);
