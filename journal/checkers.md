@@ -49,7 +49,7 @@ Each of these was found on real runs after 70 scripted tests had passed.
 | Symptom | Cause | Replacement |
 |---|---|---|
 | The demo reported 0 evictions | Evictions were read from `dead` events caused by a view. A table that already holds the member as dead emits none, so these evictions were also never judged for S2 | Removals come from the views, unless a table reports `left`. Stricter |
-| S2 under `available` in about 1% of schedules | The fix above exposed it: a minority removes the majority from its own views, by design | A removal counts if the installer reaches half of the nodes and can reach the removed one. Verdicts are judged as before |
+| S2 under `available` in about 1% of schedules | The fix above exposed it: a minority removes the majority from its own views, by design | A removal counts if the new view holds half of the running nodes and its installer can reach the removed one. Asking whether the installer reaches half of them failed twice: under heavy loss nobody does, and a node that is back from a pause does. Verdicts are judged as before |
 | P2 for a node that knew it was evicted and could not rejoin | It has no membership and refuses all calls | It is exempt until it is admitted again, and has 15 s from then. Narrower than before |
 | P4 `not_found` under `available` for a crashed holder | Its eviction was by a side that the fix above ignores | Under `available` the holder must run on the caller's settled side, which now includes the serving side of a permanent split |
 | P5 for a side with a quorum of a view that it had never received | Only the other side had learned the view that was decided as the split began | The side must also be a quorum of the newest view that it knows |

@@ -116,7 +116,10 @@ final class ClusterStage {
       convergence.onView(node, view.change().id());
       hasNewInstallation = true;
       if (views.install(
-          nowNanos, node, view.change(), truth.getSituation(nowNanos).halfHealthy().get(node))) {
+          nowNanos,
+          node,
+          view.change(),
+          2 * view.change().memberCount() >= processes.countRunning())) {
         truth.invalidate();
       }
       views.drainRemovals(falseDeaths::onRemoval);

@@ -106,6 +106,10 @@ final class ProcessTable {
     return departed.get(node);
   }
 
+  int countRunning() {
+    return running.cardinality();
+  }
+
   boolean isRunning(int node) {
     return running.get(node);
   }

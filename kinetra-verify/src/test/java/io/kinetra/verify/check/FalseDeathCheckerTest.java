@@ -53,6 +53,15 @@ class FalseDeathCheckerTest {
   }
 
   @Test
+  void acceptsTheOwnViewOfANodeThatReturnsFromAPauseUnderTheAvailablePolicy() {
+    history
+        .useAvailablePolicy()
+        .pause(35, 44, 4)
+        .changeView(45, List.of(4), List.of(4))
+        .assertAccepted(50);
+  }
+
+  @Test
   void rejectsTheEvictionOfAHealthyNodeUnderTheAvailablePolicy() {
     history
         .useAvailablePolicy()
