@@ -36,6 +36,9 @@ final class DatagramAssembler {
     boolean isAckDue = nowNanos >= Math.min(link.ackDeadlineNanos, link.gapReportDeadlineNanos);
     int datagramCount = 0;
     if (link.queue != null && nowNanos >= outgoing.getProbeDeadlineNanos(link)) {
+      outgoing.handleTimeout(nowNanos, link, link.queue);
+    }
+    if (link.queue != null && getGrantNanos(nowNanos, link) == nowNanos) {
       sendProbe(nowNanos, link, link.queue);
       datagramCount++;
     }
@@ -48,8 +51,13 @@ final class DatagramAssembler {
     }
     outgoing.updateWindowLimited(link);
     long ackDeadlineNanos = Math.min(link.ackDeadlineNanos, link.gapReportDeadlineNanos);
-    table.setDeadline(
-        nowNanos, link, Math.min(ackDeadlineNanos, outgoing.getProbeDeadlineNanos(link)));
+    long probeDeadlineNanos =
+        Math.min(outgoing.getProbeDeadlineNanos(link), getGrantNanos(nowNanos, link));
+    table.setDeadline(nowNanos, link, Math.min(ackDeadlineNanos, probeDeadlineNanos));
+  }
+
+  private static long getGrantNanos(long nowNanos, Link link) {
+    return link.isProbePending ? link.budget.getGrantNanos(nowNanos, link) : Link.NEVER;
   }
 
   private boolean hasSendableSegment(Link link) {
@@ -59,7 +67,8 @@ final class DatagramAssembler {
 
   /** Sends the oldest segments again; the answer reveals any other loss. */
   private void sendProbe(long nowNanos, Link link, SendQueue queue) {
-    outgoing.handleTimeout(nowNanos, link, queue);
+    link.budget.spendTokens(link.isStalled ? OutgoingStreams.STALLED_PROBE_COST : 1);
+    table.setProbePending(link, false);
     beginDatagram(link, /* canReportGap= */ true);
     if (!tryAddSegment(queue, 0)) {
       sendDatagram(nowNanos, link, AckMode.LAZY);

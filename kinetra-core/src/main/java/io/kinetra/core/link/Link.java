@@ -10,6 +10,9 @@ final class Link {
   final int slot;
   final PathEstimator path;
 
+  /** Shared by all links to the peer's machine. */
+  final RetryBudget budget;
+
   /** The peer's refutation number in its last accepted datagram. */
   int peerRefutation;
 
@@ -23,6 +26,9 @@ final class Link {
   int firstUnackedSequence;
   long ackedBytes;
   boolean isStalled;
+
+  /** Whether a probe is due and waits for the {@link #budget}. */
+  boolean isProbePending;
 
   /** Whether unsent records wait for the window while the peer is answering. */
   boolean isWindowLimited;
@@ -49,7 +55,8 @@ final class Link {
 
   @Nullable PartialMessage partialMessage;
 
-  Link(int slot, PathEstimator path) {
+  Link(int slot, PathEstimator path, RetryBudget budget) {
+    this.budget = budget;
     this.slot = slot;
     this.path = path;
   }

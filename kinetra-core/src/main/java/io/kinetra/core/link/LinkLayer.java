@@ -69,6 +69,7 @@ public final class LinkLayer implements Loop {
         || state.view().getId() != previous.view().getId()
         || state.view().getNumber() != previous.view().getNumber()) {
       dropLinks(previous.view(), isNewGeneration ? View.EMPTY : state.view());
+      table.updateBudgets();
     }
     if (state.refutation() != previous.refutation()) {
       outgoing.suspendBackoffs(); // Peers have been rejecting the previous incarnation.
@@ -127,6 +128,9 @@ public final class LinkLayer implements Loop {
   public boolean tryAdmitRequest(int slot, int length, long flow) {
     Link link = table.findLink(slot);
     SendQueue queue = link == null ? null : link.queue;
+    if (link != null && queue != null && link.isProbePending && queue.probeCount > 1) {
+      return false; // The peer's machine has used up its retry budget.
+    }
     if (link != null && queue != null && queue.getQueuedBytes() > EMPTY_QUEUE_BYTES) {
       if (queue.pressure == null) {
         queue.pressure = new QueuePressure();

@@ -1,6 +1,8 @@
 package io.kinetra.core.link;
 
 import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.view.View;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ final class LinkTable {
 
   private final ArrayDeque<Link> flushQueue = new ArrayDeque<>();
   private @Nullable Link[] links = new Link[0];
+  private final Int2ObjectOpenHashMap<RetryBudget> budgetsByMachine = new Int2ObjectOpenHashMap<>();
   private ClusterState state = ClusterState.INITIAL;
 
   ClusterState getState() {
@@ -40,6 +43,55 @@ final class LinkTable {
     }
   }
 
+  /** Sizes the retry budgets for the current view, and forgets machines without members. */
+  void updateBudgets() {
+    View view = state.view();
+    budgetsByMachine.values().forEach(budget -> budget.nodeCount = 0);
+    for (int slot = 0; slot < view.getSlotCount(); slot++) {
+      RetryBudget budget = budgetsByMachine.get(view.getMachineId(slot));
+      if (budget != null && view.isOccupied(slot)) {
+        budget.nodeCount++;
+      }
+    }
+    budgetsByMachine.values().removeIf(budget -> budget.nodeCount == 0);
+    budgetsByMachine.values().forEach(budget -> budget.updateRate(view.getMemberCount()));
+  }
+
+  private RetryBudget getBudget(int slot) {
+    View view = state.view();
+    int machineId = view.getMachineId(slot);
+    RetryBudget budget = budgetsByMachine.get(machineId);
+    if (budget == null) {
+      budget = new RetryBudget();
+      for (int other = 0; other < view.getSlotCount(); other++) {
+        budget.nodeCount += view.isOccupied(other) && view.getMachineId(other) == machineId ? 1 : 0;
+      }
+      budget.updateRate(view.getMemberCount());
+      budgetsByMachine.put(machineId, budget);
+    }
+    return budget;
+  }
+
+  /** Makes {@code link} wait for its retry budget, or ends the wait and wakes the next link. */
+  void setProbePending(Link link, boolean isPending) {
+    if (link.isProbePending != isPending) {
+      link.isProbePending = isPending;
+      if (isPending) {
+        link.budget.addWaitingLink(link);
+      } else {
+        link.budget.removeWaitingLink(link);
+        scheduleFirstWaitingLink(link.budget);
+      }
+    }
+  }
+
+  void scheduleFirstWaitingLink(RetryBudget budget) {
+    Link first = budget.findFirstWaitingLink();
+    if (first != null) {
+      scheduleFlush(first);
+    }
+  }
+
   int getSlotCount() {
     return links.length;
   }
@@ -52,7 +104,7 @@ final class LinkTable {
   Link getOrCreateLink(int slot) {
     Link link = links[slot];
     if (link == null) {
-      link = new Link(slot, new PathEstimator(averagePath));
+      link = new Link(slot, new PathEstimator(averagePath), getBudget(slot));
       links[slot] = link;
       counters.linkCount++;
     }

@@ -9,6 +9,9 @@ import java.util.function.BiConsumer;
  * Queues the messages of all links, applies acks, detects losses and runs retransmission timers.
  */
 final class OutgoingStreams {
+  /** A stalled link sends each probe twice: directly and through a relay. */
+  static final int STALLED_PROBE_COST = 2;
+
   /** The number of unanswered probes after which a link sends nothing but probes. */
   private static final int SILENT_PROBE_COUNT = 3;
 
@@ -103,6 +106,7 @@ final class OutgoingStreams {
     }
     setStalled(link, false);
     setWindowLimited(link, false);
+    table.setProbePending(link, false);
   }
 
   /** Starts the short retransmission timer for all segments in flight, unless it is running. */
@@ -144,6 +148,7 @@ final class OutgoingStreams {
     queue.timerStartNanos = nowNanos;
     queue.isBackoffSuspended = false;
     queue.probeCount++;
+    table.setProbePending(link, true);
     if (isSilent(queue)) {
       link.path.resetWindow();
     }
@@ -164,6 +169,7 @@ final class OutgoingStreams {
   boolean canSendNewSegment(Link link, SendQueue queue) {
     return queue.getUnsentBytes() > 0
         && !isSilent(queue)
+        && !link.isProbePending
         && queue.getSegmentCount() < StreamHeader.MAX_WINDOW_SEGMENT_COUNT
         && queue.getFlightBytes() < getWindowBytes(link);
   }
@@ -182,6 +188,9 @@ final class OutgoingStreams {
     link.firstUnackedSequence += ackedCount;
     link.ackedBytes += ackedBytes;
     table.counters.queuedBytes -= ackedBytes;
+    link.budget.addAck(ackedCount, link.isStalled ? STALLED_PROBE_COST : 0);
+    table.setProbePending(link, false);
+    table.scheduleFirstWaitingLink(link.budget);
     queue.probeCount = 0;
     restartTimer(nowNanos, queue);
     setStalled(link, false);
