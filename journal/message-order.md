@@ -51,3 +51,12 @@ unblock the name. A newer request was already in the stream ahead of that flush,
 the name, a third message was handled, and the second was sent again after it. A flush now names an id, and unblocks only
 if no later message has bounced. The first fix considered, refusing everything in flight to that node, would have fed
 itself under steady traffic. The scenario is `scenarios/regressions/order-after-recovery.yaml`.
+
+## Two more from the search
+
+- **The mailbox broke the observation above.** With a mailbox, two links lead to one activation. A caller gave up on a
+  stalled backup and sent later messages to the host, which then migrated the actor to that very backup; the first message
+  arrived last. A migrated activation now remembers each caller's last mailbox message and refuses older ones
+  (`scenarios/regressions/mailbox-overtakes.yaml`, found in 3 of 8,000 seeds).
+- **Small route caches refused healthy traffic.** With two or three entries a half was replaced within one round trip, so
+  bounces looked overtaken. A half now lives for at least a second (`tiny-route-cache.yaml`).

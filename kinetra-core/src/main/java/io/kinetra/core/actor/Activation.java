@@ -13,6 +13,8 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.registry.Registration;
+import io.kinetra.core.routing.Envelope;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -42,6 +44,9 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
   /** Callbacks that became due during a suspension. */
   private @Nullable ArrayDeque<Runnable> backlog;
 
+  /** For each calling node, the first id of its last message in the migrated mailbox. */
+  private @Nullable Long2LongOpenHashMap mailboxIds;
+
   private Phase phase = Phase.NEW;
   private boolean canSend;
   private boolean isStopRequested;
@@ -70,6 +75,20 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
   /** Returns whether a request or effect of this actor has no outcome yet. */
   boolean isAwaitingOutcome() {
     return pendingOutcomeCount > 0;
+  }
+
+  /** Notes that {@code envelope} from {@code slot} came with the migrated state. */
+  void noteMailboxMessage(int slot, Envelope envelope) {
+    mailboxIds = mailboxIds == null ? new Long2LongOpenHashMap(2) : mailboxIds;
+    mailboxIds.put(getCallerKey(slot), envelope.firstId());
+  }
+
+  /**
+   * Returns whether a later message of this caller came with the migrated state. That happens if
+   * the caller gave up on this node, and sent later messages to the previous host.
+   */
+  boolean isOvertaken(int slot, Envelope envelope) {
+    return mailboxIds != null && envelope.firstId() < mailboxIds.get(getCallerKey(slot));
   }
 
   /** Creates the actor; the activation is no longer running afterwards if that failed. */
@@ -230,6 +249,10 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
   @Override
   public String toString() {
     return getSelf().toString();
+  }
+
+  private long getCallerKey(int slot) {
+    return (long) runtime.plane.getView().getGeneration(slot) << Integer.SIZE | slot;
   }
 
   private Actor<M, R> getActor() {

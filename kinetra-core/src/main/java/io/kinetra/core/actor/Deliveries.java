@@ -54,6 +54,7 @@ final class Deliveries {
   void handleBuffered(
       Activation<?, ?> activation, int slot, Envelope envelope, WireReader payload) {
     if (activation.isRunning()) {
+      activation.noteMailboxMessage(slot, envelope);
       dispatch(activation, slot, envelope, payload);
     } else {
       responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
@@ -112,6 +113,10 @@ final class Deliveries {
       Activation<?, ?> activation, int slot, Envelope envelope, WireReader reader) {
     if (envelope.pinnedToken() != 0 && envelope.pinnedToken() != activation.getFencingToken()) {
       responder.refuse(slot, envelope, Refusal.NOT_FOUND);
+      return;
+    }
+    if (activation.isOvertaken(slot, envelope)) {
+      responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
       return;
     }
     switch (envelope.type()) {

@@ -1,7 +1,7 @@
 package io.kinetra.core.routing;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.view.View;
+import io.kinetra.core.data.DataPlane;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /**
@@ -11,18 +11,28 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 final class RouteCache {
   private static final int SLOT_BITS = 16;
 
+  /**
+   * A half grows past its capacity for this long, so that evicted routes have nothing in flight.
+   */
+  private static final long MIN_HALF_AGE_NANOS = 1_000_000_000;
+
+  private static final int MAX_EXCESS_COUNT = 65_536;
+
+  private final DataPlane plane;
   private final int halfCapacity;
   private Object2LongOpenHashMap<ActorKey> recent = new Object2LongOpenHashMap<>();
   private Object2LongOpenHashMap<ActorKey> older = new Object2LongOpenHashMap<>();
   private long recentSinceId;
+  private long recentSinceNanos;
   private long forgottenBeforeId;
 
-  RouteCache(int capacity) {
+  RouteCache(DataPlane plane, int capacity) {
+    this.plane = plane;
     halfCapacity = capacity / 2;
   }
 
   /** Returns the cached slot or -1; {@code nextId} is the id of the message that will use it. */
-  int findSlot(ActorKey key, View view, long nextId) {
+  int findSlot(ActorKey key, long nextId) {
     if (recent.isEmpty() && older.isEmpty()) {
       return -1;
     }
@@ -35,16 +45,16 @@ final class RouteCache {
       putRoute(key, route, nextId);
     }
     int slot = (int) route & ((1 << SLOT_BITS) - 1);
-    if (view.getGeneration(slot) != route >>> SLOT_BITS) {
+    if (plane.getView().getGeneration(slot) != route >>> SLOT_BITS) {
       recent.removeLong(key);
       return -1;
     }
     return slot;
   }
 
-  void put(ActorKey key, int slot, View view, long nextId) {
+  void put(ActorKey key, int slot, long nextId) {
     older.removeLong(key);
-    putRoute(key, (long) view.getGeneration(slot) << SLOT_BITS | slot, nextId);
+    putRoute(key, (long) plane.getView().getGeneration(slot) << SLOT_BITS | slot, nextId);
   }
 
   void remove(ActorKey key) {
@@ -58,7 +68,9 @@ final class RouteCache {
   }
 
   private void putRoute(ActorKey key, long route, long nextId) {
-    if (recent.size() >= halfCapacity) {
+    boolean isOldEnough = plane.getNowNanos() - recentSinceNanos >= MIN_HALF_AGE_NANOS;
+    if (recent.size() >= halfCapacity + (isOldEnough ? 0 : MAX_EXCESS_COUNT)) {
+      recentSinceNanos = plane.getNowNanos();
       forgottenBeforeId = recentSinceId;
       recentSinceId = nextId;
       older = recent;

@@ -30,7 +30,7 @@ final class RouteTable {
 
   RouteTable(DataPlane plane, int cacheCapacity) {
     this.plane = plane;
-    cache = new RouteCache(cacheCapacity);
+    cache = new RouteCache(plane, cacheCapacity);
   }
 
   /** Returns the id that the next envelope or flush will get. */
@@ -64,7 +64,7 @@ final class RouteTable {
    * Returns the slot for the next message, or {@code ~slot} of a node that must be flushed first.
    */
   int selectSlot(ActorKey key, long id) {
-    int cached = cache.findSlot(key, plane.getView(), id);
+    int cached = cache.findSlot(key, id);
     if (cached >= 0) {
       return isLeaving(cached) ? ~cached : cached;
     }
@@ -112,7 +112,7 @@ final class RouteTable {
       shardTargets[shard] = (short) (slot + 1);
       cache.remove(key);
     } else {
-      cache.put(key, slot, plane.getView(), nextId);
+      cache.put(key, slot, nextId);
     }
     if (slot != bouncerSlot) {
       plane.getEvents().onRoute(plane.getNowNanos(), key, plane.getView().getAddress(slot));
