@@ -37,7 +37,7 @@ final class AdmissionService {
     ViewRef admittingView = isAdmitted ? history.findRef(view.getGeneration(slot)) : null;
     FencedView parent = admittingView == null ? null : history.findParent(admittingView);
     if (admittingView != null && parent != null) {
-      sendWelcome(request.address(), request.joinId(), parent.view(), admittingView);
+      sendWelcome(request.address(), request.joinId(), parent.view(), admittingView, 1);
     } else if (!isAdmitted) {
       notices.send(nowNanos, request.address(), request.isPadded());
     }
@@ -61,7 +61,12 @@ final class AdmissionService {
       int joinerIndex = (index + offset * (continuingCount / 2)) % continuingCount;
       if (joinerIndex < delta.admissions().size()) {
         ViewDelta.Admission admission = delta.admissions().get(joinerIndex);
-        sendWelcome(view.getAddress(admission.slot()), admission.joinId(), parent, view.getRef());
+        sendWelcome(
+            view.getAddress(admission.slot()),
+            admission.joinId(),
+            parent,
+            view.getRef(),
+            delta.admissions().size());
       }
     }
   }
@@ -85,13 +90,15 @@ final class AdmissionService {
     }
   }
 
-  private void sendWelcome(long address, int joinId, View parent, ViewRef admittingView) {
+  private void sendWelcome(
+      long address, int joinId, View parent, ViewRef admittingView, int joinerCount) {
     int slot = parent.findLastSlot(address);
     int generation = slot < 0 ? 0 : parent.getLastGeneration(slot);
     int removalViewNumber =
         slot < 0 || parent.isOccupied(slot)
             ? admittingView.number()
             : parent.getRemovalViewNumber(slot);
-    context.send(address, new Welcome(admittingView, joinId, generation, removalViewNumber));
+    context.send(
+        address, new Welcome(admittingView, joinId, generation, removalViewNumber, joinerCount));
   }
 }

@@ -31,6 +31,8 @@ final class Joiner {
   private static final int FAST_REQUEST_COUNT = 3;
   private static final long PAGE_TIMEOUT_NANOS = 80 * Durations.MILLISECOND;
   private static final long MAX_PAGE_GAP_NANOS = 50 * Durations.MILLISECOND;
+  private static final long SPREAD_NANOS_PER_JOINER = Durations.MILLISECOND;
+  private static final long MAX_SPREAD_NANOS = 400 * Durations.MILLISECOND;
   private static final int PAGE_RETRIES_PER_SOURCE = 5;
 
   /** After this long without a notice, the cluster in the hint may be gone. */
@@ -127,7 +129,10 @@ final class Joiner {
       welcome = received;
       contact = source;
       pageRetryCount = 0;
-      requestPage(nowNanos, received.view());
+      // The joiners of one view start at different times, so that their pages do not queue.
+      long spreadNanos =
+          Math.min(received.joinerCount() * SPREAD_NANOS_PER_JOINER, MAX_SPREAD_NANOS);
+      deadlineNanos = nowNanos + context.random().nextLong(spreadNanos + 1);
     }
   }
 

@@ -117,15 +117,18 @@ public final class JoinMessages {
    *
    * @param previousGeneration the generation that preceded the joiner at its address, or 0
    * @param removalViewNumber the view that removed that generation
+   * @param joinerCount the number of nodes that are welcomed at the same moment
    */
-  public record Welcome(ViewRef view, int joinId, int previousGeneration, int removalViewNumber)
+  public record Welcome(
+      ViewRef view, int joinId, int previousGeneration, int removalViewNumber, int joinerCount)
       implements ControlMessage {
     static Welcome read(WireReader reader) {
       return new Welcome(
           ViewRef.read(reader),
           reader.readInt(),
           ViewRef.readNumber(reader),
-          ViewRef.readNumber(reader));
+          ViewRef.readNumber(reader),
+          ViewRef.readSlot(reader));
     }
 
     @Override
@@ -137,6 +140,7 @@ public final class JoinMessages {
     public void write(WireWriter writer) {
       view.write(writer);
       writer.writeInt(joinId).writeVarLong(previousGeneration).writeVarLong(removalViewNumber);
+      writer.writeVarLong(joinerCount);
     }
   }
 
