@@ -3,6 +3,7 @@ package io.kinetra.harness;
 import io.kinetra.harness.child.ChildCommand;
 import io.kinetra.harness.child.NodeReport;
 import io.kinetra.harness.child.RunFiles;
+import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.storage.FileTrees;
 import io.kinetra.verify.scenario.DiskState;
 import io.kinetra.verify.trace.ProcessEvent;
@@ -154,7 +155,8 @@ final class NodeSlot {
       retire(current, ProcessEvent.STOP);
     } else if (!current.isAlive()) {
       int status = retire(current, ProcessEvent.CRASH);
-      if (!isExitExpected) {
+      // After Ctrl-C it is the launcher that kills the processes.
+      if (!isExitExpected && !DaemonThreads.isShuttingDown()) {
         journal.recordFailure(
             node, "exited with status " + status + "; see " + files.getLogFile(node));
       }

@@ -49,6 +49,17 @@ public final class DaemonThreads {
     executor.shutdownNow();
   }
 
+  /** Returns whether the JVM has begun to run its shutdown hooks. */
+  public static boolean isShuttingDown() {
+    Thread probe = new Thread(() -> {});
+    try {
+      Runtime.getRuntime().addShutdownHook(probe);
+    } catch (IllegalStateException e) {
+      return true;
+    }
+    return !removeShutdownHook(probe);
+  }
+
   /** Removes {@code hook}; returns false if the JVM is already running its hooks. */
   public static boolean removeShutdownHook(Thread hook) {
     try {

@@ -19,6 +19,7 @@ import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.trace.RunDirectory;
 import io.kinetra.verify.trace.RunManifest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -61,6 +62,7 @@ public final class Replay {
    * @param applications the applications of the recorded nodes, for their data loops
    */
   public ReplayReport run(Path outputDirectory, List<Application> applications) throws IOException {
+    requireReplaceable(outputDirectory);
     progress.accept("re-executing the recorded inputs");
     List<LoopReplayer.Result> results =
         history.processes().parallelStream()
@@ -100,6 +102,20 @@ public final class Replay {
         results.stream().mapToLong(LoopReplayer.Result::skippedCount).sum(),
         divergences,
         getWarnings());
+  }
+
+  /**
+   * A socket run's own trace holds requests, which a replay of its recordings cannot bring back.
+   */
+  private static void requireReplaceable(Path outputDirectory) throws IOException {
+    if (Files.exists(outputDirectory.resolve("manifest.json"))
+        && !new RunDirectory(outputDirectory)
+            .readManifest()
+            .transport()
+            .equals(RunManifest.REPLAY)) {
+      throw new BadInputException(
+          "--output " + outputDirectory + " holds the trace of a run; choose another directory");
+    }
   }
 
   private boolean isExecutable(

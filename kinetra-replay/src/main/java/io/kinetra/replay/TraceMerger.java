@@ -64,11 +64,9 @@ final class TraceMerger {
       markNode(node);
     }
     for (ProcessHistory process : history.processes()) {
-      if (process.startNanos() != ProcessSurvey.NEVER) {
-        markProcess(process);
-        Stream.of(Channel.values())
-            .forEach(channel -> cursors.add(new LoopCursor(context, process, channel)));
-      }
+      markProcess(process);
+      Stream.of(Channel.values())
+          .forEach(channel -> cursors.add(new LoopCursor(context, process, channel)));
     }
     marks.sort(Comparator.comparingLong(Mark::timeNanos));
   }

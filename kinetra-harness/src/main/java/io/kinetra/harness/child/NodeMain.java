@@ -92,6 +92,9 @@ public final class NodeMain {
     try (BufferedReader input =
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {
       NodeMain process = new NodeMain(NodePlan.decode(input.readLine()), output);
+      if (process.plan.processIndex() > 0) {
+        WarmUp.runThrowawayNode();
+      }
       process.startReporting();
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         String[] fields = line.split(" ", -1);

@@ -71,7 +71,6 @@ final class ClockSolver {
     }
     long earliestNanos =
         surveys.stream()
-            .filter(survey -> survey.firstNanos != ProcessSurvey.NEVER)
             .mapToLong(
                 survey -> solver.getClock(survey.process.index()).toRunTime(survey.firstNanos))
             .min()

@@ -65,6 +65,10 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
 
   private static @Nullable Segment readSegment(Path file, Warnings warnings) {
     try (SegmentReader reader = SegmentReader.open(file)) {
+      if (reader.readEntry() == null) {
+        warnings.add("torn file " + file + ": it holds no entry");
+        return null;
+      }
       return new Segment(file, reader.getBuildId(), reader.getHeader());
     } catch (IOException e) {
       warnings.add("unreadable file " + file + ": " + e.getMessage());
