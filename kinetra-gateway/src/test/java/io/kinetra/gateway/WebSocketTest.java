@@ -175,6 +175,7 @@ class WebSocketTest {
     TestWebSocket client = limited.openWebSocket("'player':'ann'");
     try (Socket unused = limited.connect()) {
       assertThat(limited.sendRaw("GET / HTTP/1.1\r\n\r\n")).contains("the limit is 2 connections");
+      assertThat(limited.sendRaw("GET /health/live HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
     }
     waitUntil(() -> limited.sendRaw("GET / HTTP/1.0\r\n\r\n").contains("Test page"));
     assertThat(

@@ -26,6 +26,8 @@ import java.util.function.Function;
 
 /** Maps HTTP paths to actors, administration, health, metrics and static files. */
 final class HttpApi {
+  static final String LIVENESS_PATH = "/health/live";
+
   private static final String ACTORS_PREFIX = "/v1/actors/";
   private static final String BEARER_PREFIX = "Bearer ";
   private static final AsciiString PLAYER_HEADER = AsciiString.cached("kinetra-player");
@@ -172,7 +174,7 @@ final class HttpApi {
   private void handlePublicRequest(String path, Consumer<FullHttpResponse> responder) {
     switch (path) {
       case "/health/ready" -> responder.accept(createHealthResponse(gateway.node.isReady()));
-      case "/health/live" -> responder.accept(createHealthResponse(gateway.node.isLive()));
+      case LIVENESS_PATH -> responder.accept(createHealthResponse(gateway.node.isLive()));
       default -> {
         StaticFiles.File file = gateway.staticFiles.getFile(path);
         FullHttpResponse response = createResponse(200, file.getContentType(), file.getContent());

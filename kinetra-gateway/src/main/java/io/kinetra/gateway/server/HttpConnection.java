@@ -136,7 +136,8 @@ final class HttpConnection extends Connection<FullHttpRequest> {
           cause instanceof TooLongFrameException ? Reason.TOO_LARGE : Reason.MALFORMED,
           "invalid HTTP request: " + cause.getMessage());
     }
-    if (isOverLimit) {
+    // A full gateway is still live, and must not be restarted for it.
+    if (isOverLimit && !request.uri().equals(HttpApi.LIVENESS_PATH)) {
       throw new RefusedException(
           Reason.OVERLOADED, "the limit is " + gateway.maxConnectionCount + " connections");
     }
