@@ -10,6 +10,9 @@
 
 const CHECKS_PER_SILENCE_TIMEOUT = 4;
 
+/** Before it closes with this code, a gateway answers every request that it has accepted. */
+const UNAVAILABLE_CLOSE_CODE = 4503;
+
 /** One WebSocket: it matches results to requests, and closes itself when the gateway is silent. */
 export class Connection {
   #socket;
@@ -40,7 +43,9 @@ export class Connection {
       listener.onOpen();
     });
     socket.addEventListener("message", (event) => this.#handleMessage(String(event.data)));
-    socket.addEventListener("close", (event) => this.close(`close code ${event.code}`));
+    socket.addEventListener("close", (event) =>
+      this.close(`close code ${event.code}`, event.code === UNAVAILABLE_CLOSE_CODE),
+    );
     socket.addEventListener("error", () => this.close("a network error"));
   }
 
@@ -76,8 +81,11 @@ export class Connection {
     this.#resolversById.set(id, resolve);
   }
 
-  /** @param {string} cause */
-  close(cause) {
+  /**
+   * @param {string} cause
+   * @param {boolean} [areRequestsRefused] Whether the pending requests were certainly not handled.
+   */
+  close(cause, areRequestsRefused = false) {
     if (this.#isClosed) {
       return;
     }
@@ -89,7 +97,12 @@ export class Connection {
       this.#socket.close();
     }
     for (const resolve of [...this.#resolversById.values()]) {
-      resolve({ outcome: "unknown", message: `the connection ended: ${cause}` });
+      const message = `the connection ended: ${cause}`;
+      resolve(
+        areRequestsRefused
+          ? { outcome: "refused", reason: "unavailable", message }
+          : { outcome: "unknown", message },
+      );
     }
     this.#listener.onClose();
   }

@@ -156,6 +156,14 @@ test("leaves a silent gateway, and reports its calls as unknown without repeatin
   assert.equal((await second.takeRequest()).body, 2);
 });
 
+test("refuses a call that crossed the close of a draining gateway", async (context) => {
+  const { first, client } = await startFixture(context);
+  const call = client.call("match/a", "move");
+  await first.takeRequest();
+  first.server.clients.forEach((socket) => socket.close(4503));
+  assert.equal((await call).outcome, "refused");
+});
+
 test("refuses what it could not send", async (context) => {
   const { client } = await startFixture(context, { token: "expired", requestTimeoutMillis: 50 });
   assert.equal(client.tell("match/a", "move"), false);

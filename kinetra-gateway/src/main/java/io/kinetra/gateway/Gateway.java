@@ -3,6 +3,7 @@ package io.kinetra.gateway;
 import io.kinetra.api.Application;
 import io.kinetra.core.config.Config;
 import io.kinetra.gateway.server.GatewayServer;
+import io.kinetra.gateway.server.GatewayWarmUp;
 import io.kinetra.gateway.server.TlsFiles;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.security.KeyFileWatcher;
@@ -84,7 +85,11 @@ public final class Gateway implements Closeable {
       return this;
     }
 
-    /** Throws what {@link #start} would throw for an unsafe address or an unusable file. */
+    /**
+     * Throws what {@link #start} would throw for an unsafe address or an unusable file, and loads
+     * the gateway's libraries. Calling it before the node starts keeps that time out of the node's
+     * membership.
+     */
     public void validate() throws IOException {
       if (!HostPort.isLoopback(bindAddress.resolve())
           && (tlsFiles == null || tokenKeyFile == null)) {
@@ -94,9 +99,7 @@ public final class Gateway implements Closeable {
                 + " is beyond loopback, so"
                 + " gateway.tls_certificate_file, gateway.tls_key_file and gateway.token_key_file are required");
       }
-      if (tlsFiles != null) {
-        tlsFiles.loadContext();
-      }
+      GatewayWarmUp.run(tlsFiles == null ? null : tlsFiles.loadContext(), tokenKeyFile != null);
       if (tokenKeyFile != null) {
         KeyRing.read(tokenKeyFile);
       }

@@ -217,6 +217,11 @@ class SecurityTest {
         .hasMessageContaining("beyond loopback");
     assertThatThrownBy(Gateway.builder().tls(keyFile, keyFile)::validate)
         .hasMessageContaining("PEM");
+    writeCertificate();
+    Path otherKey = Files.copy(directory.resolve("tls.key"), directory.resolve("other.key"));
+    writeCertificate();
+    assertThatThrownBy(Gateway.builder().tls(directory.resolve("tls.crt"), otherKey)::validate)
+        .hasMessageContaining("belongs to the certificate");
     clusterKeys.write(keyFile);
     assertThatThrownBy(() -> new TestGateway(node, builder))
         .hasMessageContaining("must not hold a cluster key");

@@ -78,6 +78,7 @@ final class NodeRuntime {
   private final Thread dataThread;
 
   static NodeRuntime start(NodeBuilder builder, NodeSettings settings) throws IOException {
+    WarmUp.runOncePerProcess();
     Deque<Closeable> resources = new ConcurrentLinkedDeque<>();
     try {
       NodeRuntime runtime = new NodeRuntime(builder, settings, resources);

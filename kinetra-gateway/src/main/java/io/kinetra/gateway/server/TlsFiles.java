@@ -24,7 +24,11 @@ public final class TlsFiles {
     String text = PrivateFiles.readText(certificateFile) + PrivateFiles.readText(keyFile);
     if (context == null || !text.equals(loadedText)) {
       try {
-        context = SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build();
+        SslContext loaded =
+            SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build();
+        // A renewal may have replaced only one of the files so far.
+        GatewayWarmUp.exchangeFrame(loaded);
+        context = loaded;
       } catch (IllegalArgumentException e) {
         throw new IOException(
             e.getMessage()
