@@ -14,6 +14,7 @@ final class ProbeStatistics {
   private final Measurement measurement;
   private final Histogram overall = new Histogram(2);
   private final Histogram idle = new Histogram(2);
+  private final Histogram warmUp = new Histogram(2);
   private final TreeMap<Long, Histogram> windows = new TreeMap<>();
   private double worstWindowMillis;
 
@@ -37,12 +38,14 @@ final class ProbeStatistics {
     return new Report.ProbeRoundTrip(
         TrafficStatistics.getMillis(overall, 50),
         TrafficStatistics.getMillis(overall, 99),
-        TrafficStatistics.getMillis(idle, 99),
+        TrafficStatistics.getMillis(idle.getTotalCount() > 0 ? idle : warmUp, 99),
         worstWindowMillis);
   }
 
   private void addSample(long timeNanos, long micros) {
-    if (measurement.contains(timeNanos)) {
+    if (!measurement.hasStarted(timeNanos)) {
+      warmUp.recordValue(micros);
+    } else if (measurement.contains(timeNanos)) {
       overall.recordValue(micros);
       windows
           .computeIfAbsent(timeNanos / WINDOW_NANOS, unused -> new Histogram(2))
