@@ -20,7 +20,7 @@ registry rebuild) last a few milliseconds of a 70 s run.
 
 The first version sent 30 to 300 requests per second per cluster and at least one request and one lookup per node. A run on 3
 to 50 nodes took 0.55 s on a loaded machine. The profile was flat: 24% checking and hashing, 10% shard tables after views, and
-most of the rest data traffic. The load is now half of that; the planted bugs show that it still suffices.
+most of the rest data traffic. The load is now half of that; the hot workload below restores a high rate where it matters.
 
 ## Wrong guesses
 
@@ -30,6 +30,9 @@ most of the rest data traffic. The load is now half of that; the planted bugs sh
 - **Any mix of disk states is fair.** With every disk empty, nothing knows that a cluster existed. With every disk stale, a
   recovery reuses view numbers, and so generations. 6 of the next 7 reductions ended here. Generated and reduced
   schedules now keep one disk intact. This also excludes schedules that replace every disk one at a time, which are fair.
+- **A light load suffices.** One reordering across a drain showed in 4,000 seeds. A scenario written after it (6 nodes, 12
+  names, 360 requests per second, 45% loss, rolling restart) failed in 4 of 247 seeds: messages can swap only if several are
+  in flight to one name. Both that load and that fault pair are now part of the generator.
 - **Failures would be in the protocol.** Of the first 10 causes, 4 were in the fabric or the checkers.
 
 ## What it found

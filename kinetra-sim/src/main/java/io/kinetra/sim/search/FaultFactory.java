@@ -44,6 +44,25 @@ final class FaultFactory {
         createAction(kind, nodes, lengthNanos));
   }
 
+  /** Returns a rolling restart under heavy loss or reordering, in which every hand-over is slow. */
+  List<Fault> createStorm(long atNanos) {
+    long lengthNanos = draws.drawMillis(5_000, 15_000);
+    FaultEffect condition =
+        draws.drawChance(70)
+            ? new FaultEffect.Loss(
+                draws.drawInteger(20, 60) / 100.0, 1, 0, Selection.ALL, Selection.ALL)
+            : new FaultEffect.Delay(
+                0, draws.drawLogUniform(50, 1_000) * MILLISECOND, Selection.ALL, Selection.ALL);
+    FaultEffect action =
+        createAction(
+            draws.drawChance(65) ? FaultKind.LEAVE : FaultKind.CRASH,
+            new Selection.Random(1),
+            draws.drawLogUniform(100, 2_000) * MILLISECOND);
+    return List.of(
+        new Fault(atNanos, lengthNanos, 0, condition),
+        new Fault(atNanos, lengthNanos, draws.drawMillis(500, 2_000), action));
+  }
+
   /** Returns one node, a few, a machine's, just under or exactly half, a majority or all. */
   List<Integer> drawNodes() {
     int nodeCount = cluster.nodeCount();

@@ -85,6 +85,9 @@ public final class ScheduleGenerator {
         kinds.add(kind);
       }
     }
+    if (draws.drawChance(20)) {
+      faults.addAll(factory.createStorm(drawStartNanos()));
+    }
     for (int count = draws.drawLogUniform(2, MAX_FAULT_COUNT); count > 0; count--) {
       faults.add(generateFault(draws.drawElement(kinds)));
     }

@@ -17,6 +17,7 @@ final class SetupGenerator {
   /** A setting whose low values make a rare path common without affecting any promise. */
   private record Limit(String key, int min, int max, String unit) {}
 
+  private static final int MAX_HOT_NODE_COUNT = 10;
   private static final List<Limit> LIMITS =
       List.of(
           new Limit("routing.cache_size", 2, 64, ""),
@@ -87,13 +88,18 @@ final class SetupGenerator {
 
   /** Few names under many callers make races over one name likely; many names load the registry. */
   private static WorkloadSpec generateWorkload(int nodeCount, Draws draws) {
-    int clusterRate = draws.drawLogUniform(15, 150);
-    int payloadBytes = draws.drawChance(90) ? 100 : draws.drawLogUniform(1_000, 20_000);
+    // Messages can be reordered only if a sender has several in flight to one name.
+    boolean isHot = nodeCount <= MAX_HOT_NODE_COUNT && draws.drawChance(20);
+    int clusterRate = isHot ? draws.drawLogUniform(150, 400) : draws.drawLogUniform(15, 150);
+    int payloadBytes =
+        draws.drawChance(isHot ? 60 : 90)
+            ? 100
+            : draws.drawLogUniform(1_000, isHot ? 3_000 : 20_000);
     return new WorkloadSpec(
-        draws.drawLogUniform(nodeCount, 100 * nodeCount),
+        draws.drawLogUniform(nodeCount, (isHot ? 3 : 100) * nodeCount),
         draws.drawChance(50) ? 0 : draws.drawLogUniform(5, 300) * SECOND,
         computeNodeRate(clusterRate, nodeCount),
-        computeNodeRate(clusterRate / draws.drawInteger(1, 4), nodeCount),
+        computeNodeRate(clusterRate / (isHot ? 10 : draws.drawInteger(1, 4)), nodeCount),
         draws.drawElement(List.of(0.0, 0.8, 1.2)),
         payloadBytes,
         draws.drawChance(80) ? 0 : draws.drawInteger(1, 2),
