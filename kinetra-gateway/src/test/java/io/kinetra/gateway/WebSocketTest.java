@@ -111,11 +111,13 @@ class WebSocketTest {
 
   @Test
   void disconnectsClientsWhileItHasNoQuorum() throws Exception {
+    TestWebSocket withoutHello = host.openWebSocket();
     TestWebSocket client = host.openWebSocket("'player':'ann'");
     nodes.subList(1, 3).forEach(KinetraNode::close);
 
     assertThat(client.takeMessage("close").path("code").asInt()).isEqualTo(4503);
     assertThat(getReason(host.openWebSocket().request("'op':'hello'"))).isEqualTo("unavailable");
+    assertThat(getReason(withoutHello.request("'op':'hello'"))).isEqualTo("unavailable");
     assertThat(host.send("POST /v1/actors/room/a/name", "").status()).isEqualTo(503);
     assertThat(host.send("GET /health/ready", "").status()).isEqualTo(503);
     assertThat(host.send("GET /health/live", "").status()).isEqualTo(200);

@@ -98,7 +98,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
         || (refusal.reason() == Reason.RATE_LIMITED
             && ++rateRefusalCount > MAX_RATE_REFUSAL_COUNT)) {
       sendClose(refusal.reason());
-    } else if (refusal.reason() == Reason.UNAVAILABLE) {
+    } else if (!gateway.node.isReady()) {
       handleNodeUnavailable();
     }
   }
@@ -263,7 +263,8 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
 
   @Override
   void handleNodeUnavailable() {
-    isLeaving = true;
+    // A connection without a hello stays open, so that its hello gets an explicit refusal.
+    isLeaving = caller != null;
     closeIfLeaving();
   }
 

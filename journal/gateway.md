@@ -1,0 +1,45 @@
+# The gateway
+
+## What clients may send
+
+Passing clients' bytes to an actor's codec would be the least code. It would also let a player send any internal message
+and write another player's id into it. So the application declares methods that build a message from a JSON body and the
+authenticated caller. Tokens name actors exactly, with no wildcard inside a name: players choose names, and a player
+called `*` must not get a token for everyone.
+
+A WebSocket authenticates in its first message. A token in the URL ends up in access logs, and a browser cannot read the
+status of a failed upgrade, so it would never learn why it was refused.
+
+## Slow clients
+
+Updates are complete states, so each stage keeps only the latest: one slot between the data loop and each I/O thread, and
+one per subscription. The kernel's send buffer is fixed at 64 KiB, because its automatic growth would queue megabytes of old states.
+
+## One I/O thread was not enough
+
+The first design had one I/O thread and no locks, like the data loop (commit 293bdb8). With 300 matches of 8 clients it
+failed: 1,332 of 2,400 connections were closed. The figures below come from a 32-core machine at a load average of 45 to
+80, so they show proportions only.
+
+- The target is 72,000 writes per second. A profile at half that load put 41% of the process in `sendto`, about 20 µs
+  per write on that busy machine, because loopback also pays for the receiver. That alone is 1.4 cores at the target.
+- Netty runs queued tasks for up to a second before it reads sockets again. The stream of updates kept the queue full,
+  so handshakes timed out. The task phase is now 2 ms.
+
+With two threads and the short task phase, no connection was lost, but clients received only 53% of their ticks. The
+default is now four threads. A name still has one watch and one JSON encoding per gateway. These two changes were
+measured together. An accepted one-way message no longer wakes the I/O thread; it was 1.3% of the profile plus the wake-up.
+
+With one thread, calls reached 0.39 of a bare Netty echo server per CPU-second, over both WebSocket (19,600 against
+49,800) and HTTP (20,900 against 53,800). That run had 8 s of warm-up, and the single optimizing compiler thread turned
+out to be busy for more than 15 s, so the benchmark now warms up for 20 s.
+
+Not tried: framing an update once for all subscribers (Netty's encoder is 6% of the profile), and io_uring, which would
+save system call entries but not the TCP work inside them.
+
+## Bugs that the tests found
+
+- The JWT library throws `NullPointerException` for a token whose header is the JSON value `null`, which became status 500.
+- A call that crossed the close of a draining gateway was reported as `unknown`. The gateway answers everything that it
+  accepted before it closes with 4503, so the client now reports such a call as refused.
+- The periodic readiness check could close a WebSocket before its hello arrived, so the hello got no refusal.
