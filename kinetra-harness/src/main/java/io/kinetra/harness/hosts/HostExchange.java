@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,7 @@ public final class HostExchange implements Coordination {
   /** How long host 0 looks for a run in progress before it leads a new one. */
   private static final long DISCOVERY_NANOS = 1_000_000_000;
 
+  private static final int CLOSE_TIMEOUT_SECONDS = 5;
   private static final int NO_HOST = -1;
 
   private final HostList hosts;
@@ -49,6 +51,8 @@ public final class HostExchange implements Coordination {
   private final Phase[] phasesByHost;
   private final ScheduledExecutorService sender =
       Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("exchange-sender"));
+  private final ExecutorService receiver =
+      Executors.newSingleThreadExecutor(DaemonThreads.createFactory("exchange-receiver"));
   private int sourceHost = NO_HOST;
   private int mismatchedHost = NO_HOST;
   private long sourceNonce;
@@ -89,9 +93,7 @@ public final class HostExchange implements Coordination {
       throws IOException, InterruptedException {
     HostExchange exchange = new HostExchange(hosts, keys, fingerprint);
     try {
-      DaemonThreads.createFactory("exchange-receiver")
-          .newThread(exchange::receiveUntilClosed)
-          .start();
+      exchange.receiver.execute(exchange::receiveUntilClosed);
       var unused =
           exchange.sender.scheduleWithFixedDelay(
               exchange::sendRequests, 0, FAST_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -288,8 +290,10 @@ public final class HostExchange implements Coordination {
     if (hasFailed()) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5 * SLOW_INTERVAL_MILLIS));
     }
-    sender.shutdownNow();
     socket.close();
+    // The kernel releases the port only when the last thread has returned from the socket.
+    DaemonThreads.shutDown(sender, CLOSE_TIMEOUT_SECONDS);
+    DaemonThreads.shutDown(receiver, CLOSE_TIMEOUT_SECONDS);
   }
 
   private synchronized boolean hasFailed() {
