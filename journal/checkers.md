@@ -58,4 +58,5 @@ Each of these was found on real runs after 70 scripted tests had passed.
 | P4 on a replay with a hole | The evicting view was in the hole | Not judged within a gap |
 | Failover of 27 s for a 10 s outage | The first guess was a rarely called name, asked for after a heal. In fact a call in flight at a fault was charged to the fault before it | A fault within 1 s of a call's start is its cause |
 | Failover up to 3 s too long | A rarely called name restarts only at its next call, which measures the workload | A successor counts within 500 ms of a failed call |
+| Failover of 29.97 s in the incident hour | Replies that a delay fault made slow counted for 30 s after its start | While such a fault lasts, only names without a running owner on a healthy host count |
 | Failover of 146 years | A host without events had been unhealthy "since ever" | Only faults within the measured interval count |

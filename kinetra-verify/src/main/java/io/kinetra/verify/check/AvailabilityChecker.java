@@ -159,7 +159,16 @@ final class AvailabilityChecker {
         return truth.findLastDisturbance(truth.findUnhealthyStart(owner.getHost(), timeNanos));
       }
     }
-    return truth.isSettled(timeNanos) ? Limits.NEVER : truth.findLastDisturbance(timeNanos);
+    // While loss or delay lasts, a slow or failed call to a running actor shows the link, not a
+    // failover.
+    boolean isServed =
+        call.result() == RequestResult.OK
+            || (newest != null && newest.isRunning(call.startNanos()));
+    if (truth.isSettled(timeNanos)
+        || (isServed && !truth.getSituation(call.startNanos()).network().isPerfect())) {
+      return Limits.NEVER;
+    }
+    return truth.findLastDisturbance(timeNanos);
   }
 
   private boolean isRecovered(Activation owner, long timeNanos) {

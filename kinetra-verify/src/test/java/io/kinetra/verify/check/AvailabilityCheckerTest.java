@@ -29,6 +29,12 @@ class AvailabilityCheckerTest {
   }
 
   @Test
+  void doesNotCountAFailureOnALossyLinkAsFailover() {
+    history.lose(20, 100, 0.03).actor(1, 2, 1, ActorEvent.STARTED);
+    assertThat(refuseEachSecond(45, 45).assertAccepted(60).failoverMaxSeconds()).isZero();
+  }
+
+  @Test
   void acceptsAnOutageOfALiveNameWithinTheBound() {
     history.actor(1, 2, 1, ActorEvent.STARTED);
     refuseEachSecond(11, 25).assertAccepted(60);
