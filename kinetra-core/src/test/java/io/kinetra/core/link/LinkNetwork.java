@@ -25,6 +25,7 @@ final class LinkNetwork {
   static final long MILLISECOND = 1_000_000;
   static final long SECOND = 1_000 * MILLISECOND;
   static final long CLUSTER_ID = 77;
+  static final int NODES_PER_MACHINE = 30;
 
   /** Decides whether the network loses a datagram. */
   interface DropRule {
@@ -70,7 +71,9 @@ final class LinkNetwork {
     List<Member> members =
         IntStream.range(0, generations.length)
             .filter(slot -> generations[slot] != 0)
-            .mapToObj(slot -> new Member(slot, slot + 1L, generations[slot], slot, false))
+            .mapToObj(
+                slot ->
+                    new Member(slot, slot + 1L, generations[slot], slot / NODES_PER_MACHINE, false))
             .toList();
     return new View(number, number, generations.length, members);
   }
