@@ -67,7 +67,7 @@ final class DatagramAssembler {
 
   /** Sends the oldest segments again; the answer reveals any other loss. */
   private void sendProbe(long nowNanos, Link link, SendQueue queue) {
-    link.budget.spendTokens(link.isStalled ? OutgoingStreams.STALLED_PROBE_COST : 1);
+    boolean hasRelayCopy = link.budget.spendProbe(nowNanos, link.isStalled);
     table.setProbePending(link, false);
     beginDatagram(link, /* canReportGap= */ true);
     if (!tryAddSegment(queue, 0)) {
@@ -80,7 +80,13 @@ final class DatagramAssembler {
       index++;
     }
     table.counters.retransmittedDatagramCount++;
+    if (link.isStalled) {
+      link.detour = null;
+    }
     sendDatagram(nowNanos, link, AckMode.PROBE);
+    if (hasRelayCopy) {
+      router.sendCopyThroughRelay(link);
+    }
   }
 
   private void sendData(long nowNanos, Link link, boolean canReportGap) {
@@ -182,6 +188,6 @@ final class DatagramAssembler {
     if (nowNanos >= link.gapReportDeadlineNanos) {
       link.gapReportDeadlineNanos = Link.NEVER;
     }
-    router.sendStream(nowNanos, link, ackMode == AckMode.PROBE);
+    router.sendStream(nowNanos, link);
   }
 }

@@ -9,9 +9,6 @@ import java.util.function.BiConsumer;
  * Queues the messages of all links, applies acks, detects losses and runs retransmission timers.
  */
 final class OutgoingStreams {
-  /** A stalled link sends each probe twice: directly and through a relay. */
-  static final int STALLED_PROBE_COST = 2;
-
   /** The number of unanswered probes after which a link sends nothing but probes. */
   private static final int SILENT_PROBE_COUNT = 3;
 
@@ -188,7 +185,10 @@ final class OutgoingStreams {
     link.firstUnackedSequence += ackedCount;
     link.ackedBytes += ackedBytes;
     table.counters.queuedBytes -= ackedBytes;
-    link.budget.addAck(ackedCount, link.isStalled ? STALLED_PROBE_COST : 0);
+    link.budget.addAckedSegments(ackedCount);
+    if (link.isStalled) {
+      link.budget.addRecovery(nowNanos, /* isDirect= */ link.detour == null);
+    }
     table.setProbePending(link, false);
     table.scheduleFirstWaitingLink(link.budget);
     queue.probeCount = 0;

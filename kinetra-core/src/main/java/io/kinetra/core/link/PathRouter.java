@@ -38,16 +38,15 @@ final class PathRouter {
     return writeEnvelope(streamWriter, link.slot, DatagramKind.STREAM);
   }
 
-  void sendStream(long nowNanos, Link link, boolean isProbe) {
-    if (isProbe && link.isStalled) {
-      link.detour = null;
-      transmit(link.slot, streamWriter);
-      int relaySlot = chooseRelay(link);
-      if (relaySlot >= 0) {
-        sendStreamThrough(relaySlot, link);
-      }
-      return;
+  /** Sends the last stream datagram again, through a random relay. */
+  void sendCopyThroughRelay(Link link) {
+    int relaySlot = chooseRelay(link);
+    if (relaySlot >= 0) {
+      sendStreamThrough(relaySlot, link);
     }
+  }
+
+  void sendStream(long nowNanos, Link link) {
     Link.Detour detour = link.detour;
     if (detour == null || !table.getState().view().isOccupied(detour.relaySlot)) {
       transmit(link.slot, streamWriter);

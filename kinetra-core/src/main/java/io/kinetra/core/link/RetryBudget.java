@@ -30,6 +30,9 @@ final class RetryBudget {
   private long balanceNanos = Long.MAX_VALUE / 2;
   private long refillNanos;
 
+  /** Until then the machine counts as directly reachable, so waiting links need no relay. */
+  private long directRecoveryEndNanos;
+
   /** The members on the machine; {@link LinkTable} counts them for each view. */
   int nodeCount;
 
@@ -61,13 +64,24 @@ final class RetryBudget {
     return nowNanos + Math.max(0, tokenNanos - balanceNanos);
   }
 
-  void spendTokens(int count) {
-    balanceNanos -= count * tokenNanos;
+  /** Pays for one probe and returns whether a copy of it should go through a relay. */
+  boolean spendProbe(long nowNanos, boolean isStalled) {
+    boolean hasRelayCopy =
+        isStalled && (waitingLinks.size() == 1 || nowNanos >= directRecoveryEndNanos);
+    balanceNanos -= hasRelayCopy ? 2 * tokenNanos : tokenNanos;
+    return hasRelayCopy;
   }
 
-  /** Credits an ack. One that ends a stall refunds its probe, so that recovery is not paced. */
-  void addAck(int segmentCount, int refundCount) {
-    addBalance(segmentCount * tokenNanos / ACKS_PER_TOKEN + refundCount * tokenNanos);
+  void addAckedSegments(int count) {
+    addBalance(count * tokenNanos / ACKS_PER_TOKEN);
+  }
+
+  /** Refunds the probe that ended a stall, so that each recovered link frees the next. */
+  void addRecovery(long nowNanos, boolean isDirect) {
+    addBalance(isDirect ? tokenNanos : 2 * tokenNanos);
+    if (isDirect) {
+      directRecoveryEndNanos = nowNanos + NANOS_PER_SECOND;
+    }
   }
 
   private void addBalance(long nanos) {
