@@ -81,8 +81,8 @@ final class Leader {
     detector.recordContact(nowNanos, slot);
   }
 
-  void recordPollReply(long nowNanos, int slot) {
-    detector.recordPollReply(nowNanos, slot);
+  void recordPollReply(long nowNanos, int slot, int senderSlot) {
+    detector.recordPollReply(nowNanos, slot, senderSlot);
   }
 
   /** Handles a report that {@code slot} made in the current view. */

@@ -136,7 +136,7 @@ final class MemberSession {
     }
     switch (message.getType()) {
       case POLL -> answerPoll(source, ((Poll) message).origin());
-      case POLL_REPLY -> handlePollReply(nowNanos, (PollReply) message);
+      case POLL_REPLY -> handlePollReply(nowNanos, slot, (PollReply) message);
       default -> {
         if (isCurrent) {
           handleInCurrentView(nowNanos, slot, source, message);
@@ -279,7 +279,7 @@ final class MemberSession {
             voter.getReport()));
   }
 
-  private void handlePollReply(long nowNanos, PollReply reply) {
+  private void handlePollReply(long nowNanos, int senderSlot, PollReply reply) {
     View view = getView();
     int slot = reply.subjectSlot();
     if (reply.origin() != context.selfAddress()) {
@@ -298,7 +298,7 @@ final class MemberSession {
         && view.isOccupied(slot)
         && view.getGeneration(slot) == reply.subjectGeneration()
         && history.contains(reply.subjectView())) {
-      leader.recordPollReply(nowNanos, slot);
+      leader.recordPollReply(nowNanos, slot, senderSlot);
       if (reply.subjectView().equals(view.getRef())) {
         leader.handleReport(nowNanos, slot, reply.report());
         getRelay().addCompletion(nowNanos, slot, reply.report().completedViewNumber());

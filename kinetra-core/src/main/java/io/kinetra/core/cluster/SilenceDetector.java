@@ -1,18 +1,11 @@
 package io.kinetra.core.cluster;
 
-import io.kinetra.core.control.Broadcast;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.LeaseMessages.Poll;
-import io.kinetra.core.control.LeaseMessages.PollRequest;
 import io.kinetra.core.view.Quorums;
 import io.kinetra.core.view.View;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
 /**
@@ -24,13 +17,11 @@ import java.util.Arrays;
  * leader that was cut off, and all counts restart.
  */
 final class SilenceDetector {
-  private static final int HELPER_COUNT = 3;
-  private static final int MAX_SLOTS_PER_REQUEST = 64;
   private static final long MAX_ROUND_NANOS = 200 * Durations.MILLISECOND;
 
   private final ControlContext context;
   private final int selfSlot;
-  private final Broadcast directPolls;
+  private final PollSender polls;
   private final long startNanos;
   private final long renewNanos;
   private final long roundNanos;
@@ -51,8 +42,6 @@ final class SilenceDetector {
   private int[] quorumRoundCounts = new int[0];
 
   private IntList quietSlots = new IntArrayList();
-  private final IntSet askedHelperSlots = new IntOpenHashSet();
-  private boolean hasHelperAnswered;
   private long quorumNanos;
   private int isolatedRoundCount;
 
@@ -67,7 +56,7 @@ final class SilenceDetector {
     this.context = context;
     this.selfSlot = selfSlot;
     startNanos = nowNanos;
-    directPolls = new Broadcast(context.messenger());
+    polls = new PollSender(context);
     renewNanos = context.config().getRenewNanos();
     long timeoutNanos = context.config().evictionTimeoutNanos();
     roundNanos = Math.min(MAX_ROUND_NANOS, timeoutNanos / 4);
@@ -87,9 +76,9 @@ final class SilenceDetector {
     resetSlot(slot, nowNanos + renewNanos * 8 / 5);
   }
 
-  void recordPollReply(long nowNanos, int slot) {
+  void recordPollReply(long nowNanos, int slot, int senderSlot) {
     recordContact(nowNanos, slot);
-    hasHelperAnswered |= askedHelperSlots.remove(slot);
+    polls.recordReply(slot, senderSlot);
   }
 
   /** Returns whether a quorum has lately chosen this node as its relay: the pre-vote. */
@@ -130,7 +119,7 @@ final class SilenceDetector {
 
   /** Polls the silent members once more, outside the counted rounds. */
   void repeatPolls(long nowNanos) {
-    sendPolls(nowNanos, listSilentSlots());
+    polls.sendWidely(nowNanos, listSilentSlots(), listHelperSlots(nowNanos));
   }
 
   void poll(long nowNanos) {
@@ -138,11 +127,11 @@ final class SilenceDetector {
       nextRoundNanos = nowNanos + roundNanos;
       runRound(nowNanos);
     }
-    directPolls.poll(nowNanos);
+    polls.poll(nowNanos);
   }
 
   long getNextDeadlineNanos() {
-    return Math.min(nextRoundNanos, directPolls.getNextDeadlineNanos());
+    return Math.min(nextRoundNanos, polls.getNextDeadlineNanos());
   }
 
   private void installView(View newView, long firstQuietNanos) {
@@ -159,7 +148,7 @@ final class SilenceDetector {
     }
     view = newView;
     quietSlots.removeIf(slot -> consecutiveRoundCounts[slot] == 0);
-    askedHelperSlots.clear();
+    polls.enterView(newView);
     isEvictionDue = false;
   }
 
@@ -180,8 +169,7 @@ final class SilenceDetector {
         hasRecentQuorum(nowNanos)
             || nowNanos - startNanos < 6 * renewNanos
             || context.config().isAvailable();
-    boolean isRoundValid = hasHelperAnswered || needsNoHelper();
-    hasHelperAnswered = false;
+    boolean isRoundValid = polls.takeHelperAnswer() || needsNoHelper();
     for (int slot : quietSlots) {
       if (!canEvict) {
         resetSlot(slot, quietNanos[slot]);
@@ -191,8 +179,8 @@ final class SilenceDetector {
       }
     }
     isEvictionDue = isBatchComplete();
-    if (canEvict) {
-      sendPolls(nowNanos, quietSlots);
+    if (canEvict && !quietSlots.isEmpty()) {
+      polls.send(nowNanos, quietSlots, listHelperSlots(nowNanos));
     }
   }
 
@@ -244,25 +232,6 @@ final class SilenceDetector {
     return Math.min(
         requiredRoundCount - consecutiveRoundCounts[slot],
         2 * requiredRoundCount - quorumRoundCounts[slot]);
-  }
-
-  private void sendPolls(long nowNanos, IntList slots) {
-    if (slots.isEmpty()) {
-      return;
-    }
-    LongList addresses = new LongArrayList(slots.size());
-    slots.forEach(slot -> addresses.add(view.getAddress(slot)));
-    directPolls.start(new Poll(view.getRef(), context.selfAddress()), addresses, 1);
-    directPolls.poll(nowNanos);
-    IntList helperSlots = listHelperSlots(nowNanos);
-    for (int from = 0; from < slots.size(); from += MAX_SLOTS_PER_REQUEST) {
-      IntList part = slots.subList(from, Math.min(slots.size(), from + MAX_SLOTS_PER_REQUEST));
-      for (int i = 0; i < Math.min(HELPER_COUNT, helperSlots.size()); i++) {
-        int helperSlot = helperSlots.getInt(context.random().nextInt(helperSlots.size()));
-        askedHelperSlots.add(helperSlot);
-        context.send(view.getAddress(helperSlot), new PollRequest(view.getRef(), part));
-      }
-    }
   }
 
   private IntList listHelperSlots(long nowNanos) {

@@ -169,6 +169,17 @@ class EvictionTest {
   }
 
   @Test
+  void keepsMembersThatTheLeaderReachesThroughOneBridge() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 41);
+    cluster.lossRate = 0.03;
+    cluster.rules.add(
+        (from, to, datagram) ->
+            from == 20 || to == 20 || (from < 20) == (to < 20) ? 0 : NetworkRule.DROP);
+    cluster.runFor(120 * SECOND);
+    assertThat(cluster.monitor.countEvictingViews()).isZero();
+  }
+
+  @Test
   void catchesUpThroughEveryViewAfterAPause() {
     ControlCluster cluster = ControlCluster.startFormed(1, 200);
     int generation = cluster.get(7).getState().generation();
