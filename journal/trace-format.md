@@ -37,3 +37,23 @@ only those of the chosen nodes.
 
 The page is JavaScript with JSDoc types, not TypeScript, so that building the jar needs no Node.js.
 
+## Measured
+
+`measure.js` on the incident hour (611 million events, 15 GB, index 315 MB), in headless Chromium. The
+32 cores had a load of about 65 from other work, so these are not benchmark figures.
+
+| Action | Median | Worst | Target |
+|---|---|---|---|
+| Open, from the start of `trace view` | | 3.6 s | 5 s |
+| Seek with a new observer, indexed lists | 161 to 267 ms | 431 ms | 2 s |
+| Seek, one node's datagrams or all events | 160 to 187 ms | 729 ms | 2 s |
+| Seek, datagrams between two nodes | 633 ms | 812 ms | 2 s |
+| Step | 17 to 19 ms | 57 ms | 100 ms |
+| Step, datagrams between two nodes that rarely talk | 17 ms | 1,237 ms | 100 ms: missed |
+
+The miss is a scan of two partitions for the pair's next datagram. An index by pair would need an
+entry for most of the hour's datagrams, and was not built.
+
+The first version of a probe step began at the accuser's first datagram after it last heard from the
+accused. That was often an `ack`, which put the lost probes before the fault. It now begins at the
+first datagram that asks for an answer.
