@@ -63,6 +63,27 @@ final class FaultFactory {
         new Fault(atNanos, lengthNanos, draws.drawMillis(500, 2_000), action));
   }
 
+  /** Returns a split that outlasts the detection bound, with a crash on its small side. */
+  List<Fault> createSplitWithCrash(long atNanos) {
+    int nodeCount = cluster.nodeCount();
+    List<Integer> side =
+        draws
+            .drawPermutation(nodeCount)
+            .subList(0, draws.drawLogUniform(2, Math.max(2, nodeCount / 2)));
+    return List.of(
+        new Fault(
+            atNanos,
+            draws.drawMillis(20_000, 30_000),
+            0,
+            createPartition(side, /* isIsolation= */ true)),
+        new Fault(
+            atNanos + draws.drawLogUniform(1, 4_000) * MILLISECOND,
+            Fault.UNBOUNDED,
+            0,
+            createAction(
+                FaultKind.CRASH, select(side.subList(0, 1)), draws.drawMillis(17_000, 25_000))));
+  }
+
   /** Returns one node, a few, a machine's, just under or exactly half, a majority or all. */
   List<Integer> drawNodes() {
     int nodeCount = cluster.nodeCount();

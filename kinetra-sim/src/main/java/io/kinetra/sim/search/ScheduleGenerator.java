@@ -88,6 +88,9 @@ public final class ScheduleGenerator {
     if (draws.drawChance(20)) {
       faults.addAll(factory.createStorm(drawStartNanos()));
     }
+    if (setup.cluster().nodeCount() >= 3 && draws.drawChance(12)) {
+      faults.addAll(factory.createSplitWithCrash(drawStartNanos()));
+    }
     for (int count = draws.drawLogUniform(2, MAX_FAULT_COUNT); count > 0; count--) {
       faults.add(generateFault(draws.drawElement(kinds)));
     }
