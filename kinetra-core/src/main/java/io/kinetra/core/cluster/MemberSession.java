@@ -155,12 +155,13 @@ final class MemberSession {
   void handleNotice(long nowNanos, long source, ViewNotice notice) {
     int number = notice.view().number();
     boolean isOwnEntry = notice.subjectGeneration() == getGeneration();
-    if (isOwnEntry && notice.removalViewNumber() == 0) {
+    boolean containsSelf = isOwnEntry && notice.removalViewNumber() == 0;
+    if (containsSelf) {
       learner.noteNewerView(nowNanos, source, number);
-      arbiter.answerChallenge(nowNanos, source, notice);
-    } else if (context.config().isAvailable()
-        ? arbiter.yieldsTo(nowNanos, source, notice)
-        : number > getView().getNumber()) {
+    }
+    if (context.config().isAvailable()
+        ? arbiter.yieldsTo(nowNanos, source, notice, containsSelf)
+        : !containsSelf && number > getView().getNumber()) {
       informer = source;
       end(isOwnEntry ? notice.removalViewNumber() : 0);
     }

@@ -25,54 +25,57 @@ final class MergeArbiter {
     this.notices = notices;
   }
 
-  /** Handles a notice of a view without this node, and returns whether to join that side. */
-  boolean yieldsTo(long nowNanos, long source, ViewNotice notice) {
+  /**
+   * Handles a notice, and returns whether to join its sender's side.
+   *
+   * @param containsSelf whether the sender's view has this node's generation
+   */
+  boolean yieldsTo(long nowNanos, long source, ViewNotice notice, boolean containsSelf) {
     View view = history.getView();
     boolean containsSender = view.findSlot(source) >= 0;
-    // A member of this view that is not ahead merely lags behind this node's admission.
+    boolean isOtherSide =
+        notice.hasQuorum() && !(containsSelf && containsSender) && !history.contains(notice.view());
+    // A member of this view that is not ahead may merely lag behind this node's admission.
     boolean isComparable =
-        notice.hasQuorum()
-            && !history.contains(notice.view())
+        isOtherSide
             && (containsSender
                 ? notice.view().number() > view.getNumber()
                 : lease.hasFreshQuorum(nowNanos));
-    boolean isOutranked = isComparable && isOutranked(view, notice, containsSender);
-    long echoAgeNanos = nowNanos - notice.echoNanos();
-    if (isOutranked
-        && notice.echoNanos() != 0
-        && echoAgeNanos >= 0
-        && echoAgeNanos < CHALLENGE_TIMEOUT_NANOS) {
+    boolean isOutranked = isComparable && isOutranked(view, notice, containsSender, containsSelf);
+    if (isOutranked && isFreshEcho(nowNanos, notice)) {
       return true;
     }
-    boolean opensExchange = notice.challengeNanos() == 0 && notice.echoNanos() == 0;
-    if (notice.challengeNanos() != 0
-        || (opensExchange && isComparable && (isOutranked || !containsSender))) {
-      notices.sendChallenge(nowNanos, source, isOutranked ? nowNanos : 0, notice.challengeNanos());
+    boolean opensExchange = isOtherSide && notice.challengeNanos() == 0 && notice.echoNanos() == 0;
+    if (opensExchange || notice.challengeNanos() != 0) {
+      notices.sendChallenge(
+          nowNanos, source, opensExchange || isOutranked ? nowNanos : 0, notice.challengeNanos());
     }
     return false;
   }
 
-  /** Answers a node that lags, and still counts this one as a member. */
-  void answerChallenge(long nowNanos, long source, ViewNotice notice) {
-    if (notice.challengeNanos() != 0) {
-      notices.sendChallenge(nowNanos, source, 0, notice.challengeNanos());
-    }
+  private static boolean isFreshEcho(long nowNanos, ViewNotice notice) {
+    long ageNanos = nowNanos - notice.echoNanos();
+    return notice.echoNanos() != 0 && ageNanos >= 0 && ageNanos < CHALLENGE_TIMEOUT_NANOS;
   }
 
   /**
-   * For two sides that have evicted each other, exactly one direction is true.
-   *
-   * @param containsSender whether {@code view} still counts the other side among its members
+   * A view that still contains the other side does not count those members, so both sides compare
+   * the same two numbers, and exactly one of them is outranked.
    */
-  private static boolean isOutranked(View view, ViewNotice notice, boolean containsSender) {
+  private static boolean isOutranked(
+      View view, ViewNotice notice, boolean containsSender, boolean containsSelf) {
     int ownCount = view.getMemberCount() - (containsSender ? notice.memberCount() : 0);
-    if (notice.memberCount() != ownCount) {
-      return notice.memberCount() > ownCount;
+    int otherCount = notice.memberCount() - (containsSelf ? view.getMemberCount() : 0);
+    if (otherCount != ownCount) {
+      return otherCount > ownCount;
     }
     int oldestSlot = view.getOldestSlot();
     if (notice.oldestGeneration() != view.getGeneration(oldestSlot)) {
       return notice.oldestGeneration() < view.getGeneration(oldestSlot);
     }
-    return notice.oldestAddress() <= view.getAddress(oldestSlot);
+    // Both views name the same oldest member only if one of them has yet to evict it.
+    return notice.oldestAddress() == view.getAddress(oldestSlot)
+        ? containsSender
+        : notice.oldestAddress() < view.getAddress(oldestSlot);
   }
 }
