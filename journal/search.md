@@ -44,8 +44,11 @@ most of the rest data traffic. The load is now half of that; the hot workload be
 | Views | A leader with 78% loss, or one that had itself been cut off, counted that as the silence of a healthy member (S2) |
 | Views | Members cut off from the leader did not learn a view from the new member that probed them (S2) |
 | Links | Single requests timed out more than 30 s after a delay fault had ended (P5) |
+| Actors | Messages that waited for a migrating actor overtook earlier ones (S3) |
+| Views | Two survivors that were a quorum took each other for strangers, and waited for a recovery (S2) |
+| Routing | With a route cache of 2 entries, a call in a healthy cluster was refused (P5) |
 | Fabric | A queue's backlog, and CPU time already charged, outlasted the `bandwidth` or `slow` fault |
-| Checkers | A minority's own view under `available` counted as an eviction; a node that was not a member counted as an observer |
+| Checkers | A minority's own view under `available` counted as an eviction; a node that was not a member counted as an observer; generations were compared across forked views |
 
 The reduced scenarios are in `scenarios/regressions/`.
 
@@ -54,3 +57,10 @@ The reduced scenarios are in `scenarios/regressions/`.
 A patch with context lines breaks with each nearby edit, so a hunk here is one expression, matched without regard to
 whitespace. Only the patched files are compiled, into a class loader ahead of the product; that takes 0.25 s per patch,
 against a Maven build for a full copy. A schedule counts only if it passes without the patch.
+
+Three patches survived their first 300 seeds, which was the useful part:
+
+- **A grant from an old view** was nearly harmless, because the host also claims the name at the new primary at once. The
+  patch now makes the host wait for the old primary's answer too.
+- **No sweep** and **an uncapped suspicion** showed a hole in the generator. On a side with a quorum the eviction hides a slow
+  detector, and few splits lasted beyond 15 s with a crash inside the small side. That pair of faults is now generated.
