@@ -2,7 +2,7 @@
 name: fleet-rolling-restart
 duration: 280s
 cluster: {nodes: 1200, machines: 40}
-workload: {actors: 3000000, lifetime: 33m, rate: 100, lookup_rate: 1, zipf: 0.8, payload: 100B}
+workload: {actors: 3000000, lifetime: 33m, rate: 50, lookup_rate: 1, zipf: 0.8, payload: 100B}
 faults:
   - {at: 10s, type: leave, nodes: {machines: [0]}, restart_after: 2s}
   - {at: 16s, type: leave, nodes: {machines: [1]}, restart_after: 2s}
