@@ -56,6 +56,9 @@ public final class JvmLauncher implements AutoCloseable {
    */
   public static List<String> buildJavaCommand(Class<?> mainClass, List<String> jvmOptions) {
     List<String> options = new ArrayList<>(LEAN_OPTIONS);
+    if (hasOptionalHugePages()) {
+      options.add("-XX:+UseTransparentHugePages"); // Measured in journal/saturated-throughput.md.
+    }
     Stream.of(System.getenv().getOrDefault("JAVA_OPTS", "").split("\\s+"))
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
@@ -98,6 +101,16 @@ public final class JvmLauncher implements AutoCloseable {
     // Settings meant for another cluster must not override those of the child's own file.
     builder.environment().keySet().removeIf(variable -> variable.startsWith("KINETRA_"));
     return startProcess(builder.redirectOutput(builder.redirectError()));
+  }
+
+  /** Returns whether the kernel gives huge pages to processes that ask for them. */
+  private static boolean hasOptionalHugePages() {
+    try {
+      return Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+          .contains("[madvise]");
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private static ProcessBuilder createBuilder(
