@@ -20,6 +20,10 @@ final class QueuePressure {
   private long markerPosition;
 
   private long markerNanos;
+  private int markerBytes;
+
+  /** The queue length that took {@link #FAIR_DELAY_NANOS} to drain when the last marker passed. */
+  private long fairQueueBytes = Long.MAX_VALUE;
 
   // A Boyer-Moore majority vote over recent requests.
   private long leadingFlow;
@@ -31,7 +35,11 @@ final class QueuePressure {
   /** Counts a request of {@code flow} on a busy link and returns whether it may be queued. */
   boolean tryAdmit(long nowNanos, Link link, long flow) {
     if (link.ackedBytes >= markerPosition) {
-      markerPosition = link.ackedBytes + link.getQueuedBytes();
+      if (markerBytes > 0) {
+        fairQueueBytes = markerBytes * FAIR_DELAY_NANOS / Math.max(1, nowNanos - markerNanos);
+      }
+      markerBytes = link.getQueuedBytes();
+      markerPosition = link.ackedBytes + markerBytes;
       markerNanos = nowNanos;
     }
     if (lead == 0) {
@@ -42,6 +50,9 @@ final class QueuePressure {
         flow == leadingFlow ? Math.min(leadingRunLength + 1, SOLE_FLOW_RUN_LENGTH) : 0;
     boolean isDominant =
         flow == leadingFlow && lead >= DOMINANT_LEAD && leadingRunLength < SOLE_FLOW_RUN_LENGTH;
-    return nowNanos - markerNanos < (isDominant ? FAIR_DELAY_NANOS : MAX_DELAY_NANOS);
+    long ageNanos = nowNanos - markerNanos;
+    return isDominant
+        ? ageNanos < FAIR_DELAY_NANOS && link.getQueuedBytes() < fairQueueBytes
+        : ageNanos < MAX_DELAY_NANOS;
   }
 }
