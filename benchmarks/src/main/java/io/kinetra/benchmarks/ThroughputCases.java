@@ -74,7 +74,7 @@ final class ThroughputCases {
   }
 
   static void measureIdleNode(Trial trial) throws IOException {
-    trial.cluster.run(Load.createIdle(3));
+    trial.cluster.run(Load.createIdle(10));
     Measurement result = trial.cluster.run(Load.createIdle(5));
     trial.report(
         "Idle node: % of a core", LOW, 100 * result.getCoreCount() / trial.cluster.getNodeCount());

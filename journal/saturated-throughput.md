@@ -1,0 +1,39 @@
+# What each change gave the saturated benchmark
+
+Replies per CPU-second, in thousands, from `benchmarks/run saturated --systems kinetra` with one core per node.
+Each row differs from the first by one change. Three runs went on at once, in rotation, so the spread is wide and
+only differences above about 15% mean anything.
+
+| Variant | Zipf runs | Uniform runs | What the change gives |
+|---|---|---|---|
+| Reference | 470, 498, 580 | 314, 350, 428 | |
+| JDK channel (`node.native_socket=false`) | 357, 411 | 300, 295 | The native socket: about 30% |
+| No padding of bursts | 355, 460, 492 | 290, 374, 384 | Padding: about 8%, within the noise |
+| Name in a separate array | 513, 537 | 359, 344 | Inline names: nothing measurable |
+| Transparent huge pages | 543, 576, 701 | 383, 379, 450 | About 15% |
+| A young generation of 12 MB, not 40 | 458, 487, 506 | 406, 414, 303 | Nothing measurable |
+| JDK 17, not 25 | 429, 437 | 343, 377 | JDK 25: about 15% |
+
+Before any of these, with the machine busy, the figure was 327.
+
+## How the bottleneck moved
+
+1. The kernel took 22%. Segmentation offload cut it to 5%.
+2. Then the profile was cache misses: finding the actor (17%), reading the caller's key (11%) and finding the pending
+   request (8%). I expected much from storing names inside their keys, and it gave no speed here. It stays because
+   the heap per actor fell from 225 to 204 bytes. Huge pages did help, which suggests that address translation in the
+   virtual machine is a large part of each miss. The launcher now asks for them.
+3. 10,000 requests in flight suit Pekko but push Kinetra's queues out of the cache. On a busy machine 500, 2,000 and
+   10,000 gave 299, 441 and 371 (the last also without batching), so the benchmark uses 2,000.
+
+Each process spends about 5 s in the optimizing compiler. Lower inlining limits saved 1.5 to 3 s, but their effect on
+throughput was lost in the noise, so the defaults stay. Not tried: touching the actors of a whole datagram before
+handling its messages, so that their misses overlap.
+
+## A hot name
+
+With one name overloaded, only 69% of the requests to other names were answered, because a link's 4 MiB held 2 s of
+that name's work. Limiting the age of the queue for a dominant name raised this to 92%, still with a p99 of 1.5 s:
+after each marker the link admitted 25 ms of arrivals, which is far more than 25 ms of work. The limit now also follows
+the measured drain rate. The first version refused a name that had a link to itself, which the operations benchmark
+caught.
