@@ -47,4 +47,11 @@ since gossip brings most refutations first. The default is the second.
 
 Accusing a member that drops only large datagrams does not work, since it refutes with a small one. So each node tests its own path.
 Without a control, a fault of the whole network would silence every node; with it, only a node that is worse than its peers steps out.
-One success ends the check, so a congested queue that favours small datagrams needs ten failures in a row to evict anyone.
+One success ends the check, so a congested queue that favours small datagrams must drop 39 large ones in a row to evict anyone.
+
+The first version made one trial per round after a periodic start, and needed ten failures. A generated schedule with 5 of 11 nodes
+impaired took 20 to 25 s and more to evict them, since two thirds of the controls failed too. Stalled links now start the check at both
+ends, and trials run in parallel. A shorter period would have cost every idle node 740 bytes a second at 4 s.
+
+The impairment first expired after 10 s. Where no view could evict the node, it then refuted and was marked dead again in every cycle. It now
+lasts until a trial succeeds; those trials are sent as a non-member, because peers reject the dead incarnation.

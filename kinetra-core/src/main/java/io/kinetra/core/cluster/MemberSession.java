@@ -186,7 +186,7 @@ final class MemberSession {
 
   void poll(long nowNanos, boolean isDataLoopStuck) {
     // A member that cannot run actors or carry full-size datagrams goes silent, and so is evicted.
-    isImpaired = isDataLoopStuck || context.membership().isImpaired(nowNanos);
+    isImpaired = isDataLoopStuck || context.membership().isImpaired();
     learner.poll(nowNanos);
     if (isImpaired) {
       leader = null;

@@ -59,7 +59,7 @@ final class EntryMerger {
   private void refute(long nowNanos, Entry entry, int senderSlot) {
     if (entry.isAccused()
         && entry.refutation() < Entry.MAX_REFUTATION
-        && !pathMonitor.isImpaired(nowNanos)) {
+        && !pathMonitor.isImpaired()) {
       table.update(
           nowNanos,
           entry.slot(),

@@ -49,6 +49,10 @@ final class LocalHealth {
   }
 
   boolean isIsolated(long nowNanos) {
-    return isEnabled && nowNanos - lastReceiveNanos > isolationTimeoutNanos;
+    return isEnabled && !hasReceivedRecently(nowNanos);
+  }
+
+  boolean hasReceivedRecently(long nowNanos) {
+    return nowNanos - lastReceiveNanos <= isolationTimeoutNanos;
   }
 }

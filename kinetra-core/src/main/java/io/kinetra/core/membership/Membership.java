@@ -58,7 +58,7 @@ public final class Membership {
     EntryExporter exporter = new EntryExporter(table, prober, health);
     gossiper = new Gossiper(config, table, sender, gossipQueue, exporter, random);
     schedule = new RoundSchedule(config);
-    pathMonitor = new PathMonitor(config, table, sender, random);
+    pathMonitor = new PathMonitor(config, table, sender, health, random);
     EntryMerger merger = new EntryMerger(table, prober, gossipQueue, pathMonitor);
     nonMemberProbing = new NonMemberProbing(table, sender, prober, merger);
     handler =
@@ -164,19 +164,22 @@ public final class Membership {
   }
 
   /**
-   * Probes {@code slot} because a link to it has stalled. A node accepts one such call per round,
-   * and in a large cluster only a sample of them, so that a paused peer is not flooded by all its
-   * callers.
+   * Probes {@code slot} because a link to it has stalled, and has both ends check their paths. A
+   * node accepts one such call per round, and in a large cluster only a sample of them, so that a
+   * paused peer is not flooded by all its callers.
    */
   public void probePeer(long nowNanos, int slot) {
+    pathMonitor.requestCheck();
     if (table.hasSelf()
         && isLinkProbeAllowed
-        && !isImpaired(nowNanos)
+        && !isImpaired()
         && table.isPeer(slot)
         && table.isAlive(slot)
         && random.nextInt(table.getMemberCount()) < LINK_PROBER_COUNT) {
       isLinkProbeAllowed = false;
       prober.startProbe(slot, Trigger.SCHEDULE);
+      sender.begin(MessageType.STALL_REPORT);
+      sender.send(slot);
     }
   }
 
@@ -230,8 +233,8 @@ public final class Membership {
   /**
    * Returns whether this node has stopped answering because its full-size datagrams are dropped.
    */
-  public boolean isImpaired(long nowNanos) {
-    return pathMonitor.isImpaired(nowNanos);
+  public boolean isImpaired() {
+    return pathMonitor.isImpaired();
   }
 
   /**
@@ -257,7 +260,7 @@ public final class Membership {
   private void runRound(long nowNanos) {
     isLinkProbeAllowed = true;
     pathMonitor.runRound(nowNanos);
-    if (pathMonitor.isImpaired(nowNanos)) {
+    if (pathMonitor.isImpaired()) {
       return; // Peers will reject this node's pings, which would make all of them look silent.
     }
     int slot = table.getSlotAfterSelf(schedule.getDistance(table.getMemberCount()));

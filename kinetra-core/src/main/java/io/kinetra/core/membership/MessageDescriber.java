@@ -25,6 +25,7 @@ final class MessageDescriber {
         describeEntries(Entry.readAll(reader), fields);
       }
       case GOSSIP, SYNC_REPLY -> describeEntries(Entry.readAll(reader), fields);
+      case STALL_REPORT -> {}
       case SYNC_REQUEST -> fields.put("bucket_count", reader.getRemaining() / Integer.BYTES);
     }
     reader.skip(reader.getRemaining());

@@ -58,6 +58,7 @@ final class MessageHandler {
         }
       }
       case SYNC_REQUEST -> antiEntropy.handleRequest(nowNanos, slot, reader);
+      case STALL_REPORT -> pathMonitor.requestCheck();
       case NOTICE -> throw new IllegalStateException("type=NOTICE is handled before admission");
     }
   }
@@ -86,7 +87,7 @@ final class MessageHandler {
    */
   private void handleNotice(long nowNanos, int slot, int refutation, boolean isReply, Entry entry) {
     boolean isAdmitted = admit(nowNanos, slot, refutation, true);
-    if (!table.isSelf(entry) || pathMonitor.isImpaired(nowNanos)) {
+    if (!table.isSelf(entry) || pathMonitor.isImpaired()) {
       return;
     }
     merger.merge(nowNanos, entry, slot, true);
@@ -102,7 +103,7 @@ final class MessageHandler {
       reject(nowNanos, slot, RejectReason.WRONG_GENERATION);
       return;
     }
-    if (pathMonitor.isImpaired(nowNanos)) {
+    if (pathMonitor.isImpaired()) {
       return;
     }
     merger.merge(nowNanos, ping.target(), slot, true);

@@ -46,17 +46,22 @@ final class MessageSender {
 
   void sendPing(Ping ping) {
     ping.write(begin(MessageType.PING));
-    sendPadded(ping.target().slot(), ping.envelope());
+    sendPadded(table.getView().getAddress(ping.target().slot()), ping.envelope());
+  }
+
+  void sendPingAsNonMember(Ping ping) {
+    DatagramHeader.write(writer.clear(), clusterId, 0, 0);
+    ping.write(writer.writeByte(MessageType.PING.getCode()));
+    sendPadded(table.getView().getAddress(ping.target().slot()), ping.envelope());
   }
 
   void sendAck(int slot, Envelope envelope) {
-    envelope.write(begin(MessageType.ACK));
-    sendPadded(slot, envelope);
+    sendAckToAddress(table.getView().getAddress(slot), envelope);
   }
 
-  void sendAckToAddress(long address, long nonce) {
-    new Envelope(nonce, -1, false).write(begin(MessageType.ACK));
-    sendToAddress(address);
+  void sendAckToAddress(long address, Envelope envelope) {
+    envelope.write(begin(MessageType.ACK));
+    sendPadded(address, envelope);
   }
 
   /** Tells {@code slot} that this node has marked its current incarnation dead. */
@@ -95,13 +100,13 @@ final class MessageSender {
     transport.send(address, writer.getBuffer(), 0, writer.getLength());
   }
 
-  private void sendPadded(int slot, Envelope envelope) {
+  private void sendPadded(long address, Envelope envelope) {
     if (envelope.isFullSize()) {
       while (writer.getLength() < Transport.MAX_DATAGRAM_LENGTH) {
         writer.writeLong(0);
       }
       writer.truncate(Transport.MAX_DATAGRAM_LENGTH);
     }
-    send(slot);
+    sendToAddress(address);
   }
 }

@@ -12,7 +12,8 @@ enum MessageType {
   NOTICE,
   GOSSIP,
   SYNC_REQUEST,
-  SYNC_REPLY;
+  SYNC_REPLY,
+  STALL_REPORT;
 
   /** The highest type byte reserved for this package. */
   static final int MAX_CODE = 63;

@@ -50,7 +50,7 @@ final class NonMemberProbing {
     if (!table.isSelf(ping.target())) {
       return false;
     }
-    sender.sendAckToAddress(source, ping.envelope().nonce());
+    sender.sendAckToAddress(source, ping.envelope().withOrigin(-1));
     return true;
   }
 

@@ -125,6 +125,21 @@ class DetectionTest {
     assertThat(network.isConverged()).isTrue();
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void stalledLinksRevealImpairedPathsOfNearlyHalfTheNodesWithin7Seconds(long seed) {
+    TestNetwork network = new TestNetwork(11, seed);
+    network.dropRule = (from, to, length) -> length >= 82 && to < 5;
+    for (int slot = 0; slot < 5; slot++) {
+      network.nodes.get(slot + 5).membership.probePeer(network.nowNanos, slot);
+      network.pollNode(slot + 5);
+    }
+
+    network.runFor(7 * SECOND);
+
+    assertThat(network.nodes).allMatch(node -> node.membership.isImpaired() == (node.slot < 5));
+  }
+
   @Test
   void idleTrafficStaysBelow1000BytesPerSecond() {
     TestNetwork network = new TestNetwork(200, 1);
