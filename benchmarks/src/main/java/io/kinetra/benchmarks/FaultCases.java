@@ -122,7 +122,9 @@ final class FaultCases {
     Load load =
         Load.createOpen(Names.HOT, NAME_COUNT, PEAK_RATE, STEP_SECONDS)
             .withImpairment(-1, HOT_HANDLER_NANOS);
-    trial.reportService("Other names beside an overloaded name", trial.cluster.run(load));
+    trial.reportService(
+        "Other names beside an overloaded name, first 3 s", trial.cluster.run(load));
+    trial.reportService("Other names beside an overloaded name, next 3 s", trial.cluster.run(load));
   }
 
   static void measureSlowPeer(Trial trial) throws IOException {
