@@ -61,8 +61,12 @@ final class Joiner {
     deadlineNanos = nowNanos;
   }
 
-  /** Returns whether no member has answered for ten seconds. */
-  boolean isClusterUnreachable(long nowNanos) {
+  /** Returns whether no member of the expected cluster, nor of a seed's cluster, answers. */
+  boolean isAlone(long nowNanos) {
+    return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS * 3 / 2;
+  }
+
+  private boolean isClusterUnreachable(long nowNanos) {
     return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS;
   }
 

@@ -164,7 +164,7 @@ final class Lifecycle {
         && memory.getHighestViewNumber() > 0
         && memory.getClusterId() != 0
         && viewNumber <= View.MAX_NUMBER
-        && joiner.isClusterUnreachable(nowNanos)) {
+        && joiner.isAlone(nowNanos)) {
       foundView(nowNanos, memory.getClusterId(), viewNumber);
     } else {
       joiner.poll(nowNanos);

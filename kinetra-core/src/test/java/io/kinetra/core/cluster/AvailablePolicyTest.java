@@ -58,6 +58,25 @@ class AvailablePolicyTest {
   }
 
   @Test
+  void joinsItsSeedsRatherThanFoundingTheClusterOfAStaleHint() {
+    byte[] oldHint = new ControlCluster(2, 3, CONFIG).form().get(2).hint;
+    ControlCluster cluster = new ControlCluster(1, 3, CONFIG).form();
+    cluster.start(2, oldHint);
+    cluster.waitUntilConverged(15 * SECOND);
+  }
+
+  @Test
+  void foundsASideAfterARestartInIsolation() {
+    ControlCluster cluster = new ControlCluster(1, 3, CONFIG).form();
+    NetworkRule split = cluster.split(index -> index == 2);
+    cluster.start(2, cluster.get(2).hint);
+    cluster.waitUntilConverged(17 * SECOND, index -> index == 2);
+    cluster.rules.remove(split);
+    cluster.waitUntilConverged(5 * SECOND);
+    assertThat(cluster.get(0).getState().generation()).isEqualTo(1);
+  }
+
+  @Test
   void mergesThreeSides() {
     ControlCluster cluster = new ControlCluster(1, 30, CONFIG).form();
     cluster.split(index -> index < 10);

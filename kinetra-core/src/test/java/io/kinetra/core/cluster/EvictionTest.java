@@ -201,6 +201,34 @@ class EvictionTest {
   }
 
   @Test
+  void rejoinsWhenItCannotCatchUp() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    int generation = cluster.get(3).getState().generation();
+    cluster.rules.add(
+        (from, to, datagram) ->
+            to == 3 && ControlCluster.describeType(datagram).equals("decision")
+                ? NetworkRule.DROP
+                : 0);
+    cluster.start(4, new byte[0]);
+    cluster.runFor(SECOND);
+    cluster.waitUntilConverged(15 * SECOND);
+    assertThat(cluster.get(3).getState().generation()).isGreaterThan(generation);
+  }
+
+  @Test
+  void takesBackANodeThatMarkedEveryoneDead() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 12);
+    NetworkRule split = cluster.split(index -> index == 5);
+    cluster.runFor(30 * SECOND);
+    assertThat(cluster.get(5).getState().deadSlots().size()).isEqualTo(11);
+    cluster.rules.remove(split);
+    cluster.waitUntilConverged(3 * SECOND);
+    cluster.runFor(10 * SECOND);
+    assertThat(cluster.monitor.countEvictingViews()).isEqualTo(1);
+    assertThat(cluster.listRunning()).allMatch(process -> process.getState().deadSlots().isEmpty());
+  }
+
+  @Test
   void leavesWhileItsDataLoopIsStuck() {
     ControlCluster cluster = ControlCluster.startFormed(1, 5);
     cluster.get(0).isDataLoopStuck = true;
