@@ -34,6 +34,23 @@ With one thread, calls reached 0.39 of a bare Netty echo server per CPU-second, 
 49,800) and HTTP (20,900 against 53,800). That run had 8 s of warm-up, and the single optimizing compiler thread turned
 out to be busy for more than 15 s, so the benchmark now warms up for 20 s.
 
+With four threads every tick arrived, at about 3.3 cores, and WebSocket calls reached 0.47 of the echo server (32,300
+against 68,600 per CPU-second).
+
+## The collector sets the tick lateness
+
+The expectation was that the remaining lateness came from the busy machine. The collector's log showed otherwise: a pause
+of 4 to 8 ms every 260 ms, which is 2.3% of the time and so inside the 99th percentile. One run each, at a load average of 20 to 35:
+
+| Heap | In the actor, p99 / p99.9 | At the client, p99 / p99.9 |
+|---|---|---|
+| Serial, 40 MB young (the launcher's flags for idle nodes) | 4.55 / 8.31 ms | 17.1 / 28.9 ms |
+| ZGC on JDK 17 | 1.63 / 4.15 ms | 16.1 / 22.2 ms |
+| Serial, 320 MB young | 0.39 / 14.5 ms | 10.9 / 22.2 ms |
+
+The docs recommend the last one and the benchmark uses it. ZGC is better at p99.9. The lateness at the client includes
+the load generator's own pauses and scheduling, and was not broken down.
+
 Not tried: framing an update once for all subscribers (Netty's encoder is 6% of the profile), and io_uring, which would
 save system call entries but not the TCP work inside them.
 

@@ -16,6 +16,9 @@ import java.util.Set;
 
 /** The server processes of one run. */
 final class Servers implements AutoCloseable {
+  /** The heap that docs/gateway.md recommends for nodes with many clients. */
+  private static final List<String> HEAP_OPTIONS = List.of("-Xms400m", "-Xmn320m");
+
   private final JvmLauncher launcher = new JvmLauncher();
   private final List<Process> processes = new ArrayList<>();
   private final KeyRing tokenKeys = KeyRing.generate();
@@ -32,7 +35,10 @@ final class Servers implements AutoCloseable {
       ports.forEach(port -> arguments.add(port.toString()));
       processes.add(
           launcher.start(
-              ServerMain.class, List.of(), arguments, directory.resolve(index + ".log")));
+              ServerMain.class,
+              System.getenv("JAVA_OPTS") == null ? HEAP_OPTIONS : List.of(),
+              arguments,
+              directory.resolve(index + ".log")));
     }
     for (Process process : processes) {
       if (process.inputReader(StandardCharsets.UTF_8).readLine() == null) {
