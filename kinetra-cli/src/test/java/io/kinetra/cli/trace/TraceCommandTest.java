@@ -53,6 +53,7 @@ class TraceCommandTest {
     Map<String, Set<String>> fieldsByType = new TreeMap<>();
     long previousNanos = 0;
     for (String line : execute("trace", "export", getOutput("a")).out().lines().toList()) {
+      assertThat(line).doesNotContain("malformed");
       JsonNode event = MAPPER.readTree(line);
       assertThat(event.required("time_ns").asLong()).isGreaterThanOrEqualTo(previousNanos);
       previousNanos = event.get("time_ns").asLong();
