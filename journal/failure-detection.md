@@ -46,6 +46,21 @@ With a round trip of 800 ms every probe is overdue and starts a sweep. The score
 of 300 nodes cost 0.84 M datagrams with it and 16.6 M without. Lifeguard's negative acks were left out: they need a timer at each helper, and "nothing received for
 1.7 s" identifies an isolated node with no message.
 
+## A lossy node
+
+On a real 1,200-node fleet, the nodes of an overloaded machine each marked about 1,000 healthy members dead, and the overload did not
+end. The sweep was part of that loop: loss made members look silent, and the acks of 30 sweeps were more load. The lateness score could
+not see it, because many acks still came promptly, on a retry. A second score now counts answered probes that needed a retry against those
+that did not. With 30 of 1,200 nodes losing 90% of their inbound datagrams for 20 s (one seed):
+
+| | Sent per lossy node | All datagrams | Verdicts of lossy nodes on healthy ones | Refutations |
+|---|---|---|---|---|
+| Before | 128 kB/s | 3.85 M | 1,985 | 9,888 |
+| With the loss score | 8.6 kB/s | 1.07 M | 56 | 454 |
+
+Detection in splits did not change. Link-triggered probes were also cut from about 32 to about 8 per target and start no sweep; that
+change was not measured by itself.
+
 ## Wrong guesses
 
 - The first version sent overdue probes at once to the three likeliest proposers, to speed up eviction. The proposer turned

@@ -16,13 +16,13 @@ final class EntryExporter {
 
   /**
    * Returns the entry for an occupied {@code slot}, or null for an accusation that must not spread:
-   * one formed while this node was isolated, or one that predates a heal.
+   * one formed while this node was isolated or lossy, or one that predates a heal.
    */
   @Nullable Entry export(long nowNanos, int slot) {
     if (table.isAlive(slot)) {
       return table.getEntry(slot, false);
     }
-    if (health.isIsolated(nowNanos)) {
+    if (!health.mayAccuse(nowNanos)) {
       return null;
     }
     int selfSlot = table.getSelfSlot();

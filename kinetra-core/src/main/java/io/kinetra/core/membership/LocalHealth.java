@@ -8,16 +8,22 @@ import io.kinetra.core.config.Config;
  * <p>Late timers and late acks raise a score, and prompt acks lower it. Each point delays sweeps
  * and verdicts by one tick. A node that receives nothing at all is isolated, and accuses nobody to
  * others.
+ *
+ * <p>A node whose probes are mostly answered only on a retry is lossy. It neither sweeps nor
+ * accuses, since the acks of a sweep would keep an overloaded machine overloaded. A split does not
+ * look like this: there, a member answers the first ping or none.
  */
 final class LocalHealth {
   /** The limit on the score: 1.5 s with the default retry interval. */
   static final int MAX_SCORE = 12;
 
   private static final int PENALTY = 2;
+  private static final int LOSSY_THRESHOLD = 6;
 
   private final boolean isEnabled;
   private final long isolationTimeoutNanos;
   private int score;
+  private int lossScore;
   private long lastReceiveNanos;
 
   LocalHealth(Config config) {
@@ -48,8 +54,25 @@ final class LocalHealth {
     score = isEnabled ? Math.min(MAX_SCORE, score + PENALTY) : 0;
   }
 
+  void recordAnsweredProbe(boolean neededRetry) {
+    lossScore = Math.max(0, Math.min(MAX_SCORE, lossScore + (neededRetry ? 1 : -1)));
+  }
+
+  /** Lets the evidence of loss expire, so that a node that is then cut off still sweeps. */
+  void recordRound() {
+    lossScore = Math.max(0, lossScore - 1);
+  }
+
+  boolean isLossy() {
+    return isEnabled && lossScore >= LOSSY_THRESHOLD;
+  }
+
   boolean isIsolated(long nowNanos) {
     return isEnabled && !hasReceivedRecently(nowNanos);
+  }
+
+  boolean mayAccuse(long nowNanos) {
+    return !isLossy() && !isIsolated(nowNanos);
   }
 
   boolean hasReceivedRecently(long nowNanos) {

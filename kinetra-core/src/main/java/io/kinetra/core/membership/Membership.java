@@ -27,8 +27,14 @@ import java.util.Map;
 public final class Membership {
   private static final long RANDOM_STREAM_LABEL = 0x5357494D;
 
-  /** About this many of the nodes whose links to one peer stall go on to probe it. */
-  private static final int LINK_PROBER_COUNT = 32;
+  /**
+   * In a large cluster, about this many of the nodes whose links to one peer stall go on to probe
+   * it.
+   */
+  private static final int LINK_PROBER_COUNT = 8;
+
+  /** About this many of them tell the peer, which costs one small datagram each. */
+  private static final int STALL_REPORTER_COUNT = 32;
 
   private final SeededRandom random;
   private final MemberTable table;
@@ -175,11 +181,14 @@ public final class Membership {
         && !isImpaired()
         && table.isPeer(slot)
         && table.isAlive(slot)
-        && random.nextInt(table.getMemberCount()) < LINK_PROBER_COUNT) {
+        && random.nextInt(table.getMemberCount()) < STALL_REPORTER_COUNT) {
       isLinkProbeAllowed = false;
-      prober.startProbe(slot, Trigger.SCHEDULE);
       sender.begin(MessageType.STALL_REPORT);
       sender.send(slot);
+      if (table.getMemberCount() <= STALL_REPORTER_COUNT
+          || random.nextInt(STALL_REPORTER_COUNT) < LINK_PROBER_COUNT) {
+        prober.startProbe(slot, Trigger.REPORT);
+      }
     }
   }
 
@@ -259,6 +268,7 @@ public final class Membership {
 
   private void runRound(long nowNanos) {
     isLinkProbeAllowed = true;
+    health.recordRound();
     pathMonitor.runRound(nowNanos);
     if (pathMonitor.isImpaired()) {
       return; // Peers will reject this node's pings, which would make all of them look silent.

@@ -7,11 +7,14 @@ final class Probe {
 
   /** Why a probe was started. */
   enum Trigger {
-    /** The round schedule or a stalled link selected the member. */
+    /** The round schedule selected the member. */
     SCHEDULE,
     /** A sweep selected the member. */
     SWEEP,
-    /** Another member reported silence, or an earlier verdict must be checked again. */
+    /**
+     * Another member or a stalled link reported silence, or an earlier verdict must be checked
+     * again.
+     */
     REPORT
   }
 

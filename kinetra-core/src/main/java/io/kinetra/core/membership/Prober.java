@@ -138,6 +138,9 @@ final class Prober {
     if (table.isAlive(slot)) {
       probes.remove(slot);
       recordRoundTrip(nowNanos, probe);
+      if (probe.trigger != Trigger.REPORT) {
+        health.recordAnsweredProbe(nonce > probe.firstTick);
+      }
     } else if (!table.hasSelf()) {
       probes.remove(slot);
     } else if (isVerifying) {
@@ -168,6 +171,9 @@ final class Prober {
     }
     tick++;
     nextTickNanos = nowNanos + tickNanos;
+    if (health.isLossy()) {
+      sweep.stop();
+    }
     startSweepProbes();
     startRecontactProbes();
     for (Iterator<Probe> iterator = probes.values().iterator(); iterator.hasNext(); ) {
@@ -213,8 +219,11 @@ final class Prober {
     }
   }
 
-  /** Advances {@code probe} by one tick; returns false if it has ended in a verdict. */
+  /** Advances {@code probe} by one tick; returns false if it has ended. */
   private boolean advanceProbe(long nowNanos, Probe probe) {
+    if (probe.trigger == Trigger.SWEEP && health.isLossy() && table.isAlive(probe.slot)) {
+      return false;
+    }
     if (wasLate && probe.age > 0 && probe.deferralCount < MAX_DEFERRAL_COUNT) {
       probe.deferralCount++;
       sendAttempt(nowNanos, probe, true);
@@ -248,7 +257,7 @@ final class Prober {
       }
     }
     // An accusation is relayed only after the suspect has had one tick to refute it.
-    if (probe.isGossipPending && probe.age > 0 && !health.isIsolated(nowNanos)) {
+    if (probe.isGossipPending && probe.age > 0 && health.mayAccuse(nowNanos)) {
       probe.isGossipPending = false;
       gossipQueue.addAccusation(probe.slot);
     }
@@ -287,14 +296,17 @@ final class Prober {
       pacer.add(ping);
     }
     probe.round = 0;
-    if (isIndirect && table.hasSelf()) {
+    // If this node's inbound path returned, each indirect ping of a sweep would add an ack to the
+    // burst.
+    boolean isIsolatedSweep = probe.trigger == Trigger.SWEEP && health.isIsolated(nowNanos);
+    if (isIndirect && table.hasSelf() && !isIsolatedSweep) {
       indirectTargets.add(target);
     }
   }
 
   private Entry createTarget(long nowNanos, int slot) {
     return table.getEntry(
-        slot, table.hasSelf() && !table.isAlive(slot) && !health.isIsolated(nowNanos));
+        slot, table.hasSelf() && !table.isAlive(slot) && health.mayAccuse(nowNanos));
   }
 
   private void flushIndirectProbes() {

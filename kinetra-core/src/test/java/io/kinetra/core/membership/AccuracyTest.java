@@ -80,6 +80,20 @@ class AccuracyTest {
   }
 
   @Test
+  void nodesThatLoseMostDatagramsSendLittleAndCauseNoDeathOfOthers() {
+    TestNetwork network = new TestNetwork(600, 1);
+    network.dropRule = (from, to, length) -> to < 15 && network.random.nextInt(10) != 0;
+
+    network.runFor(20 * SECOND);
+
+    long sentByteCount = IntStream.range(0, 15).mapToLong(network::getSentByteCount).sum();
+    // One sweep of all members with its retries is about 400 kB.
+    assertThat(sentByteCount / 15).isLessThan(400_000);
+    assertThat(network.findChanges(slot -> slot >= 15, DEAD))
+        .allMatch(change -> change.slot() < 15);
+  }
+
+  @Test
   void indirectProbesKeepMembersAliveAcrossBrokenLinks() {
     TestNetwork network = new TestNetwork(30, 1);
     network.lossRate = 0.05;
