@@ -15,7 +15,8 @@ alarm in 1% of schedules buries the real ones, and a promise that rarely applies
 | Batches through four stages: node, cluster, name, sender | Only the cluster stage is serial, and it sees no request or datagram. Checking and hashing took 10.4% of the CPU samples of a shortened `full-load.yaml` (150 ms, 600,000 actors) | Chosen |
 
 `check DIR` merges the stored streams and feeds the same stages, so there is one implementation.
-That merge is serial.
+That merge is serial: the incident hour took 5 min 13 s on a busy machine, and gave the digest of the
+run. There P2 covered 53,085 pairs, P5 2,373 s and S2 98.6% of the node time.
 
 The profile's largest item, 13.6% of the checkers' time, was a cache miss in each node's table of
 dead incarnations, on every delivery. The first idea, a bit for "has ever been marked dead", would
@@ -55,6 +56,7 @@ Each of these was found on real runs after 70 scripted tests had passed.
 | P5 for a side with a quorum of a view that it had never received | Only the other side had learned the view that was decided as the split began | The side must also be a quorum of the newest view that it knows |
 | P3 under `available` across sides | Each side numbers generations by itself | A merging node adopts the new side's numbers, and the restart rule ends once views branch. `exclusive` is unchanged |
 | S2 for a generation that its node had itself ended | It answers no probe for it, so the verdict is true | Such verdicts pass; its eviction is judged as before |
+| P2 under `available` for a generation that the other side gave to the restarted node | That generation is live again | The crash is judged only until then. With one lineage, P3 still rejects the reuse |
 | P4 on a replay with a hole | The evicting view was in the hole | Not judged within a gap |
 | Failover of 27 s for a 10 s outage | The first guess was a rarely called name, asked for after a heal. In fact a call in flight at a fault was charged to the fault before it | A fault within 1 s of a call's start is its cause |
 | Failover up to 3 s too long | A rarely called name restarts only at its next call, which measures the workload | A successor counts within 500 ms of a failed call |

@@ -159,6 +159,7 @@ final class ClusterStage {
         && change.isLive()
         && change.generation() != processes.getGeneration(observer)) {
       processes.setGeneration(observer, change.generation());
+      detection.onGeneration(nowNanos, observer, change.generation());
       truth.invalidate();
     }
     tables.apply(observer, change);

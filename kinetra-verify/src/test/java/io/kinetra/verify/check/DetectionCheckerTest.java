@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.trace.ProcessEvent;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +68,16 @@ class DetectionCheckerTest {
         .assertAccepted(39);
     history.member(20, 3, 3, 2, 0, MemberStatus.ALIVE, MemberCause.VIEW);
     history.assertRejected(36, "P2", "observer=3 had not marked node=4 generation=1 dead 16.000 s");
+  }
+
+  @Test
+  void leavesAReusedGenerationToP3() {
+    history
+        .process(11, 4, ProcessEvent.START)
+        .member(12, 4, 4, 1, 0, MemberStatus.ALIVE, MemberCause.VIEW);
+    assertThat(history.check(30).violations())
+        .extracting(Violation::invariant)
+        .containsExactly("P3");
   }
 
   private ScriptedHistory markDeadExceptAtNode3() {
