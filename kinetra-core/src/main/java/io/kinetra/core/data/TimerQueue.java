@@ -5,12 +5,22 @@ import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** The data loop's timers, ordered by deadline and then by creation, and its deferred tasks. */
+/**
+ * The data loop's timers, ordered by deadline and then by creation, and its deferred tasks. Distant
+ * timers wait in a heap of their own, so that frequent short ones do not sift through them.
+ */
 public final class TimerQueue {
   private static final int MIN_PURGE_COUNT = 64;
+  private static final long NEAR_HORIZON_NANOS = 4_000_000_000L;
 
-  private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+  private final PriorityQueue<Timer> nearTimers = new PriorityQueue<>();
+  private final PriorityQueue<Timer> distantTimers = new PriorityQueue<>();
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+
+  /** Every near timer is due before this time, and no distant one is. */
+  private long horizonNanos;
+
+  private long nextDeadlineNanos = Long.MAX_VALUE;
   private long nextSequence;
   private int cancelledCount;
 
@@ -28,8 +38,10 @@ public final class TimerQueue {
     public void cancel() {
       if (task != null) {
         task = null;
-        if (++cancelledCount > Math.max(MIN_PURGE_COUNT, timers.size() / 2)) {
-          timers.removeIf(timer -> timer.task == null);
+        if (++cancelledCount
+            > Math.max(MIN_PURGE_COUNT, (nearTimers.size() + distantTimers.size()) / 2)) {
+          nearTimers.removeIf(timer -> timer.task == null);
+          distantTimers.removeIf(timer -> timer.task == null);
           cancelledCount = 0;
         }
       }
@@ -44,7 +56,8 @@ public final class TimerQueue {
 
   public Cancellable scheduleAt(long deadlineNanos, Runnable task) {
     Timer timer = new Timer(deadlineNanos, task);
-    timers.add(timer);
+    (deadlineNanos < horizonNanos ? nearTimers : distantTimers).add(timer);
+    nextDeadlineNanos = Math.min(nextDeadlineNanos, deadlineNanos);
     return timer;
   }
 
@@ -61,10 +74,14 @@ public final class TimerQueue {
     for (int count = deferredTasks.size(); count > 0; count--) {
       deferredTasks.remove().run();
     }
-    for (Timer timer = timers.peek();
+    if (nowNanos < nextDeadlineNanos) {
+      return;
+    }
+    advanceHorizon(nowNanos);
+    for (Timer timer = nearTimers.peek();
         timer != null && timer.deadlineNanos <= nowNanos && timer.sequence < sequenceLimit;
-        timer = timers.peek()) {
-      timers.remove();
+        timer = nearTimers.peek()) {
+      nearTimers.remove();
       Runnable task = timer.task;
       timer.task = null;
       if (task == null) {
@@ -73,13 +90,20 @@ public final class TimerQueue {
         task.run();
       }
     }
+    Timer next = (nearTimers.isEmpty() ? distantTimers : nearTimers).peek();
+    nextDeadlineNanos = next == null ? Long.MAX_VALUE : next.deadlineNanos;
   }
 
   public long getNextDeadlineNanos(long nowNanos) {
-    if (!deferredTasks.isEmpty()) {
-      return nowNanos;
+    return deferredTasks.isEmpty() ? nextDeadlineNanos : nowNanos;
+  }
+
+  private void advanceHorizon(long nowNanos) {
+    if (horizonNanos - nowNanos < NEAR_HORIZON_NANOS / 2) {
+      horizonNanos = nowNanos + NEAR_HORIZON_NANOS;
+      while (!distantTimers.isEmpty() && distantTimers.element().deadlineNanos < horizonNanos) {
+        nearTimers.add(distantTimers.remove());
+      }
     }
-    Timer timer = timers.peek();
-    return timer == null ? Long.MAX_VALUE : timer.deadlineNanos;
   }
 }
