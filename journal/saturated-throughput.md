@@ -35,5 +35,6 @@ handling its messages, so that their misses overlap.
 With one name overloaded, only 69% of the requests to other names were answered, because a link's 4 MiB held 2 s of
 that name's work. Limiting the age of the queue for a dominant name raised this to 92%, still with a p99 of 1.5 s:
 after each marker the link admitted 25 ms of arrivals, which is far more than 25 ms of work. The limit now also follows
-the measured drain rate. The first version refused a name that had a link to itself, which the operations benchmark
+the measured drain rate. On a busy machine that gave a p99 of 266 ms in the first 3 s, while the compilers adapt, and
+39 ms with every request answered in the next 3 s. The first version refused a name that had a link to itself, which the operations benchmark
 caught.
