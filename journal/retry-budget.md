@@ -25,3 +25,19 @@ then tested its direct path.
 
 Timers, backoff and stall detection run on whether or not a probe gets its token. Otherwise a busy budget would
 delay the switch to backup routes. The figures of `LinkEfficiencyTest` at 3% and 5% loss did not change.
+
+## The whole protocol
+
+`scenarios/machine-overload.yaml` adds the failure detector and a bandwidth limit. Seed 1:
+
+| Design | False deaths | Healthy nodes evicted | Last name answers after | Links-only test |
+|---|---|---|---|---|
+| Backoff per link only | 2,033 | 0 | over 12.9 s | fails |
+| Token bucket | 51 | 0 | over 12.7 s | passes |
+| Without relay copies | 2 | 1 | 11.6 s | passes |
+| A direct recovery refunds half a token | 0 | 0 | 11.3 s | passes |
+| The same with 2,000 probes/s, 10 acks per token and a burst of 8 | 0 | 0 | 4.2 s | fails: not drained 6 s after the fault |
+
+A full refund let recovery speed up until the machine's queue overflowed, which also cost the failure detector its
+probes. A partial refund bounds the rate of recovery at a multiple of the budget. The first three rows ran on slightly
+older commits than the others.

@@ -76,9 +76,9 @@ final class RetryBudget {
     addBalance(count * tokenNanos / ACKS_PER_TOKEN);
   }
 
-  /** Refunds the probe that ended a stall, so that each recovered link frees the next. */
+  /** Refunds a probe that ended a stall; a direct one in part, which bounds the recovery rate. */
   void addRecovery(long nowNanos, boolean isDirect) {
-    addBalance(isDirect ? tokenNanos : 2 * tokenNanos);
+    addBalance(isDirect ? tokenNanos / 2 : 2 * tokenNanos);
     if (isDirect) {
       directRecoveryEndNanos = nowNanos + NANOS_PER_SECOND;
     }
