@@ -40,6 +40,24 @@ member, which extrapolates to 400 MB an hour at 1,200 nodes. That one node misse
 the variants together would not reach it. The ring was raised from 512 MiB to 1 GiB to keep two hours there.
 Gzip from the JDK was chosen over zstd so that an embedded node needs no native library.
 
+## Throughput
+
+Replies per CPU-second with the recorder on, as a ratio to off, on three saturated nodes. Other work
+overloaded the machine, so these are indications and not benchmark figures. All but the first pair ran
+both sides at the same time.
+
+| Run | Ratios |
+|---|---|
+| 30 s, a snapshot every 10 s | 0.885, 0.953, 0.874, 0.958, 0.953 |
+| 30 s, defaults | 0.946, 1.011 |
+| 90 s, defaults | 0.960, 0.988, 0.987 |
+
+The short runs looked like a miss, although Java Flight Recorder found the recorder in only 3 of 2,675
+samples of the loops. Per-thread times explain part of it: a quarter of a 30 s run's CPU time is
+compilation, and with the recorder the optimizing compiler worked up to 5 s longer, once. In the 90 s runs the
+data thread's time per reply rose by 2.7%, 0.3% and 0.5%, and the writer thread took 0.6 s of 245 s.
+The benchmark scenario now uses the defaults and 90 s, since the budget concerns the default in steady state.
+
 ## Snapshots
 
 Hand-written serialization would touch every protocol class and rot. Kryo copies the object graph
