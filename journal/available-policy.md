@@ -30,8 +30,8 @@ Seed 1, from `./kinetra run scenarios/NAME.yaml --set config.ownership.policy=PO
 
 | Scenario | Policy | Requests answered | Failover | Agreement after the heal | Overlaps | Actors lost |
 |---|---|---|---|---|---|---|
-| `heal-storm` | `exclusive` | 69.0% | 7.8 s | 4.9 s | 0 | 445,415 |
-| `heal-storm` | `available` | 97.0% | 5.7 s | 5.6 s | 910,697 | 890,887 |
+| `heal-storm` | `exclusive` | 69.0% | 7.8 s | 4.9 s | 0 | 443,523 |
+| `heal-storm` | `available` | 97.1% | 6.1 s | 6.0 s | 911,738 | 890,818 |
 | `policy-comparison` | `exclusive` | 70.6% | 7.8 s | 0.8 s | 0 | 4,122 |
 | `policy-comparison` | `available` | 93.9% | 7.8 s | 1.0 s | 35,674 | 30,797 |
 
