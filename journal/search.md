@@ -63,4 +63,5 @@ Three patches survived their first 300 seeds, which was the useful part:
 - **A grant from an old view** was nearly harmless, because the host also claims the name at the new primary at once. The
   patch now makes the host wait for the old primary's answer too.
 - **No sweep** and **an uncapped suspicion** showed a hole in the generator. On a side with a quorum the eviction hides a slow
-  detector, and few splits lasted beyond 15 s with a crash inside the small side. That pair of faults is now generated.
+  detector, and few splits lasted beyond 15 s with a crash inside the small side. That pair of faults is now generated,
+  and they are found at seeds 175 and 19. The hot workload moved `overtaking-after-bounce` from seed 224 to 32.
