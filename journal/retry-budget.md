@@ -37,6 +37,7 @@ delay the switch to backup routes. The figures of `LinkEfficiencyTest` at 3% and
 | Without relay copies | 2 | 1 | 11.6 s | passes |
 | A direct recovery refunds half a token | 0 | 0 | 11.3 s | passes |
 | The same with 2,000 probes/s, 10 acks per token and a burst of 8 | 0 | 0 | 4.2 s | fails: not drained 6 s after the fault |
+| The same with a refund of three quarters (chosen) | 0 | 0 | 4.0 s | passes |
 
 A full refund let recovery speed up until the machine's queue overflowed, which also cost the failure detector its
 probes. A partial refund bounds the rate of recovery at a multiple of the budget. The first three rows ran on slightly

@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetryBudget {
   /** The probes per second that all members together may send to a machine that answers nothing. */
-  private static final long CLUSTER_PROBE_RATE = 5_000;
+  private static final long CLUSTER_PROBE_RATE = 2_000;
 
   /** The rate grows in proportion for a machine with more nodes than this. */
   private static final int NODES_PER_MACHINE = 32;
 
-  private static final int ACKS_PER_TOKEN = 8;
-  private static final int MIN_BURST_COUNT = 12;
+  private static final int ACKS_PER_TOKEN = 10;
+  private static final int MIN_BURST_COUNT = 8;
   private static final long MIN_BURST_NANOS = 200_000_000;
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
@@ -78,7 +78,7 @@ final class RetryBudget {
 
   /** Refunds a probe that ended a stall; a direct one in part, which bounds the recovery rate. */
   void addRecovery(long nowNanos, boolean isDirect) {
-    addBalance(isDirect ? tokenNanos / 2 : 2 * tokenNanos);
+    addBalance(isDirect ? tokenNanos * 3 / 4 : 2 * tokenNanos);
     if (isDirect) {
       directRecoveryEndNanos = nowNanos + NANOS_PER_SECOND;
     }
