@@ -70,3 +70,5 @@ change was not measured by itself.
 - The detector first stopped when its node lost its membership. A search of 600 generated schedules found two in which a node,
   sealed for a recovery that further crashes delayed, marked a crash only after 18 and 20 s. Marking the whole table dead at that
   point would have been simpler, but those would be false deaths. `NonMemberProbing` keeps the table current instead.
+- Pings from senders outside the view were first dropped. Under the `available` policy, a node whose view contained a member that did not
+  have it in its own then marked that live member dead. Such pings are now answered.

@@ -87,6 +87,10 @@ final class InboundRouter {
     View view = session.getView();
     int slot = view.findSlot(source);
     if (view.getGeneration(slot) != header.getGeneration() || source == context.selfAddress()) {
+      if (Membership.isMembershipMessage(type)) {
+        // The sender's view may contain this node. Without an ack, it would mark a live node dead.
+        RejectReason unused = routeNonMemberProbe(nowNanos, source, type);
+      }
       session.handleStranger(nowNanos, source, header.getGeneration());
       return RejectReason.NOT_A_MEMBER;
     }

@@ -134,9 +134,8 @@ public final class Membership {
   }
 
   /**
-   * Handles a message of this cluster of which either the sender ({@code senderGeneration} 0) or
-   * this node is not a member. Throws {@code MalformedMessageException} if {@code body} cannot be
-   * decoded.
+   * Handles a message of this cluster of which either the sender or this node is not a member.
+   * Throws {@code MalformedMessageException} if {@code body} cannot be decoded.
    *
    * @return false if the caller must reject the datagram
    */

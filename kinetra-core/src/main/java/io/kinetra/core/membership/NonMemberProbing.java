@@ -47,7 +47,8 @@ final class NonMemberProbing {
   /** On a member: answers a ping that names its generation, and returns whether it did. */
   boolean answerPing(long source, WireReader reader) {
     Ping ping = Ping.read(reader);
-    if (!table.isSelf(ping.target())) {
+    // The slot is not compared: it can differ in a view of another history.
+    if (ping.target().generation() != table.getView().getGeneration(table.getSelfSlot())) {
       return false;
     }
     sender.sendAckToAddress(source, ping.envelope().withOrigin(-1));
