@@ -32,6 +32,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <formatter.version>1.28.0</formatter.version>
     <checks.directory>${maven.multiModuleProjectDirectory}/config</checks.directory>
     <!-- Enum ordinals are wire codes, records hold byte arrays without being compared, loops compare
          objects by identity, bit fields are packed without parentheses, and a comment may consist of tags only. -->
@@ -91,7 +92,7 @@
           <artifactId>spotless-maven-plugin</artifactId>
           <version>3.11.0</version>
           <configuration>
-            <java><googleJavaFormat><version>1.28.0</version></googleJavaFormat></java>
+            <java><googleJavaFormat><version>${formatter.version}</version></googleJavaFormat></java>
           </configuration>
         </plugin>
       </plugins>
@@ -99,6 +100,12 @@
   </build>
 
   <profiles>
+    <!-- 1.28.0 is the last google-java-format that runs on JDK 17, and Spotless refuses it on 25. -->
+    <profile>
+      <id>jdk-25</id>
+      <activation><jdk>[25,)</jdk></activation>
+      <properties><formatter.version>1.30.0</formatter.version></properties>
+    </profile>
     <!-- `mvn -Prelease install` adds sources and Javadoc to each artifact. -->
     <profile>
       <id>release</id>
