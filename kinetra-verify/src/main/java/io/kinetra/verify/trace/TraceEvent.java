@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * A reusable cursor over the records of one chunk. {@link #advance} reads a record's type, time and
- * node; the body is decoded on demand by the record classes, such as {@link MemberRecord}.
+ * node; the body is decoded on demand by the classes in {@link Records}.
  */
 public final class TraceEvent {
   private static final List<EventType> TYPES = List.of(EventType.values());
