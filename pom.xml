@@ -27,6 +27,7 @@
     <module>kinetra-viewer</module>
     <module>kinetra-cli</module>
     <module>system-tests</module>
+    <module>independent-check</module>
   </modules>
 
   <properties>

@@ -1,0 +1,94 @@
+// Indexes over a record, which the promises share.
+
+/**
+ * @import { ActorEvent, Fault, RunRecord } from "./record.js"
+ * @typedef {{start: ActorEvent, events: ActorEvent[], successor?: Activation}} Activation
+ */
+
+/**
+ * @template T, K
+ * @param {T[]} items
+ * @param {(item: T) => K} getKey
+ */
+export function groupBy(items, getKey) {
+  /** @type {Map<K, T[]>} */
+  const groups = new Map();
+  for (const item of items) {
+    const group = groups.get(getKey(item)) ?? [];
+    group.push(item);
+    groups.set(getKey(item), group);
+  }
+  return groups;
+}
+
+/**
+ * Returns each item but the first, after its predecessor.
+ *
+ * @template T
+ * @param {T[]} items
+ * @returns {[T, T][]}
+ */
+export function listPairs(items) {
+  return items.slice(1).map((item, index) => [/** @type {T} */ (items[index]), item]);
+}
+
+export class History {
+  /** @param {RunRecord} record */
+  constructor({ requests, updates, faults, events }) {
+    this.requests = requests;
+    this.updates = updates;
+    this.faults = faults;
+    this.requestsById = new Map(requests.map((request) => [request.id, request]));
+    const sortedEvents = events.toSorted((a, b) => a.timeMs - b.timeMs);
+    const handlings = sortedEvents.filter(({ type }) => type === "handle");
+    this.handlingsById = groupBy(handlings, ({ detail }) => Number(detail));
+    const groups = groupBy(sortedEvents, ({ actor, token, node }) => `${actor} ${token} ${node}`);
+    /** @type {Activation[]} in the order of their starts */
+    this.activations = [...groups.values()].map((group) => ({
+      start: /** @type {ActorEvent} */ (group[0]),
+      events: group,
+    }));
+    this.activationsByActor = groupBy(this.activations, ({ start }) => start.actor);
+    for (const [previous, next] of [...this.activationsByActor.values()].flatMap(listPairs)) {
+      previous.successor = next;
+    }
+  }
+
+  /** @param {{actor: string, token?: string}} answer */
+  findActivation({ actor, token }) {
+    return this.activationsByActor.get(actor)?.find(({ start }) => start.token === token);
+  }
+
+  /**
+   * Returns whether a fault of one of `kinds` acted on `node` between `fromMs` and `toMs`.
+   *
+   * @param {Fault["kind"][]} kinds
+   * @param {number} node
+   * @param {number} fromMs
+   * @param {number} toMs
+   */
+  hasFault(kinds, node, fromMs, toMs) {
+    return this.faults.some(
+      ({ kind, nodes, startMs, endMs }) =>
+        kinds.includes(kind) &&
+        (nodes.includes(node) || kind === "majority-loss") &&
+        startMs <= toMs &&
+        endMs >= fromMs,
+    );
+  }
+
+  /**
+   * Returns whether a fault allows `activation` to have lost its name by `timeMs`.
+   *
+   * @param {Activation} activation
+   * @param {number} timeMs
+   */
+  mayBeLost({ start }, timeMs) {
+    return this.hasFault(
+      ["kill", "long-pause", "split", "majority-loss"],
+      start.node,
+      start.timeMs,
+      timeMs,
+    );
+  }
+}

@@ -1,0 +1,91 @@
+// The record of one run, and its files. All times are milliseconds of the monotonic clock.
+import { readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+
+/**
+ * @typedef {object} Request
+ * @property {number} id increases in the order of sending
+ * @property {"call" | "tell" | "create" | "lookup"} operation
+ * @property {string} actor
+ * @property {number} node the index of the gateway's node
+ * @property {string} connection a WebSocket's name, or "http"
+ * @property {number} sentMs
+ * @property {number} [endedMs]
+ * @property {string} [outcome] ok, refused, unknown, or disconnected if no answer arrived
+ * @property {string} [reason]
+ * @property {string} [token]
+ * @property {{id?: number, count?: number, isSaved?: boolean}} [value]
+ *
+ * @typedef {object} ActorEvent
+ * @property {number} timeMs
+ * @property {number} node
+ * @property {string} actor
+ * @property {string} token
+ * @property {string} type start, restore, handle, suspend, resume or stop
+ * @property {number} count
+ * @property {string} detail the message id, or the reason of a start or stop
+ *
+ * @typedef {object} Update
+ * @property {string} connection
+ * @property {string} actor
+ * @property {string} token
+ * @property {number} sequence
+ * @property {boolean} [followsDetach] the library's first update after `onDetached`
+ * @property {{id: number, count: number}} value
+ *
+ * @typedef {object} Fault
+ * @property {"kill" | "short-pause" | "long-pause" | "split" | "drain" | "majority-loss"} kind
+ * @property {number[]} nodes
+ * @property {number} startMs
+ * @property {number} endMs when the nodes were resumed, reconnected or started again
+ * @property {number | null} [exitStatus] of a drained process
+ *
+ * @typedef {{requests: Request[], updates: Update[], faults: Fault[]}} ClientRecord
+ * @typedef {ClientRecord & {events: ActorEvent[]}} RunRecord
+ */
+
+const FORMAT_VERSION = 1;
+
+export function getNowMs() {
+  return Number(process.hrtime.bigint()) / 1e6;
+}
+
+/**
+ * @param {string} directory
+ * @param {ClientRecord} record
+ * @param {string[]} addresses the advertised address of each node
+ */
+export function writeRecord(directory, record, addresses) {
+  const text = JSON.stringify({ version: FORMAT_VERSION, addresses, ...record });
+  writeFileSync(join(directory, "clients.json"), text);
+}
+
+/**
+ * @param {string} directory
+ * @returns {RunRecord}
+ */
+export function readRecord(directory) {
+  const { version, addresses, ...record } = JSON.parse(
+    readFileSync(join(directory, "clients.json"), "utf8"),
+  );
+  if (version !== FORMAT_VERSION) {
+    throw new Error(`clients.json has version=${version}; expected ${FORMAT_VERSION}`);
+  }
+  const events = readdirSync(directory)
+    .filter((name) => name.endsWith(".tsv"))
+    .flatMap((name) => readFileSync(join(directory, name), "utf8").split("\n").slice(0, -1))
+    .map((line) => {
+      const [nanos, address, actor, token, type, count, detail] = line.split("\t");
+      const node = addresses.indexOf(address);
+      return {
+        timeMs: Number(nanos) / 1e6,
+        node,
+        actor,
+        token,
+        type,
+        count: Number(count),
+        detail,
+      };
+    });
+  return { ...record, events };
+}
