@@ -83,3 +83,7 @@ members at once, and the next recovery reused a number. A seal now counts as a k
 
 A node with a stuck data loop first ended its membership. One slow handler on every node would have destroyed the quorum for good,
 so it now only goes silent.
+
+Two more came from the schedule search. A lagging member that the only node ahead had marked dead could neither refute nor catch up, so a
+catch-up request now carries no incarnation. And a recovery sealed a cluster whose joiners were still pulling their view, so a welcomed
+joiner now holds it back.

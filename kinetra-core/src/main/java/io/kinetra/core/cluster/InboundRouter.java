@@ -2,6 +2,7 @@ package io.kinetra.core.cluster;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.control.ConsensusMessages.CatchUpRequest;
 import io.kinetra.core.control.ConsensusMessages.Decision;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.ControlMessage;
@@ -190,6 +191,8 @@ final class InboundRouter {
       session.handleNotice(nowNanos, source, notice);
     } else if (message instanceof JoinRequest request) {
       session.handleJoinRequest(nowNanos, source, request);
+    } else if (message instanceof CatchUpRequest request) {
+      session.getLearner().sendDecision(source, request.view(), /* isRequested= */ true);
     } else if (message instanceof SnapshotRequest request) {
       session.getAdmissions().handleSnapshotRequest(nowNanos, source, request);
     }

@@ -46,6 +46,7 @@ final class Joiner {
   private int requestCount;
   private int seenViewNumber;
   private long lastNoticeNanos;
+  private long welcomeNanos = Durations.DISTANT_PAST;
   private long preferenceEndNanos;
   private int fastRequestCount;
   private long deadlineNanos;
@@ -64,6 +65,11 @@ final class Joiner {
   /** Returns whether no member of the expected cluster, nor of a seed's cluster, answers. */
   boolean isAlone(long nowNanos) {
     return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS * 3 / 2;
+  }
+
+  /** Returns whether a member has lately welcomed this process, which is about to vote. */
+  boolean isAdmitted(long nowNanos) {
+    return nowNanos - welcomeNanos < CLUSTER_TIMEOUT_NANOS / 2;
   }
 
   private boolean isClusterUnreachable(long nowNanos) {
@@ -127,6 +133,7 @@ final class Joiner {
       return;
     }
     lastNoticeNanos = nowNanos;
+    welcomeNanos = nowNanos;
     boolean isSameView = welcome != null && received.view().equals(welcome.view());
     if (welcome == null || !isDownloading() || received.view().number() > welcome.view().number()) {
       assembler = isSameView ? assembler : null;

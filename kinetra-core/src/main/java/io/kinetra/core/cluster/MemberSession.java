@@ -96,6 +96,10 @@ final class MemberSession {
     return notices;
   }
 
+  Learner getLearner() {
+    return learner;
+  }
+
   AdmissionService getAdmissions() {
     return admissions;
   }

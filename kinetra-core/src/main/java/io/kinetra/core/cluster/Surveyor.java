@@ -184,7 +184,9 @@ final class Surveyor {
     boolean isContending =
         switch (received.purpose()) {
           case FOUND -> !yieldToFounder(nowNanos, source);
-          case INSPECT -> false;
+          // A joiner that is about to vote may restore the quorum, so the recovery waits.
+          case INSPECT ->
+              lifecycle.getJoiner() != null && lifecycle.getJoiner().isAdmitted(nowNanos);
           case SEAL -> !acceptSeal(nowNanos, source, received);
         };
     Joiner joiner = lifecycle.getJoiner();

@@ -41,13 +41,18 @@ public final class Learner {
       return true;
     }
     noteNewerView(nowNanos, source, senderView.number());
-    ViewDelta delta = isRequest(message.getType()) ? history.findDelta(senderView) : null;
-    if (delta != null) {
-      context.send(
-          source,
-          createDecision(senderView, delta, message.getType() == MessageType.CATCH_UP_REQUEST));
+    if (isRequest(message.getType())) {
+      sendDecision(source, senderView, /* isRequested= */ false);
     }
     return false;
+  }
+
+  /** Sends the decision that followed {@code parent}, if it is logged. */
+  public void sendDecision(long destination, ViewRef parent, boolean isRequested) {
+    ViewDelta delta = history.findDelta(parent);
+    if (delta != null) {
+      context.send(destination, createDecision(parent, delta, isRequested));
+    }
   }
 
   /** Starts to catch up from {@code source} if {@code viewNumber} is ahead of the current view. */

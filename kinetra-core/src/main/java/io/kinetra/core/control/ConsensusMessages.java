@@ -98,8 +98,11 @@ public final class ConsensusMessages {
     }
   }
 
-  /** Asks for the decision that followed {@code view}, with its value. */
-  public record CatchUpRequest(ViewRef view) implements ViewMessage {
+  /**
+   * Asks for the decision that followed {@code view}, with its value. It carries no incarnation: a
+   * member that is marked dead cannot refute that before it knows its accuser's view.
+   */
+  public record CatchUpRequest(ViewRef view) implements ControlMessage {
     static CatchUpRequest read(WireReader reader) {
       return new CatchUpRequest(ViewRef.read(reader));
     }

@@ -48,7 +48,8 @@ public final class SurveyMessages {
    * @param clusterId the cluster that it has been a member of, or the one in its hint, or 0
    * @param isBound whether {@code clusterId} comes from a membership of this process
    * @param viewNumber the number of its view, or 0 if it is not a member
-   * @param isContending whether it precedes the sender in founding or in recovering
+   * @param isContending whether it precedes the sender in founding or recovering, or is being
+   *     admitted
    * @param wasSealed whether an earlier pass of this seal reached it and it has not joined since
    */
   public record SurveyReply(
