@@ -13,6 +13,10 @@ import java.util.Locale;
 /** The CPU time of each call of Kinetra's API, over all nodes. */
 final class OperationCases {
   private static final List<Integer> PAYLOAD_LENGTHS = List.of(32, 1 << 10, 32 << 10, 1 << 20);
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** No earlier operation compiles the creation path, and its compilation takes about 4 s. */
+  private static final int MAX_CREATE_ATTEMPT_COUNT = 12;
 
   private OperationCases() {}
 
@@ -27,7 +31,8 @@ final class OperationCases {
           Operation operation = new Operation(kind, isRemote, length);
           Measurement result =
               Trial.runUntilCompiled(
-                  kind == Kind.CREATE ? 2 : 5, () -> runOperation(trial, operation, 0.4));
+                  kind == Kind.CREATE ? MAX_CREATE_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT,
+                  () -> runOperation(trial, operation, 0.4));
           String name =
               String.format(
                   Locale.ROOT,

@@ -75,10 +75,14 @@ final class ThroughputCases {
 
   static void measureIdleNode(Trial trial) throws IOException {
     trial.cluster.run(Load.createIdle(10));
+    measureIdleCost(trial, "Idle node");
+  }
+
+  private static void measureIdleCost(Trial trial, String label) throws IOException {
     Measurement result = trial.cluster.run(Load.createIdle(5));
     trial.report(
-        "Idle node: % of a core", LOW, 100 * result.getCoreCount() / trial.cluster.getNodeCount());
-    trial.report("Idle node: most resident MB", LOW, result.maxResidentBytes / 1e6);
+        label + ": % of a core", LOW, 100 * result.getCoreCount() / trial.cluster.getNodeCount());
+    trial.report(label + ": most resident MB", LOW, result.maxResidentBytes / 1e6);
   }
 
   static void measureSparseTraffic(Trial trial) throws IOException {
@@ -99,5 +103,8 @@ final class ThroughputCases {
     trial.report("Sparse: replies per CPU-second", HIGH, result.getRepliesPerCpuSecond());
     trial.report("Sparse: replies per second", HIGH, result.getReplyRate());
     trial.reportService("Sparse", result);
+    // In a node's first minute the JIT compilers use up to half of its idle CPU time.
+    trial.cluster.run(Load.createIdle(3));
+    measureIdleCost(trial, "Idle node after sparse traffic");
   }
 }
