@@ -2,6 +2,7 @@ package io.kinetra.node;
 
 import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.node.admin.AdminHandler;
+import io.kinetra.node.recording.Recorder;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,9 +28,9 @@ public final class AdminCommands {
 
   private AdminCommands() {}
 
-  static Map<String, AdminHandler> create(
-      NodeRuntime runtime, Map<String, AdminHandler> extensions) {
-    Map<String, AdminHandler> handlers = new TreeMap<>(extensions);
+  static Map<String, AdminHandler> create(NodeRuntime runtime) {
+    Map<String, AdminHandler> handlers = new TreeMap<>();
+    handlers.put(Recorder.ADMIN_COMMAND, runtime::sendRecordings);
     handlers.put(
         STATUS,
         (argument, response) ->

@@ -42,7 +42,6 @@ public final class NodeBuilder {
   Config config = Config.DEFAULT;
   LongSupplier clock = createDefaultClock();
   final List<Application> applications = new ArrayList<>();
-  final Map<String, AdminHandler> adminHandlers = new TreeMap<>();
 
   private final Map<Channel, List<EventSink>> eventSinks = new EnumMap<>(Channel.class);
   private final Map<Channel, LoopObserver> observers = new EnumMap<>(Channel.class);
@@ -174,12 +173,6 @@ public final class NodeBuilder {
   /** Wraps each channel's outgoing datagrams before encryption. */
   public NodeBuilder outboundDecorator(BiFunction<Channel, Transport, Transport> decorator) {
     outboundDecorator = decorator;
-    return this;
-  }
-
-  /** Adds a command, whose name has no space, to the authenticated admin endpoint. */
-  public NodeBuilder addAdminHandler(String command, AdminHandler handler) {
-    adminHandlers.put(command, handler);
     return this;
   }
 

@@ -83,9 +83,7 @@ final class NodeRuntime {
     try {
       NodeRuntime runtime = new NodeRuntime(builder, settings, resources);
       runtime.startThreads();
-      Map<String, AdminHandler> handlers = new TreeMap<>(builder.adminHandlers);
-      handlers.put(Recorder.ADMIN_COMMAND, runtime::sendRecordings);
-      runtime.adminServer.start(AdminCommands.create(runtime, handlers));
+      runtime.adminServer.start(AdminCommands.create(runtime));
       return runtime;
     } catch (IOException | RuntimeException e) {
       closeAll(resources);
@@ -249,7 +247,7 @@ final class NodeRuntime {
         scheduler.scheduleWithFixedDelay(task, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
   }
 
-  private void sendRecordings(String argument, OutputStream response) throws IOException {
+  void sendRecordings(String argument, OutputStream response) throws IOException {
     if (recorder == null) {
       throw new IOException(
           "the node does not record: it needs a data directory and recording.enabled=true");

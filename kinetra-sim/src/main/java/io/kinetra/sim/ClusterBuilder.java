@@ -109,23 +109,11 @@ public final class ClusterBuilder {
 
   /** Starts the nodes, founds the cluster and runs until it has converged. */
   public SimulatedCluster start() {
-    SimulatedCluster cluster = createCluster();
-    cluster.form();
-    return cluster;
-  }
-
-  /** Starts the nodes without founding a cluster; {@code ControlCommand.Initialize} does that. */
-  public SimulatedCluster startUninitialized() {
-    SimulatedCluster cluster = createCluster();
-    cluster.startProcesses();
-    return cluster;
-  }
-
-  private SimulatedCluster createCluster() {
     SimulatedCluster cluster = new SimulatedCluster(createScenario(), this);
     if (listener != null) {
       listener.onCreated(cluster);
     }
+    cluster.form();
     return cluster;
   }
 

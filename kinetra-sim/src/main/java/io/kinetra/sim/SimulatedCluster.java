@@ -281,10 +281,6 @@ public final class SimulatedCluster implements AutoCloseable {
     }
   }
 
-  void startProcesses() {
-    simulation.advanceTo(fabric.scheduleStarts(initialNodeCount));
-  }
-
   void form() {
     if (!simulation.formCluster(initialNodeCount, FORMATION_TIMEOUT.toNanos())) {
       finish();

@@ -134,12 +134,6 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     }
   }
 
-  void block(long durationNanos) {
-    busyUntilNanos = getProgressNanos() + durationNanos;
-    partition.cancel(this);
-    wakeAt(busyUntilNanos);
-  }
-
   /** Multiplies the rest of the present pass by {@code ratio}, because the CPU's speed changed. */
   void rescaleBusyTime(double ratio) {
     long nowNanos = partition.getNowNanos();

@@ -80,10 +80,6 @@ public final class SimulatedProcess {
     return state;
   }
 
-  public ControlStatus getControlStatus() {
-    return control.getLoop().getStatus(clock.toLocalNanos(node.getNowNanos()));
-  }
-
   public boolean isLeased() {
     return state.isLeased(clock.toLocalNanos(node.getNowNanos()));
   }
@@ -100,11 +96,6 @@ public final class SimulatedProcess {
   /** Passes {@code command} to the control loop's next pass. */
   public void sendCommand(ControlCommand command) {
     submitCommand(node.getNowNanos(), command);
-  }
-
-  /** Blocks only the data loop, as an actor that does not return would. */
-  public void blockDataLoop(long durationNanos) {
-    data.block(durationNanos);
   }
 
   void start(NodeIdentity identity, Config config, byte[] hint, NodeSoftware software) {
