@@ -313,7 +313,7 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
     if (creation != null && refusal != null) {
       creation.refuse(refusal);
     } else if (creation != null) {
-      creation.succeed(getFencingToken());
+      creation.reportSuccess(getFencingToken());
     }
     creation = null;
   }

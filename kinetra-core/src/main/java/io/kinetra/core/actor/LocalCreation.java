@@ -41,7 +41,7 @@ final class LocalCreation {
     new LocalCreation(runtime, target, callback).tryClaim();
   }
 
-  void succeed(long token) {
+  void reportSuccess(long token) {
     DataPlane plane = runtime.plane;
     complete(
         OwnerRequest.createOutcome(

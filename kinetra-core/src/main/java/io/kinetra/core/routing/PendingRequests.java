@@ -112,7 +112,7 @@ final class PendingRequests {
     } else if (type == MessageType.REFUSED) {
       refuse(request, reader.readChoice(REFUSALS));
     } else {
-      abandon(request, "the actor failed or its reply could not be sent");
+      completeAsUnknown(request, "the actor failed or its reply could not be sent");
     }
   }
 
@@ -128,12 +128,12 @@ final class PendingRequests {
                     isExpired ? nextScanNanos : Math.min(nextScanNanos, getScanNanos(request));
                 return isExpired;
               });
-      expired.forEach(request -> abandon(request, "no answer within the timeout"));
+      expired.forEach(request -> completeAsUnknown(request, "no answer within the timeout"));
     }
   }
 
   /** Ends a request that will get no answer: refused if it is held here, and otherwise unknown. */
-  void abandon(Request<?> request, String cause) {
+  void completeAsUnknown(Request<?> request, String cause) {
     if (request.slot == Request.NOT_IN_FLIGHT) {
       refuse(request, Refusal.UNAVAILABLE);
     } else if (remove(request)) {

@@ -35,7 +35,7 @@ final class EventQueue {
   void put(Event event, long timeNanos) {
     event.timeNanos = timeNanos;
     if (event.handle >= 0) {
-      sift(indexesByHandle[event.handle], timeNanos, event.order, event.handle);
+      restoreHeapOrder(indexesByHandle[event.handle], timeNanos, event.order, event.handle);
       return;
     }
     if (size == handles.length) {
@@ -63,12 +63,12 @@ final class EventQueue {
     int index = indexesByHandle[handle];
     size--;
     if (index < size) {
-      sift(index, times[size], orders[size], handles[size]);
+      restoreHeapOrder(index, times[size], orders[size], handles[size]);
     }
     handles[size] = handle;
   }
 
-  private void sift(int index, long time, long order, int handle) {
+  private void restoreHeapOrder(int index, long time, long order, int handle) {
     if (index > 0 && precedes(time, order, (index - 1) / ARITY)) {
       siftUp(index, time, order, handle);
     } else {

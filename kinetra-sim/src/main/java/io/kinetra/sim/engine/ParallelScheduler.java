@@ -45,7 +45,7 @@ final class ParallelScheduler extends Scheduler {
   void startThreads() {
     for (int index = 1; index < workerCount; index++) {
       int worker = index;
-      Thread thread = new Thread(() -> work(worker), "kinetra-sim-" + worker);
+      Thread thread = new Thread(() -> runWorker(worker), "kinetra-sim-" + worker);
       thread.setDaemon(true);
       thread.start();
     }
@@ -54,7 +54,7 @@ final class ParallelScheduler extends Scheduler {
   @Override
   void fireEvents(long timeNanos) {
     endNanos = timeNanos;
-    work(0);
+    runWorker(0);
     Throwable cause = failure.get();
     if (cause instanceof RuntimeException exception) {
       throw exception;
@@ -70,7 +70,7 @@ final class ParallelScheduler extends Scheduler {
   }
 
   /** Worker 0 returns when the run is complete; the others stay for the next run. */
-  private void work(int worker) {
+  private void runWorker(int worker) {
     int first = worker * partitions.length / workerCount;
     int ownCount = (worker + 1) * partitions.length / workerCount - first;
     int idleCount = 0;
