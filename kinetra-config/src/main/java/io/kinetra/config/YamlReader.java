@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -95,7 +96,7 @@ public final class YamlReader {
           source
               + (e.getCause() instanceof CharacterCodingException
                   ? ": invalid text; accepted encodings: UTF-8, or UTF-16 with a byte order mark"
-                  : ": cannot read YAML: " + e.getMessage()),
+                  : ": cannot read YAML: " + Objects.requireNonNullElse(e.getCause(), e).getMessage()),
           e);
     }
   }

@@ -48,7 +48,7 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private FigureWindow parseWindow() {
-    long fromNanos = from == null ? 0 : Durations.parseOption("--from", from).toNanos();
+    long fromNanos = from == null ? 0 : Durations.parseOffsetOption("--from", from).toNanos();
     long toNanos = to == null ? Long.MAX_VALUE : Durations.parseOption("--to", to).toNanos();
     if (fromNanos >= toNanos) {
       throw new BadInputException("--from=" + from + " must be less than --to=" + to);
