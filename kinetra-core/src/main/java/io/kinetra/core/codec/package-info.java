@@ -1,0 +1,2 @@
+/** Wire encoding: bounded readers and writers, actor keys and the formats of application values. */
+package io.kinetra.core.codec;

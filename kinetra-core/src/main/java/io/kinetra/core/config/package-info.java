@@ -1,0 +1,2 @@
+/** Typed configuration keys, their values and the parsing of units. */
+package io.kinetra.core.config;
