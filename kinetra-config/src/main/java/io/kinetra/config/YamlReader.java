@@ -96,7 +96,8 @@ public final class YamlReader {
           source
               + (e.getCause() instanceof CharacterCodingException
                   ? ": invalid text; accepted encodings: UTF-8, or UTF-16 with a byte order mark"
-                  : ": cannot read YAML: " + Objects.requireNonNullElse(e.getCause(), e).getMessage()),
+                  : ": cannot read YAML: "
+                      + Objects.requireNonNullElse(e.getCause(), e).getMessage()),
           e);
     }
   }

@@ -2,6 +2,7 @@ package io.kinetra.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
@@ -9,9 +10,11 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
+import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.verify.scenario.DiskState;
 import io.kinetra.verify.scenario.FaultEffect;
+import io.kinetra.verify.scenario.NetworkSpec;
 import io.kinetra.verify.scenario.Selection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +76,37 @@ class SimulatedClusterTest {
   void roundTripTakesTwoLatenciesWithJitterAndCpuTime() {
     try (SimulatedCluster cluster = startCluster()) {
       assertThat(measureRoundTripNanos(cluster, 0, 10)).isBetween(1_000_000L, 1_500_000L);
+    }
+  }
+
+  @Test
+  void configuredLatencyAppliesBetweenMachines() {
+    NetworkSpec network =
+        new NetworkSpec(5_000_000, 0, 0, 1_000_000_000, 512 << 10, 1_500, List.of());
+    try (SimulatedCluster cluster =
+        SimulatedCluster.builder(SEED, 6)
+            .setMachineCount(3)
+            .setNetwork(network)
+            .addApplication(builder -> builder.addKind(LENGTH))
+            .start()) {
+      assertThat(cluster.create(1, TARGET, Placement.LOCAL)).isInstanceOf(Outcome.Ok.class);
+      measureRoundTripNanos(cluster, 2, 1);
+
+      assertThat(measureRoundTripNanos(cluster, 2, 10)).isBetween(10_000_000L, 10_500_000L);
+    }
+  }
+
+  @Test
+  void eventLogHoldsViewsAndActivations() {
+    try (SimulatedCluster cluster = startCluster()) {
+      assertThat(cluster.getEvents().getViewChanges())
+          .filteredOn(change -> change.memberCount() == 5)
+          .extracting(EventLog.ViewChange::node)
+          .containsOnly(0, 1, 2, 3, 4);
+      assertThat(cluster.getEvents().getActorChanges())
+          .extracting(
+              EventLog.ActorChange::node, EventLog.ActorChange::name, EventLog.ActorChange::event)
+          .containsExactly(tuple(1, "target", ActorEvent.STARTED));
     }
   }
 

@@ -84,6 +84,13 @@ class TraceCommandTest {
   }
 
   @Test
+  void checkWindowMayStartAtZero() throws IOException {
+    run("a", 1);
+    assertThat(execute("check", getOutput("a"), "--from", "0s").status()).isZero();
+    assertThat(execute("check", getOutput("a"), "--from", "-1s").status()).isEqualTo(2);
+  }
+
+  @Test
   void diffTellsSeedsApart() throws IOException {
     run("a", 1);
     run("b", 1);

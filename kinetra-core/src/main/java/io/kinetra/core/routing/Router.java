@@ -107,7 +107,8 @@ public final class Router {
     retryLookups(isRemoved);
     requests
         .findAll(request -> request.slot >= 0 && isRemoved.test(request.slot))
-        .forEach(request -> requests.completeAsUnknown(request, "the host or the caller left the view"));
+        .forEach(
+            request -> requests.completeAsUnknown(request, "the host or the caller left the view"));
     if (barrier != null) {
       barrier.handleView();
     }

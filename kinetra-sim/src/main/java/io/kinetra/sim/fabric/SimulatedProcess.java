@@ -7,7 +7,6 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.core.cluster.ControlOutput;
-import io.kinetra.core.cluster.ControlStatus;
 import io.kinetra.core.cluster.DataOutput;
 import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
