@@ -26,14 +26,7 @@ ballot now ends when the silent set changes.
 
 ## Both policies on the same splits
 
-Seed 1, from `./kinetra run scenarios/NAME.yaml --set config.ownership.policy=POLICY --json`.
-
-| Scenario | Policy | Requests answered | Failover | Agreement after the heal | Overlaps | Actors lost |
-|---|---|---|---|---|---|---|
-| `heal-storm` | `exclusive` | 69.0% | 7.8 s | 4.9 s | 0 | 443,523 |
-| `heal-storm` | `available` | 97.1% | 6.1 s | 6.0 s | 911,738 | 890,818 |
-| `policy-comparison` | `exclusive` | 70.6% | 7.8 s | 0.8 s | 0 | 4,122 |
-| `policy-comparison` | `available` | 93.9% | 7.8 s | 1.0 s | 35,674 | 30,797 |
+[Views and leases](../docs/views-and-leases.md#ownership-policies) has the figures and their command.
 
 `available` answers far more requests, and pays in lost state. Where no side has a quorum, `exclusive` evicts nobody and every actor
 resumes, while `available` duplicates every name in demand on each side. The default stays `exclusive`, because two players in two copies
