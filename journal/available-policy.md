@@ -31,3 +31,10 @@ ballot now ends when the silent set changes.
 `available` answers far more requests, and pays in lost state. Where no side has a quorum, `exclusive` evicts nobody and every actor
 resumes, while `available` duplicates every name in demand on each side. The default stays `exclusive`, because two players in two copies
 of one match is the failure that this project exists to prevent.
+
+## A node stranded in a larger view
+
+Three of 100,035 generated schedules left nodes in an old view for good. The members that they could reach had moved to a
+newer, smaller view, which did not outrank the old one because that still counted unreachable members. The stranded nodes
+never formed a side of their own either, probably because the others answer their pings and so are never marked dead. Size
+now decides only for the first 8 s without a quorum (`available-stranded-node.yaml`, `available-stranded-half.yaml`).

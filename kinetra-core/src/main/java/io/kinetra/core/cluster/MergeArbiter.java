@@ -15,9 +15,14 @@ import io.kinetra.core.view.ViewHistory;
 final class MergeArbiter {
   private static final long CHALLENGE_TIMEOUT_NANOS = Durations.SECOND;
 
+  /** Longer than a side needs to decide a view of its own. */
+  private static final long STRANDED_TIMEOUT_NANOS = 8 * Durations.SECOND;
+
   private final ViewHistory history;
   private final Lease lease;
   private final NoticeSender notices;
+  private long strandedSinceNanos;
+  private long lastEvictionNoticeNanos = Durations.DISTANT_PAST;
 
   MergeArbiter(ViewHistory history, Lease lease, NoticeSender notices) {
     this.history = history;
@@ -41,7 +46,10 @@ final class MergeArbiter {
             && (containsSender
                 ? notice.view().number() > view.getNumber()
                 : lease.hasFreshQuorum(nowNanos));
-    boolean isOutranked = isComparable && isOutranked(view, notice, containsSender, containsSelf);
+    boolean isOutranked =
+        isComparable
+            && (isOutranked(view, notice, containsSender, containsSelf)
+                || (containsSender && isStranded(nowNanos)));
     if (isOutranked && isFreshEcho(nowNanos, notice)) {
       return true;
     }
@@ -51,6 +59,19 @@ final class MergeArbiter {
           nowNanos, source, opensExchange || isOutranked ? nowNanos : 0, notice.challengeNanos());
     }
     return false;
+  }
+
+  /**
+   * Returns whether this node has long heard of a newer view without it while its own has had no
+   * quorum. Its view then counts members that will never vouch for it, so size must not decide.
+   */
+  private boolean isStranded(long nowNanos) {
+    if (lease.hasFreshQuorum(nowNanos)
+        || nowNanos - lastEvictionNoticeNanos > STRANDED_TIMEOUT_NANOS / 2) {
+      strandedSinceNanos = nowNanos;
+    }
+    lastEvictionNoticeNanos = nowNanos;
+    return nowNanos - strandedSinceNanos > STRANDED_TIMEOUT_NANOS;
   }
 
   private static boolean isFreshEcho(long nowNanos, ViewNotice notice) {
