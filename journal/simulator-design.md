@@ -56,3 +56,9 @@ grows with the time for which the loop slept.
 - Corrupted datagrams were written to the trace directly, while a real node reports them to every event sink.
 - A test of the test kit crashed every node with an empty disk and expected the cluster back. Nothing can know the
   cluster then, so generated schedules keep one disk.
+
+## A lease expiry that moved
+
+One of 100,035 schedules reported an actor running without a lease. A `clock` fault had slowed the node's clock after its last
+renewal, so the lease ended later in run time than the traced expiry said; the node suspended itself 24 µs after that handler. The
+fabric now traces the lease again when a clock's rate changes, and the checker is unchanged (`drift-after-last-lease.yaml`).

@@ -143,6 +143,11 @@ public final class SimulatedProcess {
     // The pending deadlines were converted at the old rate.
     control.wakeAt(nowNanos);
     data.wakeAt(nowNanos);
+    // So was the traced expiry of the lease, which a slower clock postpones.
+    long localNanos = clock.toLocalNanos(nowNanos);
+    if (state.isLeased(localNanos)) {
+      controlTrace.onLease(localNanos, state.view().getNumber(), state.leaseExpiryNanos());
+    }
   }
 
   void rescaleBusyTime(double ratio) {
