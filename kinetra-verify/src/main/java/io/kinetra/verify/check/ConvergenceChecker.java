@@ -25,6 +25,7 @@ final class ConvergenceChecker {
   private final BitSet suspending = new BitSet();
   private long disagreementNanos = Limits.NEVER;
   private long reportedDisturbanceNanos = Limits.NEVER;
+  private long formationStartNanos = -1;
   private long formationNanos = -1;
   private long maxNanos;
   private long settledNanos;
@@ -70,8 +71,12 @@ final class ConvergenceChecker {
     String disagreement = core.isEmpty() ? null : findDisagreement(nowNanos, core);
     long disturbanceNanos = truth.findLastDisturbance(nowNanos);
     long quietNanos = nowNanos - disturbanceNanos;
+    if (!isMeasuring || formationStartNanos < 0) {
+      // A fault at scenario time 0 can begin before the sample that first sees the agreement.
+      formationStartNanos = disturbanceNanos;
+    }
     if (formationNanos < 0 && disagreement == null && core.cardinality() == viewIds.length) {
-      formationNanos = quietNanos;
+      formationNanos = nowNanos - formationStartNanos;
     }
     boolean isFromFault = disagreementNanos - Limits.CONVERGENCE_NANOS < disturbanceNanos;
     if (isMeasuring && isFromFault && situation.isFaultFree() && !core.isEmpty()) {
