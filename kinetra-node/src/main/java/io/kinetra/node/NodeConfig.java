@@ -23,7 +23,7 @@ public final class NodeConfig {
   public static final ConfigKey<Long> BATCH_INTERVAL =
       ConfigKey.ofDuration(
           "node.batch_interval",
-          "1ms",
+          "1500us",
           "0ms",
           "2ms",
           "Longest time for which a data loop with steady traffic lets datagrams and timers accumulate, to save CPU time.");

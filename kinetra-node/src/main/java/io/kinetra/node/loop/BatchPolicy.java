@@ -1,25 +1,37 @@
 package io.kinetra.node.loop;
 
 /**
- * Decides for how long a loop with steady traffic ignores its socket, like a network card's
- * interrupt moderation. One wake-up costs more CPU time than a datagram, on both ends.
+ * Decides for how long a loop with steady traffic ignores its socket and timers, like a network
+ * card's interrupt moderation. A wake-up finds the CPU's caches cold, so it costs several times as
+ * much as a datagram; journal/sparse-traffic.md has the measurements.
  *
- * <p>Each cycle begins with an epoch without batching. Batching follows only if that epoch had
- * enough traffic, and ends for the cycle if the traffic then halves: callers that wait for each
- * reply are limited by latency, so batching would slow them down.
+ * <p>Each cycle begins with an epoch without batching. Batching follows only if it would have saved
+ * wake-ups in that epoch, and ends for the cycle if the traffic then halves: callers that wait for
+ * each reply are limited by latency, so batching would slow them down.
  */
 final class BatchPolicy {
-  private static final long EPOCH_NANOS = 20_000_000;
-  private static final int EPOCHS_PER_CYCLE = 50;
-  private static final int MIN_DATAGRAMS_PER_INTERVAL = 2;
+  private static final long MIN_EPOCH_NANOS = 20_000_000;
 
-  /** Heavier traffic shortens the interval, down to a quarter, since it fills a batch sooner. */
+  /** The first epoch of a cycle lasts until it has this sample, and sets the others' duration. */
+  private static final int SAMPLE_DATAGRAM_COUNT = 64;
+
+  private static final int EPOCHS_PER_CYCLE = 50;
+  private static final double MIN_WAKE_UPS_PER_INTERVAL = 1.25;
+
+  /** Timers alone, such as those of actors that tick, are not delayed. */
+  private static final double MIN_DATAGRAMS_PER_INTERVAL = 0.5;
+
+  /** Heavier traffic shortens the interval, since it fills a batch sooner. */
   private static final long TARGET_BATCH_BYTES = 1_024;
+
+  private static final long MIN_INTERVAL_NANOS = 250_000;
 
   private final long maxIntervalNanos;
   private long intervalNanos;
   private long epochStartNanos;
+  private long epochNanos = MIN_EPOCH_NANOS;
   private int epochIndex;
+  private long iterationCount;
   private long datagramCount;
   private long byteCount;
   private double unbatchedBytesPerNano;
@@ -34,28 +46,45 @@ final class BatchPolicy {
     byteCount += length;
   }
 
-  /** Returns the least time between the starts of two iterations, or 0. */
+  /** Counts an iteration, and returns the least time from its start to that of the next, or 0. */
   long updateInterval(long nowNanos) {
+    iterationCount++;
     long elapsedNanos = nowNanos - epochStartNanos;
-    if (elapsedNanos >= EPOCH_NANOS) {
-      double bytesPerNano = (double) byteCount / elapsedNanos;
-      boolean isBatching;
-      if (epochIndex == 0) {
-        unbatchedBytesPerNano = bytesPerNano;
-        isBatching =
-            (double) datagramCount * maxIntervalNanos / elapsedNanos >= MIN_DATAGRAMS_PER_INTERVAL;
-      } else {
-        isBatching = intervalNanos > 0 && bytesPerNano >= unbatchedBytesPerNano / 2;
-      }
-      // Too little traffic starts no cycle, so that batching begins as soon as there is more.
-      epochIndex = epochIndex == 0 && !isBatching ? 0 : (epochIndex + 1) % EPOCHS_PER_CYCLE;
-      long fillNanos =
-          (long) Math.min(TARGET_BATCH_BYTES / bytesPerNano, (double) maxIntervalNanos);
-      intervalNanos = isBatching && epochIndex != 0 ? Math.max(fillNanos, maxIntervalNanos / 4) : 0;
+    if (elapsedNanos >= epochNanos && (epochIndex > 0 || isSampleComplete(elapsedNanos))) {
+      finishEpoch(elapsedNanos);
       epochStartNanos = nowNanos;
+      iterationCount = 0;
       datagramCount = 0;
       byteCount = 0;
     }
     return intervalNanos;
+  }
+
+  private boolean isSampleComplete(long elapsedNanos) {
+    return datagramCount >= SAMPLE_DATAGRAM_COUNT
+        || elapsedNanos * MIN_DATAGRAMS_PER_INTERVAL >= SAMPLE_DATAGRAM_COUNT * maxIntervalNanos;
+  }
+
+  private void finishEpoch(long elapsedNanos) {
+    double bytesPerNano = (double) byteCount / elapsedNanos;
+    boolean isBatching;
+    if (epochIndex == 0) {
+      double intervalCount = (double) elapsedNanos / maxIntervalNanos;
+      unbatchedBytesPerNano = bytesPerNano;
+      epochNanos = elapsedNanos;
+      isBatching =
+          datagramCount >= MIN_DATAGRAMS_PER_INTERVAL * intervalCount
+              && Math.max(iterationCount, datagramCount)
+                  >= MIN_WAKE_UPS_PER_INTERVAL * intervalCount;
+    } else {
+      isBatching = intervalNanos > 0 && bytesPerNano >= unbatchedBytesPerNano / 2;
+    }
+    // Too little traffic starts no cycle, so that batching begins as soon as there is more.
+    epochIndex = epochIndex == 0 && !isBatching ? 0 : (epochIndex + 1) % EPOCHS_PER_CYCLE;
+    if (epochIndex == 0) {
+      epochNanos = MIN_EPOCH_NANOS;
+    }
+    double fillNanos = Math.max(TARGET_BATCH_BYTES / bytesPerNano, (double) MIN_INTERVAL_NANOS);
+    intervalNanos = isBatching && epochIndex != 0 ? Math.min((long) fillNanos, maxIntervalNanos) : 0;
   }
 }

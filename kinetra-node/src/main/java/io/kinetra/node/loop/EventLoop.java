@@ -6,6 +6,7 @@ import io.kinetra.node.socket.UdpSocket;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -47,6 +48,7 @@ public final class EventLoop {
       new MpscChunkedAtomicArrayQueue<>(QUEUE_CHUNK_LENGTH, PROTOCOL_QUEUE_CAPACITY);
   private final Queue<LongConsumer> tasks;
   private final AtomicBoolean isSleeping = new AtomicBoolean();
+  private final AtomicLong iterationCount = new AtomicLong();
   private final byte[] datagram = new byte[UdpSocket.BUFFER_LENGTH];
   private long receiveStartNanos;
 
@@ -54,7 +56,6 @@ public final class EventLoop {
   private volatile @Nullable Thread parkedThread;
 
   private volatile boolean isStopped;
-  private volatile long iterationCount;
 
   /** Creates a loop that does nothing until {@link #run}. */
   EventLoop(UdpSocket socket, LongSupplier clock, BatchLimits limits, int taskCapacity) {
@@ -99,21 +100,26 @@ public final class EventLoop {
 
   /** Drives {@code loop} on the calling thread until {@link #stop}. */
   public void run(Loop loop) throws IOException {
-    for (long iteration = 1; !isStopped; iteration++) {
-      runQueuedInputs();
-      boolean isSocketEmpty = receiveDatagrams(loop);
-      long nowNanos = clock.getAsLong();
-      if (nowNanos - receiveStartNanos > PAUSE_THRESHOLD_NANOS) {
-        isSocketEmpty = receiveDatagrams(loop);
-        nowNanos = clock.getAsLong();
-      }
-      loop.poll(nowNanos);
-      socket.flush();
-      iterationCount = iteration;
-      long intervalNanos = batchPolicy.updateInterval(nowNanos);
-      if (isSocketEmpty) {
-        sleepUntil(loop.getNextDeadlineNanos(), intervalNanos);
-      }
+    while (!isStopped) {
+      runIteration(loop);
+    }
+  }
+
+  /** A method of its own, because the JVM interprets a loop's body for 60,000 iterations. */
+  private void runIteration(Loop loop) throws IOException {
+    runQueuedInputs();
+    boolean isSocketEmpty = receiveDatagrams(loop);
+    long nowNanos = clock.getAsLong();
+    if (nowNanos - receiveStartNanos > PAUSE_THRESHOLD_NANOS) {
+      isSocketEmpty = receiveDatagrams(loop);
+      nowNanos = clock.getAsLong();
+    }
+    loop.poll(nowNanos);
+    socket.flush();
+    iterationCount.incrementAndGet();
+    long intervalNanos = batchPolicy.updateInterval(nowNanos);
+    if (isSocketEmpty) {
+      sleepUntil(loop.getNextDeadlineNanos(), intervalNanos);
     }
   }
 
@@ -172,7 +178,7 @@ public final class EventLoop {
    * Returns a number that is equal in two calls only if one iteration was busy in between, or -1.
    */
   public long getBusyIteration() {
-    return isSleeping.get() ? -1 : iterationCount;
+    return isSleeping.get() ? -1 : iterationCount.get();
   }
 
   /** Makes {@link #run} return after its current iteration. */
