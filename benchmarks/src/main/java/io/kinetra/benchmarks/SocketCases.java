@@ -6,6 +6,8 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.security.Envelope;
 import io.kinetra.node.security.GcmCipher;
+import io.kinetra.node.security.JdkGcmCipher;
+import io.kinetra.node.security.OpenSslGcm;
 import io.kinetra.node.socket.JdkUdpSocket;
 import io.kinetra.node.socket.LinuxUdpSocket;
 import io.kinetra.node.socket.UdpSocket;
@@ -16,6 +18,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
@@ -55,8 +58,20 @@ final class SocketCases {
             measureSocket(implementation, 4, SMALL_LENGTH));
       }
     }
-    report(trial, "AES-GCM, full", measureCipher(Envelope.MAX_LENGTH - Envelope.OVERHEAD));
-    report(trial, "AES-GCM, 200 B", measureCipher(SMALL_LENGTH - Envelope.OVERHEAD));
+    measureCiphers(trial, "jdk", () -> JdkGcmCipher::new);
+    if (OpenSslGcm.isAvailable()) {
+      measureCiphers(trial, "openssl", OpenSslGcm::new);
+    }
+  }
+
+  private static void measureCiphers(Trial trial, String name, Supplier<GcmCipher.Factory> ciphers)
+      throws IOException {
+    report(
+        trial,
+        name + " AES-GCM, full",
+        measureCipher(ciphers, Envelope.MAX_LENGTH - Envelope.OVERHEAD));
+    report(
+        trial, name + " AES-GCM, 200 B", measureCipher(ciphers, SMALL_LENGTH - Envelope.OVERHEAD));
   }
 
   private static void report(Trial trial, String label, double micros) {
@@ -128,10 +143,11 @@ final class SocketCases {
     }
   }
 
-  private static double measureCipher(int length) throws IOException {
+  private static double measureCipher(Supplier<GcmCipher.Factory> ciphers, int length)
+      throws IOException {
     SecretKeySpec key = new SecretKeySpec(new byte[32], "AES");
-    GcmCipher encryptor = new GcmCipher(key);
-    GcmCipher decryptor = new GcmCipher(key);
+    GcmCipher encryptor = ciphers.get().createCipher(key);
+    GcmCipher decryptor = ciphers.get().createCipher(key);
     byte[] plaintext = new byte[length];
     byte[] ciphertext = new byte[Envelope.MAX_LENGTH];
     return measureMicrosPerDatagram(

@@ -20,10 +20,15 @@ public final class NodeConfig {
           "node.native_socket",
           true,
           "Whether the data socket batches system calls through native code, where Linux allows it.");
+  public static final ConfigKey<Boolean> NATIVE_CIPHER =
+      ConfigKey.ofBoolean(
+          "node.native_cipher",
+          true,
+          "Whether datagrams are encrypted by the system's OpenSSL 3, where Linux has it, or by the JDK.");
   public static final ConfigKey<Long> BATCH_INTERVAL =
       ConfigKey.ofDuration(
           "node.batch_interval",
-          "1500us",
+          "1400us",
           "0ms",
           "2ms",
           "Longest time for which a data loop with steady traffic lets datagrams and timers accumulate, to save CPU time.");
@@ -73,6 +78,7 @@ public final class NodeConfig {
       List.of(
           SOCKET_BUFFER_SIZE,
           NATIVE_SOCKET,
+          NATIVE_CIPHER,
           BATCH_INTERVAL,
           TASK_QUEUE_CAPACITY,
           EFFECT_THREAD_COUNT,

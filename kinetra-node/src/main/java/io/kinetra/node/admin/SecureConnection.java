@@ -2,6 +2,7 @@ package io.kinetra.node.admin;
 
 import io.kinetra.node.security.ClusterKey;
 import io.kinetra.node.security.GcmCipher;
+import io.kinetra.node.security.JdkGcmCipher;
 import io.kinetra.node.security.KeyRing;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -64,7 +65,7 @@ final class SecureConnection {
         isClient
             ? selectKey(keyRing, ownKeyIds, peerKeyIds)
             : selectKey(keyRing, peerKeyIds, ownKeyIds);
-    cipher = new GcmCipher(key.deriveKey("admin", randomValues));
+    cipher = new JdkGcmCipher(key.deriveKey("admin", randomValues));
   }
 
   private void writeKeyIds(int[] keyIds) throws IOException {

@@ -11,6 +11,7 @@ package io.kinetra.node.loop;
  */
 final class BatchPolicy {
   private static final long MIN_EPOCH_NANOS = 20_000_000;
+  private static final long MAX_EPOCH_NANOS = 200_000_000;
 
   /** The first epoch of a cycle lasts until it has this sample, and sets the others' duration. */
   private static final int SAMPLE_DATAGRAM_COUNT = 64;
@@ -61,30 +62,37 @@ final class BatchPolicy {
   }
 
   private boolean isSampleComplete(long elapsedNanos) {
-    return datagramCount >= SAMPLE_DATAGRAM_COUNT
-        || elapsedNanos * MIN_DATAGRAMS_PER_INTERVAL >= SAMPLE_DATAGRAM_COUNT * maxIntervalNanos;
+    return datagramCount >= SAMPLE_DATAGRAM_COUNT || elapsedNanos >= MAX_EPOCH_NANOS;
   }
 
   private void finishEpoch(long elapsedNanos) {
     double bytesPerNano = (double) byteCount / elapsedNanos;
+    boolean isHalved = bytesPerNano < unbatchedBytesPerNano / 2;
     boolean isBatching;
+    boolean isCycleComplete;
     if (epochIndex == 0) {
-      double intervalCount = (double) elapsedNanos / maxIntervalNanos;
       unbatchedBytesPerNano = bytesPerNano;
-      epochNanos = elapsedNanos;
-      isBatching =
-          datagramCount >= MIN_DATAGRAMS_PER_INTERVAL * intervalCount
-              && Math.max(iterationCount, datagramCount)
-                  >= MIN_WAKE_UPS_PER_INTERVAL * intervalCount;
+      epochNanos = Math.min(elapsedNanos, MAX_EPOCH_NANOS);
+      isBatching = canSaveWakeUps(elapsedNanos);
+      isCycleComplete = !isBatching; // So batching begins as soon as there is more traffic.
     } else {
-      isBatching = intervalNanos > 0 && bytesPerNano >= unbatchedBytesPerNano / 2;
+      isBatching = intervalNanos > 0 && !isHalved;
+      // Traffic that is also halved without batching has simply fallen.
+      isCycleComplete = epochIndex == EPOCHS_PER_CYCLE - 1 || (intervalNanos == 0 && isHalved);
     }
-    // Too little traffic starts no cycle, so that batching begins as soon as there is more.
-    epochIndex = epochIndex == 0 && !isBatching ? 0 : (epochIndex + 1) % EPOCHS_PER_CYCLE;
-    if (epochIndex == 0) {
+    epochIndex = isCycleComplete ? 0 : epochIndex + 1;
+    if (isBatching && !isCycleComplete) {
+      double fillNanos = Math.max(TARGET_BATCH_BYTES / bytesPerNano, (double) MIN_INTERVAL_NANOS);
+      intervalNanos = Math.min((long) fillNanos, maxIntervalNanos);
+    } else {
+      intervalNanos = 0;
       epochNanos = MIN_EPOCH_NANOS;
     }
-    double fillNanos = Math.max(TARGET_BATCH_BYTES / bytesPerNano, (double) MIN_INTERVAL_NANOS);
-    intervalNanos = isBatching && epochIndex != 0 ? Math.min((long) fillNanos, maxIntervalNanos) : 0;
+  }
+
+  private boolean canSaveWakeUps(long elapsedNanos) {
+    double intervalCount = (double) elapsedNanos / maxIntervalNanos;
+    return datagramCount >= MIN_DATAGRAMS_PER_INTERVAL * intervalCount
+        && Math.max(iterationCount, datagramCount) >= MIN_WAKE_UPS_PER_INTERVAL * intervalCount;
   }
 }

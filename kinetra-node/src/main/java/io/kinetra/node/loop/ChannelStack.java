@@ -11,6 +11,7 @@ import io.kinetra.node.NodeConfig;
 import io.kinetra.node.loop.EventLoop.BatchLimits;
 import io.kinetra.node.security.DecryptingLoop;
 import io.kinetra.node.security.EncryptingTransport;
+import io.kinetra.node.security.GcmCipher;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.UdpSocket;
 import java.io.IOException;
@@ -45,6 +46,7 @@ public final class ChannelStack {
   private final Supplier<KeyRing> keyRing;
   private final LongSupplier clock;
   private final ChannelHooks hooks;
+  private final boolean isNativeCipherAllowed;
   private final EventLoop eventLoop;
   private final EventSink events;
   private final AtomicLongArray rejectionCounts = new AtomicLongArray(RejectReason.values().length);
@@ -64,6 +66,7 @@ public final class ChannelStack {
     this.keyRing = keyRing;
     this.clock = clock;
     this.hooks = hooks;
+    isNativeCipherAllowed = config.get(NodeConfig.NATIVE_CIPHER);
     BatchLimits limits =
         channel == Channel.CONTROL
             ? new BatchLimits(MAX_CONTROL_BATCH, Long.MAX_VALUE, 0)
@@ -97,7 +100,10 @@ public final class ChannelStack {
   /** Returns the transport for the loop; it is called once. */
   Transport createTransport() {
     Transport transport =
-        hooks.outboundDecorator().apply(new EncryptingTransport(address, channel, keyRing, socket));
+        hooks
+            .outboundDecorator()
+            .apply(
+                new EncryptingTransport(address, channel, keyRing, createCipherFactory(), socket));
     LoopObserver observer = hooks.observer();
     return (destination, buffer, offset, length) -> {
       observer.onSend(destination, buffer, offset, length);
@@ -108,12 +114,18 @@ public final class ChannelStack {
   /** Drives {@code loop} on the calling thread until the event loop is stopped. */
   void run(Loop loop) throws IOException {
     Loop observed = new ObservedLoop(loop, hooks.observer());
-    Loop decrypting = new DecryptingLoop(address, channel, keyRing, events, observed);
+    Loop decrypting =
+        new DecryptingLoop(address, channel, keyRing, createCipherFactory(), events, observed);
     try {
       eventLoop.run(hooks.inboundDecorator().apply(decrypting));
     } finally {
       hooks.observer().onStop(clock.getAsLong());
     }
+  }
+
+  /** Each direction has its own, so that received datagrams do not displace the sending key. */
+  private GcmCipher.Factory createCipherFactory() {
+    return GcmCipher.createDatagramFactory(isNativeCipherAllowed);
   }
 
   /** Evaluates {@code query}, which must not change the loop, on the loop's thread. */

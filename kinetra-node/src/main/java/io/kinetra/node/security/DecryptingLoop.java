@@ -20,14 +20,14 @@ public final class DecryptingLoop implements Loop {
   private static final int MAX_SOURCE_COUNT = 1 << 14;
   static final int MAX_SESSIONS_PER_SOURCE = 8;
 
-  private static final class Session {
+  private final class Session {
     final byte[] header;
     final GcmCipher cipher;
     final ReplayWindow window = new ReplayWindow();
 
-    Session(ClusterKey key, Channel channel, byte[] buffer, int offset) {
+    Session(ClusterKey key, byte[] buffer, int offset) {
       header = Arrays.copyOfRange(buffer, offset, offset + Envelope.SESSION_HEADER_LENGTH);
-      cipher = Envelope.createCipher(key, channel, buffer, offset);
+      cipher = ciphers.createCipher(Envelope.deriveSessionKey(key, channel, buffer, offset));
     }
 
     boolean matchesHeader(byte[] buffer, int offset) {
@@ -38,6 +38,7 @@ public final class DecryptingLoop implements Loop {
   private final long address;
   private final Channel channel;
   private final Supplier<KeyRing> keyRing;
+  private final GcmCipher.Factory ciphers;
   private final EventSink events;
   private final Loop next;
   private final byte[] plaintext = new byte[Transport.MAX_DATAGRAM_LENGTH];
@@ -48,10 +49,16 @@ public final class DecryptingLoop implements Loop {
 
   /** Creates the receiver of the node at {@code address}; rejections go to {@code events}. */
   public DecryptingLoop(
-      long address, Channel channel, Supplier<KeyRing> keyRing, EventSink events, Loop next) {
+      long address,
+      Channel channel,
+      Supplier<KeyRing> keyRing,
+      GcmCipher.Factory ciphers,
+      EventSink events,
+      Loop next) {
     this.address = address;
     this.channel = channel;
     this.keyRing = keyRing;
+    this.ciphers = ciphers;
     this.events = events;
     this.next = next;
   }
@@ -77,7 +84,7 @@ public final class DecryptingLoop implements Loop {
     long source = Envelope.readSource(buffer, offset, length);
     List<Session> sessions = sessionsBySource.getOrDefault(source, List.of());
     int index = findSession(sessions, buffer, offset);
-    Session session = index >= 0 ? sessions.get(index) : new Session(key, channel, buffer, offset);
+    Session session = index >= 0 ? sessions.get(index) : new Session(key, buffer, offset);
     long counter = Envelope.readCounter(buffer, offset);
     int plaintextLength =
         session.cipher.decrypt(

@@ -20,6 +20,7 @@ public final class EncryptingTransport implements Transport {
   private final long address;
   private final Channel channel;
   private final Supplier<KeyRing> keyRing;
+  private final GcmCipher.Factory ciphers;
   private final Transport downstream;
   private final SecureRandom random = new SecureRandom();
   private final byte[] envelope = new byte[Envelope.MAX_LENGTH];
@@ -29,10 +30,15 @@ public final class EncryptingTransport implements Transport {
 
   /** Creates the sender of the node at {@code address}; it follows the ring's current primary. */
   public EncryptingTransport(
-      long address, Channel channel, Supplier<KeyRing> keyRing, Transport downstream) {
+      long address,
+      Channel channel,
+      Supplier<KeyRing> keyRing,
+      GcmCipher.Factory ciphers,
+      Transport downstream) {
     this.address = address;
     this.channel = channel;
     this.keyRing = keyRing;
+    this.ciphers = ciphers;
     this.downstream = downstream;
     cipher = startSession(keyRing.get().getPrimary());
   }
@@ -60,6 +66,6 @@ public final class EncryptingTransport implements Transport {
     Envelope.writeSessionHeader(envelope, key, sessionId, address);
     countersByDestination.clear();
     datagramCount = 0;
-    return Envelope.createCipher(key, channel, envelope, 0);
+    return ciphers.createCipher(Envelope.deriveSessionKey(key, channel, envelope, 0));
   }
 }

@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
  * The big-endian layout of an encrypted datagram.
@@ -68,10 +69,11 @@ public final class Envelope {
     writeUint48(buffer, COUNTER_OFFSET, counter);
   }
 
-  /** Creates the cipher of the session whose header begins at {@code offset}. */
-  static GcmCipher createCipher(ClusterKey key, Channel channel, byte[] buffer, int offset) {
+  /** Derives the key of the session whose header begins at {@code offset}. */
+  static SecretKeySpec deriveSessionKey(
+      ClusterKey key, Channel channel, byte[] buffer, int offset) {
     byte[] header = Arrays.copyOfRange(buffer, offset, offset + SESSION_HEADER_LENGTH);
-    return new GcmCipher(key.deriveKey("datagram " + channel.name(), header));
+    return key.deriveKey("datagram " + channel.name(), header);
   }
 
   /** Accesses the eight bytes that end with the field; no field begins before index 2. */

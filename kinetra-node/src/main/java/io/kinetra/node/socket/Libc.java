@@ -1,11 +1,14 @@
 package io.kinetra.node.socket;
 
 import com.sun.jna.Native;
+import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
+import io.kinetra.node.foreign.NativeFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Linux system calls that the JDK does not expose, with the constants and structure layouts of
@@ -29,20 +32,52 @@ final class Libc {
 
   static final int SOCKADDR_LENGTH = 16;
 
+  private static final @Nullable NativeLibrary LIBRARY = tryLoadLibrary();
+  private static final @Nullable NativeFunction SENDMMSG = findFunction("sendmmsg");
+  private static final @Nullable NativeFunction RECVMMSG = findFunction("recvmmsg");
+  private static final @Nullable NativeFunction PPOLL = findFunction("ppoll");
+
   private Libc() {}
 
-  /** Binds the native methods; returns false on another platform or without native access. */
-  static boolean tryLoad() {
+  /** Returns false on another platform or without native access. */
+  static boolean isAvailable() {
+    return LIBRARY != null;
+  }
+
+  /** Returns the number of messages sent, or -1 with the cause in {@link Native#getLastError}. */
+  static int sendMessages(int descriptor, long messages, int count) {
+    int sentCount = SENDMMSG == null ? -1 : SENDMMSG.call(descriptor, messages, count, 0, 0, 0);
+    // A failed call has sent nothing, and only JNA preserves errno.
+    return sentCount >= 0 ? sentCount : sendmmsg(descriptor, messages, count, 0);
+  }
+
+  static int receiveMessages(int descriptor, long messages, int count) {
+    return RECVMMSG != null
+        ? RECVMMSG.call(descriptor, messages, count, 0, 0, 0)
+        : recvmmsg(descriptor, messages, count, 0, 0);
+  }
+
+  static int pollDescriptors(long descriptors, int count, long timeout) {
+    return PPOLL != null
+        ? PPOLL.call(descriptors, count, timeout, 0, 0, 0)
+        : ppoll(descriptors, count, timeout, 0);
+  }
+
+  private static @Nullable NativeLibrary tryLoadLibrary() {
     try {
-      if (Platform.isLinux()
-          && (Platform.ARCH.equals("x86-64") || Platform.ARCH.equals("aarch64"))) {
-        Native.register(Libc.class, Platform.C_LIBRARY_NAME);
-        return true;
+      if (!NativeFunction.isPlatformSupported()) {
+        return null;
       }
-      return false;
+      NativeLibrary library = NativeLibrary.getInstance(Platform.C_LIBRARY_NAME);
+      Native.register(Libc.class, library);
+      return library;
     } catch (LinkageError | IllegalCallerException e) {
-      return false;
+      return null;
     }
+  }
+
+  private static @Nullable NativeFunction findFunction(String name) {
+    return LIBRARY == null ? null : NativeFunction.find(LIBRARY, name);
   }
 
   static ByteBuffer allocateBuffer(int length) {
@@ -77,11 +112,12 @@ final class Libc {
 
   static native int bind(int descriptor, ByteBuffer address, int length);
 
-  static native int sendmmsg(int descriptor, long messages, int count, int flags);
+  private static native int sendmmsg(int descriptor, long messages, int count, int flags);
 
-  static native int recvmmsg(int descriptor, long messages, int count, int flags, long timeout);
+  private static native int recvmmsg(
+      int descriptor, long messages, int count, int flags, long timeout);
 
-  static native int ppoll(long descriptors, long count, long timeout, long signalMask);
+  private static native int ppoll(long descriptors, long count, long timeout, long signalMask);
 
   static native int eventfd(int initialValue, int flags);
 

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 
 /** A socket that batches system calls and datagrams, and whose waits have nanosecond timeouts. */
 public final class LinuxUdpSocket implements UdpSocket {
-  private static final boolean IS_AVAILABLE = Libc.tryLoad();
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   // The layout of waitArguments: two pollfd, a timespec, and two eventfd counters.
@@ -67,7 +66,7 @@ public final class LinuxUdpSocket implements UdpSocket {
 
   /** Returns whether this is Linux on x86-64 or AArch64, and native code may be loaded. */
   public static boolean isAvailable() {
-    return IS_AVAILABLE;
+    return Libc.isAvailable();
   }
 
   @Override
@@ -95,7 +94,7 @@ public final class LinuxUdpSocket implements UdpSocket {
     checkOpen();
     waitArguments.putLong(TIMEOUT, timeoutNanos / NANOS_PER_SECOND);
     waitArguments.putLong(TIMEOUT + Long.BYTES, timeoutNanos % NANOS_PER_SECOND);
-    int readyCount = Libc.ppoll(waitArgumentsAddress, 2, waitArgumentsAddress + TIMEOUT, 0);
+    int readyCount = Libc.pollDescriptors(waitArgumentsAddress, 2, waitArgumentsAddress + TIMEOUT);
     if (readyCount > 0 && waitArguments.getShort(EVENT_POLLFD + POLLFD_REVENTS) != 0 && !isClosed) {
       Libc.read(eventDescriptor, waitArgumentsAddress + READ_COUNTER, Long.BYTES);
     }

@@ -36,7 +36,8 @@ final class ReceiveBatch {
               ? 0
               : Math.max(
                   0,
-                  Libc.recvmmsg(descriptor, messages.getHeaderAddress(0), MAX_MESSAGE_COUNT, 0, 0));
+                  Libc.receiveMessages(
+                      descriptor, messages.getHeaderAddress(0), MAX_MESSAGE_COUNT));
       if (messageCount == 0) {
         return -1;
       }

@@ -61,7 +61,7 @@ final class SendBatch {
     int index = 0;
     while (index < messageCount) {
       int sentCount =
-          Libc.sendmmsg(descriptor, messages.getHeaderAddress(index), messageCount - index, 0);
+          Libc.sendMessages(descriptor, messages.getHeaderAddress(index), messageCount - index);
       if (sentCount <= 0) {
         handleFailure(index, Native.getLastError());
       }

@@ -2,6 +2,7 @@ package io.kinetra.node.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,43 @@ class BatchPolicyTest {
   @Test
   void stopsBatchingForCallersThatWaitForEachReply() {
     assertThat(computeMeanInterval(interval -> (50_000 + interval) / 4)).isLessThan(10_000);
+  }
+
+  @Test
+  void batchesRandomArrivalsWhoseTimersAddWakeUps() {
+    assertThat(computeBatchedShare(nowNanos -> 800, 1_200)).isGreaterThan(0.95);
+    assertThat(computeBatchedShare(nowNanos -> 800, 0)).isLessThan(0.1);
+  }
+
+  @Test
+  void leavesTimersWithFewDatagramsAlone() {
+    assertThat(computeBatchedShare(nowNanos -> 100, 9_000)).isZero();
+  }
+
+  @Test
+  void resumesBatchingSoonAfterTheTrafficFalls() {
+    assertThat(
+            computeBatchedShare(
+                nowNanos -> nowNanos % 500_000_000 < 100_000_000 ? 20_000 : 3_000, 0))
+        .isGreaterThan(0.8);
+  }
+
+  /** Returns the share of the time with batching, for Poisson events with rates per second. */
+  private static double computeBatchedShare(LongUnaryOperator datagramRateByTime, int timerRate) {
+    BatchPolicy policy = new BatchPolicy(MAX_INTERVAL_NANOS);
+    Random random = new Random(1);
+    long batchedNanos = 0;
+    long nowNanos = 0;
+    while (nowNanos < DURATION_NANOS) {
+      long eventRate = datagramRateByTime.applyAsLong(nowNanos) + timerRate;
+      if (random.nextLong(eventRate) >= timerRate) {
+        policy.addDatagram(150);
+      }
+      long gapNanos = (long) (random.nextExponential() * 1e9 / eventRate);
+      batchedNanos += policy.updateInterval(nowNanos) > 0 ? gapNanos : 0;
+      nowNanos += gapNanos;
+    }
+    return (double) batchedNanos / nowNanos;
   }
 
   /** Returns the time-weighted interval for datagrams whose gap depends on the current interval. */

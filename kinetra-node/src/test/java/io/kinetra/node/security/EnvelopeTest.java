@@ -34,6 +34,7 @@ class EnvelopeTest {
               SOURCE,
               channel,
               () -> keys,
+              GcmCipher.createDatagramFactory(true),
               (destination, buffer, offset, length) ->
                   lastDatagram = Arrays.copyOfRange(buffer, offset, offset + length));
     }
@@ -48,7 +49,14 @@ class EnvelopeTest {
   private static final class Receiver implements Loop, EventSink {
     KeyRing keys = KEYS;
     String result = "";
-    final Loop decrypting = new DecryptingLoop(DESTINATION, Channel.DATA, () -> keys, this, this);
+    final Loop decrypting =
+        new DecryptingLoop(
+            DESTINATION,
+            Channel.DATA,
+            () -> keys,
+            GcmCipher.createDatagramFactory(true),
+            this,
+            this);
 
     String receive(byte[] datagram) {
       result = "";

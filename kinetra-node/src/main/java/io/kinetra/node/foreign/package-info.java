@@ -1,0 +1,2 @@
+/** Calls into the system's native libraries. */
+package io.kinetra.node.foreign;

@@ -1,0 +1,146 @@
+package io.kinetra.node.security;
+
+import com.sun.jna.Native;
+import com.sun.jna.Pointer;
+import io.kinetra.core.transport.Transport;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ciphers for plaintexts of at most {@link Transport#MAX_DATAGRAM_LENGTH} bytes, on OpenSSL. Unlike
+ * the JDK's, they use the CPU's AES instructions without the optimizing compiler. They share one
+ * context, which expands a key whenever it changes, so a peer costs 32 bytes and no native memory.
+ */
+public final class OpenSslGcm implements GcmCipher.Factory {
+  private static final Cleaner CLEANER = Cleaner.create();
+  private static final int KEY_LENGTH = 32;
+  private static final int DECRYPTION = 0;
+  private static final int ENCRYPTION = 1;
+
+  // The layout of arguments; the nonce comes first, and the tag follows the text.
+  private static final int OUTPUT_LENGTH = GcmCipher.NONCE_LENGTH;
+  private static final int KEY = OUTPUT_LENGTH + Integer.BYTES;
+  private static final int TEXT = KEY + KEY_LENGTH;
+
+  private final ByteBuffer arguments =
+      ByteBuffer.allocateDirect(TEXT + Transport.MAX_DATAGRAM_LENGTH + GcmCipher.TAG_LENGTH);
+  private final long address = Pointer.nativeValue(Native.getDirectBufferPointer(arguments));
+  private final long context;
+  private byte @Nullable [] expandedKey;
+
+  /** Creates a context, which is freed with this object; needs {@link #isAvailable}. */
+  public OpenSslGcm() {
+    long newContext = Libcrypto.EVP_CIPHER_CTX_new();
+    if (newContext == 0) {
+      throw new IllegalStateException("OpenSSL cannot allocate a cipher context");
+    }
+    context = newContext;
+    CLEANER.register(this, () -> Libcrypto.EVP_CIPHER_CTX_free(newContext));
+    checkResult(Libcrypto.beginMessage(context, Libcrypto.AES_256_GCM, 0, 0, ENCRYPTION));
+  }
+
+  /** Returns whether this is Linux with OpenSSL 3, and native code may be loaded. */
+  public static boolean isAvailable() {
+    return Libcrypto.AES_256_GCM != 0;
+  }
+
+  @Override
+  public GcmCipher createCipher(SecretKeySpec key) {
+    byte[] keyBytes = key.getEncoded();
+    if (keyBytes.length != KEY_LENGTH) {
+      throw new IllegalArgumentException(
+          "key length=" + keyBytes.length + " must be " + KEY_LENGTH);
+    }
+    return new KeyedCipher(keyBytes);
+  }
+
+  /** Encrypts or decrypts the text in place. */
+  private void transformText(byte[] key, long streamId, long counter, int length, int direction) {
+    GcmCipher.writeNonce(arguments, streamId, counter);
+    long keyAddress = 0;
+    if (key != expandedKey) {
+      arguments.put(KEY, key);
+      keyAddress = address + KEY;
+      expandedKey = key;
+    }
+    checkResult(Libcrypto.beginMessage(context, 0, keyAddress, address, direction));
+    checkResult(
+        Libcrypto.transformInPlace(context, address + TEXT, length, address + OUTPUT_LENGTH));
+  }
+
+  private void transferTag(int command, int textLength) {
+    try {
+      checkResult(
+          Libcrypto.controlContext(
+              context, command, GcmCipher.TAG_LENGTH, address + TEXT + textLength));
+    } finally {
+      Reference.reachabilityFence(this); // The last native call of an encryption.
+    }
+  }
+
+  /** Computes or verifies the tag; GCM has no final block to write. */
+  private int finishMessage() {
+    try {
+      return Libcrypto.finishMessage(context, address + TEXT, address + OUTPUT_LENGTH);
+    } finally {
+      Reference.reachabilityFence(this); // The last native call of a decryption.
+    }
+  }
+
+  private static void checkResult(int result) {
+    if (result != 1) {
+      throw new IllegalStateException("OpenSSL's AES-GCM failed with result=" + result);
+    }
+  }
+
+  private final class KeyedCipher implements GcmCipher {
+    private final byte[] key;
+
+    KeyedCipher(byte[] key) {
+      this.key = key;
+    }
+
+    @Override
+    public int encrypt(
+        long streamId,
+        long counter,
+        byte[] input,
+        int offset,
+        int length,
+        byte[] output,
+        int outputOffset) {
+      checkTextLength(length);
+      arguments.put(TEXT, input, offset, length);
+      transformText(key, streamId, counter, length, ENCRYPTION);
+      checkResult(finishMessage());
+      transferTag(Libcrypto.EVP_CTRL_AEAD_GET_TAG, length);
+      arguments.get(TEXT, output, outputOffset, length + TAG_LENGTH);
+      return length + TAG_LENGTH;
+    }
+
+    @Override
+    public int decrypt(
+        long streamId, long counter, byte[] input, int offset, int length, byte[] output) {
+      int textLength = length - TAG_LENGTH;
+      checkTextLength(textLength);
+      arguments.put(TEXT, input, offset, length);
+      transformText(key, streamId, counter, textLength, DECRYPTION);
+      transferTag(Libcrypto.EVP_CTRL_AEAD_SET_TAG, textLength);
+      boolean isAuthentic = finishMessage() == 1;
+      if (isAuthentic) {
+        arguments.get(TEXT, output, 0, textLength);
+      }
+      return isAuthentic ? textLength : -1;
+    }
+
+    private static void checkTextLength(int length) {
+      if (length < 0 || length > Transport.MAX_DATAGRAM_LENGTH) {
+        throw new IllegalArgumentException(
+            "plaintext length=" + length + " must be in 0.." + Transport.MAX_DATAGRAM_LENGTH);
+      }
+    }
+  }
+}
