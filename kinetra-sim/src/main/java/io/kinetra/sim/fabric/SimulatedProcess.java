@@ -201,7 +201,11 @@ public final class SimulatedProcess {
 
     @Override
     public void onLeft() {
-      node.schedule(control.getProgressNanos(), () -> node.completeLeave(SimulatedProcess.this));
+      // The exit waits for the next pass, whose time follows later changes of the CPU's speed.
+      control.submit(
+          node.getNowNanos(),
+          (loop, localNanos) ->
+              node.schedule(node.getNowNanos(), () -> node.completeLeave(SimulatedProcess.this)));
     }
 
     @Override
