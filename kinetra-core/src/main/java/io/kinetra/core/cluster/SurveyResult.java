@@ -1,6 +1,7 @@
 package io.kinetra.core.cluster;
 
 import io.kinetra.core.control.SurveyMessages.SurveyReply;
+import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.view.Quorums;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 
@@ -16,6 +17,7 @@ final class SurveyResult {
   private int latestMemberCount;
   private int liveMemberCount;
   private boolean isOldestLive;
+  private long membershipDigest;
 
   void add(long source, SurveyReply reply) {
     if (!responders.add(source)) {
@@ -31,6 +33,7 @@ final class SurveyResult {
     highestViewNumber = Math.max(highestViewNumber, reply.highestViewNumber());
     liveMemberCount += reply.viewNumber() == 0 ? 0 : 1;
     isOldestLive |= reply.isOldest();
+    membershipDigest += SeededRandom.deriveSeed(source, reply.viewNumber());
     if (reply.viewNumber() > latestLiveViewNumber) {
       latestLiveViewNumber = reply.viewNumber();
       latestMemberCount = reply.memberCount();
@@ -57,6 +60,11 @@ final class SurveyResult {
 
   int getHighestViewNumber() {
     return highestViewNumber;
+  }
+
+  /** Returns whether {@code other} had the same responders, each in the same view or in none. */
+  boolean hasSameMemberships(SurveyResult other) {
+    return membershipDigest == other.membershipDigest;
   }
 
   /** Returns whether the responders that are members can still decide views by themselves. */

@@ -14,17 +14,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Founds and recovers clusters, by asking the other processes what they know.
  *
- * <p>A recovery inspects, then seals every responder, then checks in another pass that all are
- * still sealed. Between the last two passes no process was a member, so no earlier view can
- * continue. The coordinator then founds a view of one under the same cluster id, and the others
- * join it.
+ * <p>A recovery inspects until two passes agree, then seals every responder, then checks in another
+ * pass that all are still sealed. Between the last two passes no process was a member, so no
+ * earlier view can continue. The coordinator then founds a view of one under the same cluster id,
+ * and the others join it.
  */
 final class Surveyor {
   /** Above the longest pause of a healthy process. */
   private static final long PASS_TIMEOUT_NANOS = 2_500 * Durations.MILLISECOND;
 
   private static final long INSPECTION_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
-  private static final int MAX_SEAL_PASS_COUNT = 4;
+  private static final int MAX_PASS_COUNT = 4;
 
   private final ControlContext context;
   private final ClusterMemory memory;
@@ -35,7 +35,8 @@ final class Surveyor {
   private SurveyResult result = new SurveyResult();
   private int expectedReplyCount;
   private boolean isManual;
-  private int sealPassCount;
+  private int passCount;
+  private SurveyResult previousResult = new SurveyResult();
   private long recoveredClusterId;
   private long passDeadlineNanos = Durations.NEVER;
   private long nextInspectionNanos;
@@ -84,7 +85,7 @@ final class Surveyor {
     addresses.addAll(memory.getContacts());
     addresses.addAll(Broadcast.listPeers(lifecycle.getState().view(), -1));
     isManual = true;
-    startPass(nowNanos, Purpose.INSPECT, 0, addresses);
+    startInspection(nowNanos, addresses);
   }
 
   void handleRequest(long nowNanos, long source, SurveyRequest received) {
@@ -101,7 +102,7 @@ final class Surveyor {
     if (!lifecycle.isActive()) {
       stop(nowNanos);
     } else if (request == null && isInspectionDue(nowNanos)) {
-      startPass(nowNanos, Purpose.INSPECT, 0, memory.getSeeds());
+      startInspection(nowNanos, memory.getSeeds());
     }
     while (request != null
         && (result.isAborted() || isPassComplete() || nowNanos >= passDeadlineNanos)) {
@@ -130,10 +131,17 @@ final class Surveyor {
     return result.getResponders().size() == expectedReplyCount;
   }
 
+  private void startInspection(long nowNanos, LongCollection addresses) {
+    passCount = 0;
+    startPass(nowNanos, Purpose.INSPECT, 0, addresses);
+  }
+
   private void startPass(long nowNanos, Purpose purpose, int viewNumber, LongCollection addresses) {
     SurveyRequest pass = new SurveyRequest(context.random().nextLong(), purpose, viewNumber);
     LongLinkedOpenHashSet peers = new LongLinkedOpenHashSet(addresses);
     peers.remove(context.selfAddress());
+    previousResult = result;
+    passCount++;
     result = new SurveyResult();
     result.add(context.selfAddress(), answer(nowNanos, context.selfAddress(), pass));
     request = pass;
@@ -143,6 +151,7 @@ final class Surveyor {
   }
 
   private void finishPass(long nowNanos, SurveyRequest pass) {
+    boolean wasManual = isManual;
     boolean isAuthorized = isPassComplete() || (isManual && pass.purpose() == Purpose.INSPECT);
     stop(nowNanos);
     if (result.isAborted()) {
@@ -153,20 +162,30 @@ final class Surveyor {
         lifecycle.foundView(nowNanos, context.random().nextLong() | 1, 1);
       }
     } else if (isAuthorized && pass.purpose() == Purpose.INSPECT) {
-      startSealing(nowNanos);
+      finishInspection(nowNanos, wasManual);
     } else if (isAuthorized && result.wereAllSealed() && !hasJoinedSinceSeal()) {
       lifecycle.foundView(nowNanos, recoveredClusterId, pass.sealNumber());
-    } else if (isAuthorized && ++sealPassCount < MAX_SEAL_PASS_COUNT) {
+    } else if (isAuthorized && passCount < MAX_PASS_COUNT) {
       startPass(nowNanos, Purpose.SEAL, pass.sealNumber(), result.getResponders());
     }
   }
 
-  private void startSealing(long nowNanos) {
+  /**
+   * The replies of one pass are up to a pass timeout apart, and can miss a quorum that existed
+   * throughout. Two passes with equal replies describe one instant between them.
+   */
+  private void finishInspection(long nowNanos, boolean wasManual) {
     int viewNumber = result.getHighestViewNumber() + Lifecycle.RECOVERY_NUMBER_GAP;
-    if (result.getClusterId() != 0 && !result.isQuorumPossible() && viewNumber <= View.MAX_NUMBER) {
+    if (result.getClusterId() == 0 || result.isQuorumPossible() || viewNumber > View.MAX_NUMBER) {
+      return;
+    }
+    if (passCount > 1 && result.hasSameMemberships(previousResult)) {
       recoveredClusterId = result.getClusterId();
-      sealPassCount = 0;
+      passCount = 0;
       startPass(nowNanos, Purpose.SEAL, viewNumber, result.getResponders());
+    } else if (passCount < MAX_PASS_COUNT) {
+      isManual = wasManual;
+      startPass(nowNanos, Purpose.INSPECT, 0, result.getResponders());
     }
   }
 
