@@ -111,6 +111,18 @@ final class InboundRouter {
     if (memory.getClusterId() != 0 && header.getClusterId() != memory.getClusterId()) {
       return RejectReason.FOREIGN_CLUSTER;
     }
+    Joiner joiner = lifecycle.getJoiner();
+    if (joiner != null && Membership.isPing(type)) {
+      int pingedGeneration =
+          context
+              .membership()
+              .answerPingAsJoiner(
+                  memory.getClusterId(), source, joiner.getAdmittedGeneration(nowNanos), reader);
+      if (header.getGeneration() != 0) {
+        joiner.handlePing(nowNanos, source, pingedGeneration);
+      }
+      return RejectReason.WRONG_GENERATION;
+    }
     boolean isAccepted =
         context
             .membership()

@@ -48,6 +48,7 @@ final class Joiner {
   private long lastNoticeNanos;
   private long welcomeNanos = Durations.DISTANT_PAST;
   private long preferenceEndNanos;
+  private long nextPingResponseNanos;
   private int fastRequestCount;
   private long deadlineNanos;
   private @Nullable Welcome welcome;
@@ -70,6 +71,32 @@ final class Joiner {
   /** Returns whether a member has lately welcomed this process, which is about to vote. */
   boolean isAdmitted(long nowNanos) {
     return nowNanos - welcomeNanos < CLUSTER_TIMEOUT_NANOS / 2;
+  }
+
+  /** Returns the generation whose view this process is downloading, or 0. */
+  int getAdmittedGeneration(long nowNanos) {
+    return welcome != null && isAdmitted(nowNanos) ? welcome.view().number() : 0;
+  }
+
+  /**
+   * Handles a member's ping of {@code generation} at this address. If that is new to this process,
+   * the member has the admitting view and is reachable, so it replaces a contact that is silent.
+   */
+  void handlePing(long nowNanos, long source, int generation) {
+    if (seenViewNumber == 0 || nowNanos < nextPingResponseNanos || isConfinedToContact(nowNanos)) {
+      return;
+    }
+    if (generation == getAdmittedGeneration(nowNanos)) {
+      if (welcome != null && pageRetryCount > 1) {
+        nextPingResponseNanos = nowNanos + PAGE_TIMEOUT_NANOS;
+        contact = source;
+        pageRetryCount = 1;
+        requestPage(nowNanos, welcome.view());
+      }
+    } else if (generation > seenViewNumber) {
+      nextPingResponseNanos = nowNanos + PAGE_TIMEOUT_NANOS;
+      sendRequest(source);
+    }
   }
 
   private boolean isClusterUnreachable(long nowNanos) {
@@ -110,7 +137,9 @@ final class Joiner {
     lastNoticeNanos = nowNanos;
     int viewNumber = notice.view().number();
     boolean isRemoved = notice.removalViewNumber() != 0;
-    if (welcome != null && isDownloading()) {
+    // A member that is stranded in an earlier view answers, but can neither admit nor welcome.
+    boolean isStranded = viewNumber < seenViewNumber && !notice.hasQuorum();
+    if (isStranded || (welcome != null && isDownloading())) {
       return;
     }
     int requiredViewNumber =

@@ -86,6 +86,10 @@ public final class Membership {
     return type >= 1 && type <= MessageType.MAX_CODE;
   }
 
+  public static boolean isPing(int type) {
+    return type == MessageType.PING.getCode();
+  }
+
   /** Decodes the rest of a datagram for a trace; throws {@code MalformedMessageException}. */
   public static void describeMessage(int type, WireReader body, Map<String, Object> fields) {
     MessageDescriber.describe(MessageType.fromCode(type), body, fields);
@@ -152,6 +156,21 @@ public final class Membership {
         : messageType == MessageType.ACK
             && nonMemberProbing.handleAck(
                 nowNanos, source, senderGeneration, senderRefutation, body);
+  }
+
+  /**
+   * Answers a ping of {@code admittedGeneration}, whose view this node has yet to install, so that
+   * the download does not count as silence. Returns the generation that the ping names.
+   *
+   * @param admittedGeneration 0 if this node knows of no admission
+   */
+  public int answerPingAsJoiner(
+      long clusterId, long source, int admittedGeneration, WireReader body) {
+    Ping ping = Ping.read(body);
+    if (admittedGeneration != 0 && ping.target().generation() == admittedGeneration) {
+      sender.sendAckAsJoiner(clusterId, admittedGeneration, source, ping.envelope());
+    }
+    return ping.target().generation();
   }
 
   /**

@@ -64,6 +64,12 @@ final class MessageSender {
     sendPadded(address, envelope);
   }
 
+  void sendAckAsJoiner(long joinedClusterId, int generation, long address, Envelope envelope) {
+    DatagramHeader.write(writer.clear(), joinedClusterId, generation, 0);
+    envelope.write(writer.writeByte(MessageType.ACK.getCode()));
+    sendPadded(address, envelope);
+  }
+
   /** Tells {@code slot} that this node has marked its current incarnation dead. */
   void sendNotice(int slot, boolean isReply) {
     table.getEntry(slot, true).write(begin(MessageType.NOTICE).writeBoolean(isReply));
