@@ -53,6 +53,7 @@ final class MemberSession {
   private Acceptor acceptor;
   private @Nullable Relay relay;
   private @Nullable Leader leader;
+  private long lastRolePollNanos;
   private boolean isImpaired;
   private boolean hasEnded;
   private int removalViewNumber;
@@ -68,6 +69,7 @@ final class MemberSession {
     this.memory = memory;
     this.publisher = publisher;
     this.history = history;
+    lastRolePollNanos = nowNanos;
     selfSlot = getView().findSlot(context.selfAddress());
     acceptor = new Acceptor(getView());
     lease = new Lease(context.config());
@@ -311,7 +313,23 @@ final class MemberSession {
     }
   }
 
+  /**
+   * After a pause that was long enough for an eviction, the leader's ballot and evidence are out of
+   * date, and the view may count members that have moved on. The voter runs at least every second
+   * renewal interval.
+   */
+  private void discardStateAfterPause(long nowNanos) {
+    long evictionTimeoutNanos = context.config().evictionTimeoutNanos();
+    if (nowNanos - lastRolePollNanos
+        > evictionTimeoutNanos + 2 * context.config().getRenewNanos()) {
+      leader = null;
+      notices.withholdQuorumUntil(nowNanos + 2 * evictionTimeoutNanos);
+    }
+    lastRolePollNanos = nowNanos;
+  }
+
   private void pollRoles(long nowNanos) {
+    discardStateAfterPause(nowNanos);
     voter.poll(nowNanos);
     if (!voter.isLeader(nowNanos)) {
       leader = null;
@@ -355,8 +373,9 @@ final class MemberSession {
     View previous = getView();
     View view = delta.applyTo(previous);
     if (view.getGeneration(selfSlot) != getGeneration()) {
-      // Under `available`, a side without a quorum cannot remove the members of the other side.
+      // Under `available`, a side without a quorum cannot evict the members of the other side.
       if (!context.config().isAvailable()
+          || delta.leftSlots().contains(selfSlot)
           || Quorums.remainsQuorum(previous, delta.evictedSlots())) {
         end(view.getNumber());
       }

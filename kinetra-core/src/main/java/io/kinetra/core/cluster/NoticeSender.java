@@ -23,6 +23,7 @@ final class NoticeSender {
   private final ClusterMemory memory;
   private long nextInvitationNanos;
   private long nextSweepNanos;
+  private long quorumWithheldUntilNanos;
   private int remainingSweepCount;
   private int lostCursor;
   private int seedCursor;
@@ -42,6 +43,11 @@ final class NoticeSender {
   void sendChallenge(long nowNanos, long address, long challengeNanos, long echoNanos) {
     context.send(
         address, createNotice(nowNanos, address, challengeNanos, echoNanos, /* isPadded= */ false));
+  }
+
+  /** Claims no quorum in notices before {@code endNanos}, so no other side yields to this one. */
+  void withholdQuorumUntil(long endNanos) {
+    quorumWithheldUntilNanos = endNanos;
   }
 
   /** Sends a notice to the next evicted address and the next absent seed, twice a second. */
@@ -96,7 +102,7 @@ final class NoticeSender {
         view.getMemberCount(),
         view.getGeneration(oldestSlot),
         view.getAddress(oldestSlot),
-        lease.hasFreshQuorum(nowNanos),
+        nowNanos >= quorumWithheldUntilNanos && lease.hasFreshQuorum(nowNanos),
         challengeNanos,
         echoNanos,
         context.config().getFingerprint(),
