@@ -35,6 +35,7 @@ final class Leader {
   private final int selfSlot;
   private final SilenceDetector detector;
   private final ChangeQueue changes;
+  private final CrashLoopGuard crashLoops;
   private View view;
   private Acceptor acceptor;
   private int parentViewNumber;
@@ -54,10 +55,16 @@ final class Leader {
     this.acceptor = acceptor;
     detector = new SilenceDetector(nowNanos, context, view, selfSlot);
     changes = new ChangeQueue(view, selfSlot);
+    crashLoops = new CrashLoopGuard(context.config());
     viewStartNanos = nowNanos;
   }
 
   void enterView(long nowNanos, View newView, Acceptor newAcceptor) {
+    for (int slot = 0; slot < view.getSlotCount(); slot++) {
+      if (view.isOccupied(slot) && view.getGeneration(slot) != newView.getGeneration(slot)) {
+        crashLoops.recordRemoval(nowNanos, view.getAddress(slot), detector.getHeardNanos(slot));
+      }
+    }
     parentViewNumber = view.getNumber();
     view = newView;
     acceptor = newAcceptor;
@@ -94,7 +101,9 @@ final class Leader {
   }
 
   void handleJoinRequest(long nowNanos, JoinRequest request) {
-    changes.addJoin(nowNanos, request);
+    if (!crashLoops.delaysRequest(nowNanos, request)) {
+      changes.addJoin(nowNanos, request);
+    }
   }
 
   /** Advances the ballot, and returns its value once that is decided. */

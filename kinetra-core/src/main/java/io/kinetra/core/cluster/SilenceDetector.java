@@ -13,8 +13,8 @@ import java.util.Arrays;
  * together go quiet within one renewal interval. The leader then polls each in rounds, directly and
  * through three helpers. Silence is measured in rounds, which a pause of the leader does not
  * advance, and a round counts only if a helper confirmed the previous one, so loss at the leader
- * accuses nobody. When the answering members grow from less than a quorum by half, it was the
- * leader that was cut off, and all counts restart.
+ * accuses nobody. When the answering members grow from less than two thirds, by half or by a fifth
+ * of the view, the leader may have been cut off, and all counts restart.
  */
 final class SilenceDetector {
   private static final long MAX_ROUND_NANOS = 200 * Durations.MILLISECOND;
@@ -45,7 +45,7 @@ final class SilenceDetector {
   private long quorumNanos;
   private int isolatedRoundCount;
 
-  /** The fewest answering members during a recent lack of a quorum, and that minimum's lifetime. */
+  /** The fewest answering members during a recent possible cut, and that minimum's lifetime. */
   private int minAnsweringCount;
 
   private int minAnsweringRoundCount;
@@ -79,6 +79,11 @@ final class SilenceDetector {
   void recordPollReply(long nowNanos, int slot, int senderSlot) {
     recordContact(nowNanos, slot);
     polls.recordReply(slot, senderSlot);
+  }
+
+  /** Returns when the generation in {@code slot} was last in contact, or 0 if it never was. */
+  long getHeardNanos(int slot) {
+    return heardNanos[slot];
   }
 
   /** Returns whether a quorum has lately chosen this node as its relay: the pre-vote. */
@@ -199,12 +204,16 @@ final class SilenceDetector {
       }
     }
     int answeringCount = view.getMemberCount() - quietSlots.size();
-    if (minAnsweringRoundCount > 0 && answeringCount * 2 >= minAnsweringCount * 3) {
+    boolean hasGrown =
+        answeringCount * 2 >= minAnsweringCount * 3
+            || (answeringCount - minAnsweringCount) * 5 > view.getMemberCount();
+    if (minAnsweringRoundCount > 0 && hasGrown) {
       Arrays.fill(consecutiveRoundCounts, 0);
       minAnsweringRoundCount = 0;
     }
     boolean isQuorum = Quorums.remainsQuorum(view, quietSlots);
-    if (!isQuorum) {
+    // Replies that waited in a paused node's buffer can make a minority look like a narrow quorum.
+    if (!isQuorum || answeringCount * 3 < view.getMemberCount() * 2) {
       minAnsweringCount =
           minAnsweringRoundCount > 0 ? Math.min(minAnsweringCount, answeringCount) : answeringCount;
       minAnsweringRoundCount = requiredRoundCount;
