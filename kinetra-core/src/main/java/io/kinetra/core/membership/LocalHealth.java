@@ -12,6 +12,9 @@ import io.kinetra.core.config.Config;
  * <p>A node whose probes are mostly answered only on a retry is lossy. It neither sweeps nor
  * accuses, since the acks of a sweep would keep an overloaded machine overloaded. A split does not
  * look like this: there, a member answers the first ping or none.
+ *
+ * <p>A node that gets acks, but all of them very late, is lagged. Its probes would expire whether
+ * or not their targets are alive, so it suspends all but one probe per round.
  */
 final class LocalHealth {
   /** The limit on the score: 1.5 s with the default retry interval. */
@@ -25,6 +28,8 @@ final class LocalHealth {
   private int score;
   private int lossScore;
   private long lastReceiveNanos;
+  private long lastTimelyAckNanos;
+  private long lagEndNanos;
 
   LocalHealth(Config config) {
     isEnabled = config.get(MembershipConfig.LOCAL_HEALTH);
@@ -58,6 +63,20 @@ final class LocalHealth {
     lossScore = Math.max(0, Math.min(MAX_SCORE, lossScore + (neededRetry ? 1 : -1)));
   }
 
+  /** Records a direct ack; {@code isTimely} is whether a good link can have its round trip. */
+  void recordDirectAck(long nowNanos, boolean isTimely) {
+    if (isTimely) {
+      lastTimelyAckNanos = nowNanos;
+      lagEndNanos = 0;
+    } else if (isEnabled && nowNanos - lastTimelyAckNanos > isolationTimeoutNanos) {
+      lagEndNanos = nowNanos + isolationTimeoutNanos;
+    }
+  }
+
+  boolean isLagged(long nowNanos) {
+    return nowNanos < lagEndNanos;
+  }
+
   /** Lets the evidence of loss expire, so that a node that is then cut off still sweeps. */
   void recordRound() {
     lossScore = Math.max(0, lossScore - 1);
@@ -72,7 +91,7 @@ final class LocalHealth {
   }
 
   boolean mayAccuse(long nowNanos) {
-    return !isLossy() && !isIsolated(nowNanos);
+    return !isLossy() && !isIsolated(nowNanos) && !isLagged(nowNanos);
   }
 
   boolean hasReceivedRecently(long nowNanos) {

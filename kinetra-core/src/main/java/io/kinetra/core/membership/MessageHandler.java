@@ -7,6 +7,11 @@ import io.kinetra.core.event.RejectReason;
 
 /** Decodes and dispatches the messages of members of the view. */
 final class MessageHandler {
+  /** 50 notices per second, in bursts of up to 50. */
+  private static final long NOTICE_INTERVAL_NANOS = 20_000_000;
+
+  private static final long NOTICE_BURST_NANOS = 1_000_000_000;
+
   private final MemberTable table;
   private final MessageSender sender;
   private final PingPacer pacer;
@@ -16,6 +21,7 @@ final class MessageHandler {
   private final AntiEntropy antiEntropy;
   private final PathMonitor pathMonitor;
   private final EventSink events;
+  private long noticeBusyUntilNanos = Long.MIN_VALUE;
 
   MessageHandler(
       MemberTable table,
@@ -43,12 +49,15 @@ final class MessageHandler {
       handleNotice(nowNanos, slot, refutation, reader.readBoolean(), Entry.read(reader));
       return;
     }
+    if (type == MessageType.ACK) {
+      handleAck(nowNanos, slot, refutation, Envelope.read(reader));
+      return;
+    }
     if (!admit(nowNanos, slot, refutation, false)) {
       return;
     }
     switch (type) {
       case PING -> handlePing(nowNanos, slot, Ping.read(reader));
-      case ACK -> handleAck(nowNanos, slot, Envelope.read(reader));
       case PROBE_REQUEST -> handleProbeRequest(slot, Envelope.read(reader), reader);
       case INDIRECT_ACK ->
           handleIndirectAck(nowNanos, slot, Envelope.read(reader), Entry.read(reader));
@@ -59,7 +68,8 @@ final class MessageHandler {
       }
       case SYNC_REQUEST -> antiEntropy.handleRequest(nowNanos, slot, reader);
       case STALL_REPORT -> pathMonitor.requestCheck();
-      case NOTICE -> throw new IllegalStateException("type=NOTICE is handled before admission");
+      case NOTICE, ACK ->
+          throw new IllegalStateException("type=" + type + " has its own admission");
     }
   }
 
@@ -73,7 +83,7 @@ final class MessageHandler {
       merger.markAlive(nowNanos, slot, refutation, MemberCause.DIRECT_CONTACT, slot);
     } else if (table.isDeadIncarnation(slot, refutation)) {
       reject(nowNanos, slot, RejectReason.DEAD_INCARNATION);
-      if (table.isDead(slot) && !isNotice) {
+      if (table.isDead(slot) && !isNotice && tryAcquireNotice(nowNanos)) {
         sender.sendNotice(slot, false);
       }
       return false;
@@ -114,7 +124,13 @@ final class MessageHandler {
     }
   }
 
-  private void handleAck(long nowNanos, int slot, Envelope envelope) {
+  private void handleAck(long nowNanos, int slot, int refutation, Envelope envelope) {
+    if (envelope.originSlot() < 0 && !envelope.isFullSize()) {
+      prober.recordAckDelay(nowNanos, envelope.nonce());
+    }
+    if (!admit(nowNanos, slot, refutation, false)) {
+      return;
+    }
     if (envelope.originSlot() >= 0) {
       if (table.isPeer(envelope.originSlot())) {
         sender.sendIndirectAck(envelope, table.getEntry(slot, false));
@@ -145,6 +161,16 @@ final class MessageHandler {
       merger.merge(nowNanos, target, helperSlot, false);
       prober.handleAck(nowNanos, target.slot(), envelope.nonce(), helperSlot);
     }
+  }
+
+  /** One notice makes a member refute for all nodes, so the others can be dropped. */
+  private boolean tryAcquireNotice(long nowNanos) {
+    long startNanos = Math.max(noticeBusyUntilNanos, nowNanos - NOTICE_BURST_NANOS);
+    if (startNanos > nowNanos) {
+      return false;
+    }
+    noticeBusyUntilNanos = startNanos + NOTICE_INTERVAL_NANOS;
+    return true;
   }
 
   private void reject(long nowNanos, int slot, RejectReason reason) {

@@ -55,6 +55,11 @@ final class ProbeTimeline {
     return age < INITIAL_ATTEMPT_COUNT;
   }
 
+  /** Returns whether a round trip is short enough for a probe: 1.25 s with the defaults. */
+  boolean isTimely(long roundTripTicks) {
+    return roundTripTicks <= timeoutAge / 2 + 1;
+  }
+
   int getOverdueAge(int healthScore) {
     return Math.min(timeoutAge, OVERDUE_AGE + healthScore);
   }

@@ -27,6 +27,9 @@ final class Prober {
 
   private static final int MIN_RECONTACT_BATCH_SIZE = 8;
 
+  /** The number of indirect targets in one tick from which a sweep's early retries are direct. */
+  private static final int EARLY_INDIRECT_LIMIT = 16;
+
   private final MemberTable table;
   private final MessageSender sender;
   private final PingPacer pacer;
@@ -41,7 +44,7 @@ final class Prober {
   private final int recontactTicks;
   private final boolean isVerifying;
   private final Int2ObjectLinkedOpenHashMap<Probe> probes = new Int2ObjectLinkedOpenHashMap<>(4);
-  private final IntArrayList recontactSlots = new IntArrayList();
+  private final RecontactQueue recontactSlots = new RecontactQueue();
   private final List<Entry> indirectTargets = new ArrayList<>();
   private long tick;
   private long nextTickNanos;
@@ -113,7 +116,7 @@ final class Prober {
    * Checks every verdict again, because a dead member's return suggests that a split has healed.
    */
   void recheckVerdicts() {
-    recontactSlots.addAll(table.clearVerifiedSlots());
+    table.clearVerifiedSlots().forEach(recontactSlots::add);
   }
 
   void scheduleRecontact(int slot) {
@@ -124,6 +127,13 @@ final class Prober {
   void recordLateTimer() {
     health.recordLateness();
     wasLate = health.isEnabled();
+  }
+
+  /** Measures the round trip of a direct ack, also of one that is rejected or ends no probe. */
+  void recordAckDelay(long nowNanos, long nonce) {
+    if (nonce != Envelope.UNSOLICITED.nonce() && nonce <= tick) {
+      health.recordDirectAck(nowNanos, timeline.isTimely(tick - nonce));
+    }
   }
 
   /** Handles an ack from {@code slot}; {@code helperSlot} is -1 if it came directly. */
@@ -171,11 +181,15 @@ final class Prober {
     }
     tick++;
     nextTickNanos = nowNanos + tickNanos;
-    if (health.isLossy()) {
+    if (health.isLossy() || health.isLagged(nowNanos)) {
       sweep.stop();
     }
     startSweepProbes();
-    startRecontactProbes();
+    if (health.isLagged(nowNanos)) {
+      probes.values().removeIf(this::trySuspend);
+    } else {
+      startRecontactProbes();
+    }
     for (Iterator<Probe> iterator = probes.values().iterator(); iterator.hasNext(); ) {
       if (!advanceProbe(nowNanos, iterator.next())) {
         iterator.remove();
@@ -196,6 +210,18 @@ final class Prober {
     }
   }
 
+  /**
+   * Ends a probe of a lagged node, unless it is a round's and still measures the delay. A member
+   * that is suspect or dead gets a new one once acks are timely again.
+   */
+  private boolean trySuspend(Probe probe) {
+    if (!table.isAlive(probe.slot)) {
+      recontactSlots.add(probe.slot);
+      return true;
+    }
+    return probe.trigger != Trigger.SCHEDULE || probe.age >= timeline.getTimeoutAge() - 1;
+  }
+
   private void startSweepProbes() {
     for (int count = sweep.getBatchSize(); count > 0; count--) {
       int slot = table.getSlotAfterSelf(sweep.takeDistance());
@@ -208,10 +234,7 @@ final class Prober {
   private void startRecontactProbes() {
     int count = Math.max(MIN_RECONTACT_BATCH_SIZE, table.getMemberCount() / recontactTicks);
     while (count > 0 && !recontactSlots.isEmpty()) {
-      // A random order keeps the nodes of one side from probing the same members at the same time.
-      int index = random.nextInt(recontactSlots.size());
-      int slot = recontactSlots.set(index, recontactSlots.topInt());
-      recontactSlots.popInt();
+      int slot = recontactSlots.removeRandom(random);
       if (table.isPeer(slot) && !table.isAlive(slot)) {
         startProbe(slot, Trigger.REPORT);
         count--;
@@ -296,12 +319,19 @@ final class Prober {
       pacer.add(ping);
     }
     probe.round = 0;
-    // If this node's inbound path returned, each indirect ping of a sweep would add an ack to the
-    // burst.
-    boolean isIsolatedSweep = probe.trigger == Trigger.SWEEP && health.isIsolated(nowNanos);
-    if (isIndirect && table.hasSelf() && !isIsolatedSweep) {
+    if (isIndirect && table.hasSelf() && mayUseHelpers(nowNanos, probe)) {
       indirectTargets.add(target);
     }
+  }
+
+  /** An indirect attempt costs up to twelve datagrams, which a sweep would multiply. */
+  private boolean mayUseHelpers(long nowNanos, Probe probe) {
+    if (probe.trigger != Trigger.SWEEP) {
+      return true;
+    }
+    // If this node's inbound path returned, each indirect ping would add an ack to the burst.
+    return !health.isIsolated(nowNanos)
+        && (!timeline.isPrompt(probe.age) || indirectTargets.size() < EARLY_INDIRECT_LIMIT);
   }
 
   private Entry createTarget(long nowNanos, int slot) {
