@@ -18,7 +18,9 @@ final class DataMessageDescriber {
     fields.put("type", type.name().toLowerCase(Locale.ROOT));
     if (type.isViewStamped()) {
       fields.put("view", reader.readVarInt());
-      if (type != MessageType.HAND_OFF) {
+      if (type == MessageType.TAKEN_NAMES) {
+        fields.put("shard", reader.readVarInt());
+      } else if (type != MessageType.HAND_OFF) {
         fields.put("name", ActorKey.read(reader).getName());
         fields.put("fencing_token", reader.readVarLong());
       }

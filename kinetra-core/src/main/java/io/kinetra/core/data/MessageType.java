@@ -60,7 +60,9 @@ public enum MessageType {
   /** View, then grant history segments. */
   HAND_OFF,
   /** View, key, token, length-prefixed state, buffered messages. */
-  MIGRATE;
+  MIGRATE,
+  /** View, shard, id of the view that moved it, 32-bit hashes of names: to a new primary. */
+  TAKEN_NAMES;
 
   public static final List<MessageType> VALUES = List.of(values());
 

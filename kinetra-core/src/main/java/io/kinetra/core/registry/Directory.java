@@ -15,8 +15,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The primary's side of the registry. It grants a name only in a ready shard that has no entry for
- * it. The entry of an evicted host stays until that host's lease has certainly expired.
+ * The primary's side of the registry. It grants a name that has no entry if its shard is ready, or
+ * if the former primary has reported it free. The entry of an evicted host stays until that host's
+ * lease has certainly expired.
  */
 public final class Directory {
   /** A caller retries instead of being refused if the wait is expected to be this short. */
@@ -35,6 +36,7 @@ public final class Directory {
   private final OwnedShards shards;
   private final GrantHistory history;
   private final HintStore hints;
+  private final TakenNames takenNames;
   private final FencingTokens tokens;
   private final Object2ObjectOpenHashMap<ActorKey, Entry> entries =
       new Object2ObjectOpenHashMap<>();
@@ -48,6 +50,7 @@ public final class Directory {
     shards = new OwnedShards(plane);
     history = new GrantHistory(config, plane, shards, transfers);
     hints = new HintStore(plane, shards);
+    takenNames = new TakenNames(plane, shards, transfers);
   }
 
   public int getEntryCount() {
@@ -66,7 +69,9 @@ public final class Directory {
           ? Resolution.redirectTo(entry.slot())
           : Resolution.UNAVAILABLE;
     }
-    return isReady(shard) ? Resolution.FREE : resolveDuringRebuild(key, shard);
+    return canGrant(shard, key, /* isReclaim= */ false)
+        ? Resolution.FREE
+        : resolveDuringRebuild(key, shard);
   }
 
   /** Grants this node a name that {@link #resolve} has just reported free; returns its token. */
@@ -94,6 +99,10 @@ public final class Directory {
       case HINT -> hints.handleHint(slot, reader);
       case UNHINT -> hints.handleUnhint(slot, reader);
       case HAND_OFF -> history.handleHandOff(reader);
+      case TAKEN_NAMES -> {
+        takenNames.handleMessage(slot, reader);
+        waitingClaims.removeIf(claim -> claim.entry().token() == 0 && tryDecide(claim));
+      }
       default -> handleEntryMessage(type, slot, senderView, reader);
     }
   }
@@ -102,6 +111,7 @@ public final class Directory {
     shards.clear();
     history.clear();
     hints.removeObsolete();
+    takenNames.removeObsolete();
     entries.clear();
     waitingClaims.clear();
   }
@@ -112,7 +122,10 @@ public final class Directory {
     List<Shard> lost = shards.handleView(previous);
     history.handleView(lost, previous.getView().getMemberCount() == 0);
     if (!lost.isEmpty()) {
-      entries.keySet().removeIf(key -> shards.find(ShardTable.getShard(key)) == null);
+      takenNames.handOver(lost, entries.keySet());
+      entries
+          .object2ObjectEntrySet()
+          .removeIf(entry -> tryGiveUp(entry.getKey(), entry.getValue()));
     }
     if (hasRemoteEntries) {
       scheduleExpiry(previous.getView());
@@ -126,10 +139,13 @@ public final class Directory {
       hints.removeObsolete();
       waitingClaims.removeIf(this::tryDecide);
     }
+    takenNames.removeObsolete();
   }
 
-  private boolean isReady(Shard shard) {
-    return plane.getNowNanos() >= shard.acquisition.readyNanos && tokens.canIssue();
+  /** Returns whether {@code key}, which has no entry, is certainly free. */
+  private boolean canGrant(Shard shard, ActorKey key, boolean isReclaim) {
+    return (shard.isReady(plane.getNowNanos()) || (!isReclaim && takenNames.wasFree(key)))
+        && tokens.canIssue();
   }
 
   private Resolution resolveDuringRebuild(ActorKey key, Shard shard) {
@@ -147,8 +163,24 @@ public final class Directory {
         return Resolution.redirectTo(shard.formerPrimary);
       }
       isWaitShort = nowNanos - shard.acquisition.startNanos <= MAX_SETTLE_WAIT_NANOS;
+      if (isWaitShort && takenNames.contains(shard) && isResponsive(shard.formerPrimary)) {
+        return Resolution.redirectTo(shard.formerPrimary);
+      }
     }
     return isWaitShort ? Resolution.redirectTo(plane.getSelfSlot()) : Resolution.UNAVAILABLE;
+  }
+
+  private boolean isResponsive(int slot) {
+    return plane.getView().isOccupied(slot) && !plane.isUnresponsive(slot);
+  }
+
+  /** Returns whether the shard of {@code key} has moved away, and then keeps a hint. */
+  private boolean tryGiveUp(ActorKey key, Entry entry) {
+    boolean hasMoved = shards.find(ShardTable.getShard(key)) == null;
+    if (hasMoved && entry.slot() != plane.getSelfSlot()) {
+      hints.addFormerEntry(key, entry);
+    }
+    return hasMoved;
   }
 
   private void handleEntryMessage(MessageType type, int slot, int senderView, WireReader reader) {
@@ -200,10 +232,11 @@ public final class Directory {
       sendDeny(key, claim.entry(), claim.claimView(), existing);
       return true;
     }
-    if (existing != null || !isReady(shard)) {
+    boolean isReclaim = claim.entry().token() != 0;
+    if (existing != null || !canGrant(shard, key, isReclaim)) {
       return false;
     }
-    if (claim.entry().token() != 0) {
+    if (isReclaim) {
       boolean hadOwner = history.hadOwnerSince(key, claim.evictionView());
       if (hadOwner || !history.isCompleteSince(shard, claim.evictionView())) {
         if (!hadOwner && plane.getNowNanos() - shard.acquisition.readyNanos < HISTORY_WAIT_NANOS) {

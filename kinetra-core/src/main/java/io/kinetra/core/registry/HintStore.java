@@ -16,6 +16,12 @@ final class HintStore {
   private final OwnedShards shards;
   private final Object2ObjectOpenHashMap<ActorKey, Entry> hints = new Object2ObjectOpenHashMap<>();
 
+  /** The entries of lost shards, for callers that their new primaries redirect here. */
+  private final Object2ObjectOpenHashMap<ActorKey, Entry> formerEntries =
+      new Object2ObjectOpenHashMap<>(0);
+
+  private int lastLossViewNumber;
+
   HintStore(DataPlane plane, OwnedShards shards) {
     this.plane = plane;
     this.shards = shards;
@@ -24,7 +30,14 @@ final class HintStore {
   /** Returns the slot of the member that probably hosts {@code key}, or -1. */
   int findHost(ActorKey key) {
     Entry hint = hints.get(key);
-    return hint == null ? -1 : hint.slot();
+    hint = hint == null ? formerEntries.get(key) : hint;
+    return hint == null || !hint.hasHostIn(plane.getView()) ? -1 : hint.slot();
+  }
+
+  /** Keeps the entry of a shard that the current view has moved away, until that view settles. */
+  void addFormerEntry(ActorKey key, Entry entry) {
+    formerEntries.put(key, entry);
+    lastLossViewNumber = plane.getView().getNumber();
   }
 
   void handleHint(int slot, WireReader reader) {
@@ -42,6 +55,11 @@ final class HintStore {
   }
 
   void removeObsolete() {
+    if (!plane.getState().isMember()
+        || plane.getState().settledViewNumber() >= lastLossViewNumber) {
+      formerEntries.clear();
+      formerEntries.trim();
+    }
     if (!hints.isEmpty()) {
       hints
           .object2ObjectEntrySet()

@@ -2,6 +2,7 @@ package io.kinetra.core.registry;
 
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.view.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,13 +15,15 @@ final class OwnedShards {
   /** The shards that were acquired in one view. */
   static final class Acquisition {
     final int viewNumber;
+    final long viewId;
     final long startNanos;
 
     /** When every host's entries are known and no evicted host's lease remains. */
     long readyNanos = Long.MAX_VALUE;
 
-    private Acquisition(int viewNumber, long startNanos) {
-      this.viewNumber = viewNumber;
+    private Acquisition(View view, long startNanos) {
+      viewNumber = view.getNumber();
+      viewId = view.getId();
       this.startNanos = startNanos;
     }
 
@@ -34,8 +37,8 @@ final class OwnedShards {
     final int index;
     final Acquisition acquisition;
 
-    /** The previous primary's slot, or -1. */
-    final int formerPrimary;
+    /** The previous primary's slot, or -1; a joiner learns it from that member. */
+    int formerPrimary;
 
     /** The first view from which the grant history of this shard is complete. */
     int historyStartView;
@@ -45,6 +48,10 @@ final class OwnedShards {
       this.acquisition = acquisition;
       this.formerPrimary = formerPrimary;
       historyStartView = acquisition.viewNumber;
+    }
+
+    boolean isReady(long nowNanos) {
+      return nowNanos >= acquisition.readyNanos;
     }
   }
 
@@ -86,7 +93,7 @@ final class OwnedShards {
       }
     }
     lost.forEach(shard -> shards.remove(shard.index));
-    Acquisition acquisition = new Acquisition(table.getView().getNumber(), plane.getNowNanos());
+    Acquisition acquisition = new Acquisition(table.getView(), plane.getNowNanos());
     unsettled.add(acquisition);
     boolean hasPrevious = previous.getView().getMemberCount() > 0;
     for (int index = 0; index < ShardTable.SHARD_COUNT; index++) {

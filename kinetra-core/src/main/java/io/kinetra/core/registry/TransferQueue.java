@@ -46,6 +46,11 @@ public final class TransferQueue {
     queue.add(transfer);
   }
 
+  /** Queues a transfer that callers wait for ahead of all others. */
+  void addFirst(IntSupplier transfer) {
+    queue.addFirst(transfer);
+  }
+
   /** Sets the rate for the transfers of a new view; call it before they are added. */
   public void handleView(ShardTable previous) {
     int movedCount = queue.isEmpty() ? 1 : senderCount;
