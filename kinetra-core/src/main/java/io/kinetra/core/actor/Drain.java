@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Drain {
   private static final int BATCH_SIZE = 256;
+
+  /**
+   * A batch ends at this many bytes of state, because its actors wait for each other's transfer.
+   */
+  private static final int BATCH_STATE_BYTES = 128 << 10;
+
   private static final int MAX_BUFFERED_BYTES = 32 << 20;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
@@ -201,12 +207,16 @@ final class Drain {
       candidates.addAll(runtime.registrar.listAll());
     }
     boolean isWaitOver = plane.getNowNanos() - startNanos >= BUSY_ACTOR_WAIT_NANOS;
-    while (!candidates.isEmpty() && migrations.size() < BATCH_SIZE) {
+    long stateBytes = 0;
+    while (!candidates.isEmpty()
+        && migrations.size() < BATCH_SIZE
+        && stateBytes < BATCH_STATE_BYTES) {
       Activation<?, ?> activation = candidates.remove();
       if (activation.isRunning() && (isWaitOver || !activation.isAwaitingOutcome())) {
         byte[] state = activation.stopForDrain(findTarget(activation) >= 0);
         if (state != null) {
           migrations.put(activation.getKey(), new Migration(activation, state));
+          stateBytes += state.length;
         }
       }
     }

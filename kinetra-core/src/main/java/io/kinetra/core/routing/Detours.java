@@ -253,7 +253,7 @@ final class Detours {
     retry.write(writer);
     writer.writeRawBytes(message.payload(), 0, message.payload().length);
     plane.sendMessage(slot);
-    routes.noteSent(slot, retry.id());
+    routes.noteSent(slot, retry);
     resendListener.accept(retry.firstId());
   }
 

@@ -2,6 +2,7 @@ package io.kinetra.core.routing;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -26,6 +27,7 @@ final class RouteTable {
 
   private final IntOpenHashSet leavingSlots = new IntOpenHashSet();
   private long[] lastSentIds = new long[0];
+  private long[] lastOneWayIds = new long[0];
   private long nextId = 1;
 
   RouteTable(DataPlane plane, int cacheCapacity) {
@@ -46,13 +48,21 @@ final class RouteTable {
     return lastSentIds[slot];
   }
 
-  void noteSent(int slot, long id) {
-    lastSentIds[slot] = id;
+  long getLastOneWayId(int slot) {
+    return lastOneWayIds[slot];
+  }
+
+  void noteSent(int slot, Envelope envelope) {
+    lastSentIds[slot] = envelope.id();
+    if (envelope.type() == MessageType.TELL) {
+      lastOneWayIds[slot] = envelope.id();
+    }
   }
 
   /** Forgets the members that {@code previous} had and the current view lacks. */
   void handleView(ShardTable previous) {
     lastSentIds = Arrays.copyOf(lastSentIds, plane.getView().getSlotCount());
+    lastOneWayIds = Arrays.copyOf(lastOneWayIds, lastSentIds.length);
     leavingSlots.removeIf((int slot) -> !plane.getShards().hasSameMember(slot, previous));
   }
 
@@ -136,10 +146,23 @@ final class RouteTable {
 
   private int getDefaultSlot(int shard) {
     int primary = plane.getShards().getPrimary(shard);
-    if (!plane.isUnresponsive(primary)) {
+    if (isServing(primary)) {
       return primary;
     }
     int backup = plane.getShards().findBackup(shard);
-    return backup < 0 || plane.isUnresponsive(backup) ? primary : backup;
+    boolean isBackupBetter =
+        backup >= 0
+            && (plane.isUnresponsive(primary) ? !plane.isUnresponsive(backup) : isServing(backup));
+    return isBackupBetter ? backup : primary;
+  }
+
+  /** A joiner may not know of its admission until the view that admitted it has settled. */
+  private boolean isServing(int slot) {
+    int settledViewNumber = plane.getState().settledViewNumber();
+    boolean isJoining =
+        settledViewNumber < plane.getView().getNumber()
+            && plane.getView().getGeneration(slot) > settledViewNumber
+            && slot != plane.getSelfSlot();
+    return !isJoining && !plane.isUnresponsive(slot);
   }
 }

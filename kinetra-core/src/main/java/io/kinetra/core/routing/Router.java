@@ -74,7 +74,7 @@ public final class Router {
   public SendBarrier startBarrier(boolean isLastBarrier) {
     isLeaving = isLastBarrier;
     long sinceId = barrier == null ? 1 : barrier.getBoundId();
-    barrier = new SendBarrier(plane, routes, detours, sinceId, isLastBarrier);
+    barrier = new SendBarrier(plane, routes, detours, requests, sinceId, isLastBarrier);
     return barrier;
   }
 
@@ -200,7 +200,7 @@ public final class Router {
       }
     } else if (plane.getLinks().tryAdmitRequest(slot, writer.getLength(), key.getHash())) {
       plane.sendMessage(slot);
-      routes.noteSent(slot, id);
+      routes.noteSent(slot, envelope);
     } else {
       return plane.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
     }
