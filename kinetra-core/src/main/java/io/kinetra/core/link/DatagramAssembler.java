@@ -36,7 +36,14 @@ final class DatagramAssembler {
     boolean isAckDue = nowNanos >= Math.min(link.ackDeadlineNanos, link.gapReportDeadlineNanos);
     int datagramCount = 0;
     if (link.queue != null && nowNanos >= outgoing.getProbeDeadlineNanos(link)) {
-      outgoing.handleTimeout(nowNanos, link, link.queue);
+      if (link.queue.isAckHurried) {
+        // The ack is not overdue, so this is no timeout and costs no token of the retry budget.
+        OutgoingStreams.restartTimer(nowNanos, link.queue);
+        sendOldestSegments(nowNanos, link, link.queue);
+        datagramCount++;
+      } else {
+        outgoing.handleTimeout(nowNanos, link, link.queue);
+      }
     }
     if (link.queue != null && getGrantNanos(nowNanos, link) == nowNanos) {
       sendProbe(nowNanos, link, link.queue);
@@ -65,10 +72,17 @@ final class DatagramAssembler {
     return queue != null && (queue.hasLostSegment() || outgoing.canSendNewSegment(link, queue));
   }
 
-  /** Sends the oldest segments again; the answer reveals any other loss. */
   private void sendProbe(long nowNanos, Link link, SendQueue queue) {
     boolean hasRelayCopy = link.budget.spendProbe(nowNanos, link.isStalled);
     table.setProbePending(link, false);
+    sendOldestSegments(nowNanos, link, queue);
+    if (hasRelayCopy) {
+      router.sendCopyThroughRelay(link);
+    }
+  }
+
+  /** Sends the oldest segments again; the answer reveals any other loss. */
+  private void sendOldestSegments(long nowNanos, Link link, SendQueue queue) {
     beginDatagram(link, /* canReportGap= */ true);
     if (!tryAddSegment(queue, 0)) {
       sendDatagram(nowNanos, link, AckMode.LAZY);
@@ -84,9 +98,6 @@ final class DatagramAssembler {
       link.detour = null;
     }
     sendDatagram(nowNanos, link, AckMode.PROBE);
-    if (hasRelayCopy) {
-      router.sendCopyThroughRelay(link);
-    }
   }
 
   private void sendData(long nowNanos, Link link, boolean canReportGap) {
@@ -165,7 +176,8 @@ final class DatagramAssembler {
   }
 
   private void sendDatagram(long nowNanos, Link link, AckMode ackMode) {
-    header.ackMode = ackMode;
+    header.ackMode = link.needsRepeat ? AckMode.PROBE : ackMode;
+    link.needsRepeat = false;
     header.ackSequence = link.nextReceiveSequence;
     header.endSequence = link.getEndSequence();
     header.timestamp = StreamHeader.toTicks(nowNanos);

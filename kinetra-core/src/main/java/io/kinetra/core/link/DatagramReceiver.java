@@ -6,6 +6,9 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.view.View;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import org.jspecify.annotations.Nullable;
 
 /** Admits or rejects each datagram as a whole, and passes an admitted one to its handler. */
@@ -19,6 +22,9 @@ final class DatagramReceiver {
   private final WireReader reader = new WireReader();
   private final DatagramHeader datagramHeader = new DatagramHeader();
   private final StreamHeader streamHeader = new StreamHeader();
+
+  /** The nodes that sent to this one while it was no member, and the generation that each named. */
+  private final Long2IntLinkedOpenHashMap earlySenders = new Long2IntLinkedOpenHashMap(0);
 
   DatagramReceiver(
       LinkTable table, IncomingStreams incoming, OutgoingStreams outgoing, PathRouter router) {
@@ -42,9 +48,26 @@ final class DatagramReceiver {
     }
   }
 
+  /**
+   * Asks the members that learned of this node's admission before it did to repeat their data.
+   * Their own probes would come late, because the rejected ones have used up their retry budgets.
+   */
+  void handleAdmission(long nowNanos) {
+    ClusterState state = table.getState();
+    for (Long2IntMap.Entry sender : earlySenders.long2IntEntrySet()) {
+      int slot = state.view().findSlot(sender.getLongKey());
+      if (slot >= 0 && slot != state.selfSlot() && sender.getIntValue() == state.generation()) {
+        table.getOrCreateLink(slot).needsRepeat = true;
+        scheduleAckForNextLease(nowNanos, slot);
+      }
+    }
+    earlySenders.clear();
+    earlySenders.trim();
+  }
+
   private @Nullable RejectReason receiveFrom(long nowNanos, long sender, int relaySlot) {
     int slot = table.getState().view().findSlot(sender);
-    RejectReason reason = checkEnvelope(slot);
+    RejectReason reason = checkEnvelope(sender, slot);
     if (reason != null) {
       return reason;
     }
@@ -64,7 +87,7 @@ final class DatagramReceiver {
         : RejectReason.MALFORMED;
   }
 
-  private @Nullable RejectReason checkEnvelope(int slot) {
+  private @Nullable RejectReason checkEnvelope(long sender, int slot) {
     ClusterState state = table.getState();
     if (!datagramHeader.tryRead(reader)) {
       return RejectReason.INCOMPATIBLE_VERSION;
@@ -74,6 +97,9 @@ final class DatagramReceiver {
       return RejectReason.FOREIGN_CLUSTER;
     }
     if (!state.isMember() || receiverGeneration != state.generation()) {
+      if (!state.isMember() && earlySenders.size() < View.MAX_SLOT_COUNT) {
+        earlySenders.put(sender, receiverGeneration);
+      }
       return RejectReason.WRONG_GENERATION;
     }
     if (slot < 0

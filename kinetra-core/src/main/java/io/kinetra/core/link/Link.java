@@ -50,6 +50,11 @@ final class Link {
   /** Whether the peer's retransmission timer runs for data that no datagram has acknowledged. */
   boolean isUrgentAckPending;
 
+  /**
+   * Whether the next datagram asks the peer to repeat what it sent before this node's admission.
+   */
+  boolean needsRepeat;
+
   /** The segments that cannot be delivered yet, by sequence number. */
   @Nullable Int2ObjectOpenHashMap<byte[]> bufferedSegments;
 

@@ -71,6 +71,9 @@ public final class LinkLayer implements Loop {
       dropLinks(previous.view(), isNewGeneration ? View.EMPTY : state.view());
       table.updateBudgets();
     }
+    if (isNewGeneration && state.isMember()) {
+      receiver.handleAdmission(nowNanos);
+    }
     if (state.refutation() != previous.refutation()) {
       outgoing.suspendBackoffs(); // Peers have been rejecting the previous incarnation.
     }

@@ -50,6 +50,7 @@ final class OutgoingStreams {
           fence.addLink(link);
           // The timer keeps its start, so a lazy segment that is older than one timeout is probed
           // now.
+          queue.isAckHurried |= queue.urgentSegmentCount == 0 && queue.getSegmentCount() > 0;
           queue.urgentSegmentCount = queue.getSegmentCount();
           queue.isFenced = queue.getUnsentBytes() > 0;
         });
@@ -115,6 +116,7 @@ final class OutgoingStreams {
   }
 
   static void restartTimer(long nowNanos, SendQueue queue) {
+    queue.isAckHurried = false;
     queue.waitStartNanos = nowNanos;
     queue.timerStartNanos = nowNanos;
   }

@@ -39,6 +39,9 @@ final class SendQueue {
   /** Whether an {@link AckFence} waits for the unsent records. */
   boolean isFenced;
 
+  /** Whether the timer runs only because a fence waits for segments that were sent as lazy. */
+  boolean isAckHurried;
+
   /** Whether something since the last probe suggests that the next one will be answered. */
   boolean isBackoffSuspended;
 
@@ -191,6 +194,7 @@ final class SendQueue {
     probeCount = 0;
     urgentSegmentCount = 0;
     isFenced = false;
+    isAckHurried = false;
     pressure = null;
   }
 
