@@ -30,6 +30,7 @@ final class Joiner {
 
   private static final int FAST_REQUEST_COUNT = 3;
   private static final long PAGE_TIMEOUT_NANOS = 80 * Durations.MILLISECOND;
+  private static final long PAGE_GAP_NANOS_PER_JOINER = Durations.MILLISECOND / 4;
   private static final long MAX_PAGE_GAP_NANOS = 50 * Durations.MILLISECOND;
   private static final long SPREAD_NANOS_PER_JOINER = Durations.MILLISECOND;
   private static final long MAX_SPREAD_NANOS = 400 * Durations.MILLISECOND;
@@ -194,7 +195,9 @@ final class Joiner {
     pageRetryCount = 0;
     if (!assembler.isComplete()) {
       // The random gap keeps the joiners of one machine from filling its link together.
-      deadlineNanos = nowNanos + context.random().nextLong(MAX_PAGE_GAP_NANOS);
+      long gapNanos =
+          Math.min(accepted.joinerCount() * PAGE_GAP_NANOS_PER_JOINER, MAX_PAGE_GAP_NANOS);
+      deadlineNanos = nowNanos + context.random().nextLong(gapNanos + 1);
       return null;
     }
     SnapshotAssembler complete = assembler;

@@ -19,7 +19,7 @@ public final class Learner {
   private static final int ANNOUNCEMENT_ROUND_COUNT = 4;
 
   /** A larger delta is sent only on request, since most members have accepted it already. */
-  private static final int MAX_UNSOLICITED_CHANGE_COUNT = 16;
+  private static final int MAX_UNSOLICITED_LENGTH = 320;
 
   private final ControlContext context;
   private final ViewHistory history;
@@ -113,7 +113,7 @@ public final class Learner {
   }
 
   private Decision createDecision(ViewRef parent, ViewDelta delta, boolean isRequested) {
-    boolean includesValue = isRequested || delta.countChanges() <= MAX_UNSOLICITED_CHANGE_COUNT;
+    boolean includesValue = isRequested || delta.encode().length <= MAX_UNSOLICITED_LENGTH;
     return new Decision(
         parent,
         delta.deriveRef(parent),
