@@ -34,6 +34,7 @@ final class NodeStage {
     final FinalityChecker finality;
     ProcessLife process;
     HostChecker host;
+    RestartRefusals restartRefusals = new RestartRefusals(context.getMeasurement(), statistics);
     long congestionSecond = -1;
 
     NodeState(int node) {
@@ -123,9 +124,14 @@ final class NodeStage {
         state.host.settleLease(Limits.NEVER);
         state.process = context.startProcess(node);
         state.finality.onStart(state.process);
+        state.restartRefusals = new RestartRefusals(context.getMeasurement(), statistics);
         state.host = new HostChecker(state.process, context.getLimits(), violations);
       }
-      case CRASH, STOP -> state.process.end(nowNanos);
+      case CRASH -> state.process.end(nowNanos);
+      case STOP -> {
+        state.process.end(nowNanos);
+        state.restartRefusals.onStop();
+      }
       case PAUSE -> state.process.setResumeNanos(Limits.NEVER);
       case RESUME -> state.process.setResumeNanos(nowNanos);
     }
@@ -182,6 +188,7 @@ final class NodeStage {
   private void onRequest(long nowNanos, int node, NodeState state) {
     Records.Request request = Records.Request.read(event);
     statistics.countRequest(nowNanos, request);
+    state.restartRefusals.onRequest(request);
     outbox.getDeliveries(node).addEnd(nowNanos, node, request);
     long elapsedNanos = nowNanos - request.startNanos();
     if (request.isOneWay()

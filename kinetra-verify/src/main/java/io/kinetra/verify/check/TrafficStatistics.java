@@ -24,6 +24,7 @@ final class TrafficStatistics {
   private final BitSet nodesWithGaps = new BitSet();
   private long eventCount;
   private long handledCount;
+  private long restartRefusalCount;
   private long ownerCount;
   private long notFoundCount;
   private long unavailableCount;
@@ -62,6 +63,10 @@ final class TrafficStatistics {
     }
   }
 
+  void countRestartRefusals(long count) {
+    restartRefusalCount += count;
+  }
+
   void countLookup(Records.Lookup lookup) {
     if (!measurement.contains(lookup.startNanos())) {
       return;
@@ -94,6 +99,7 @@ final class TrafficStatistics {
     nodesWithGaps.or(other.nodesWithGaps);
     eventCount += other.eventCount;
     handledCount += other.handledCount;
+    restartRefusalCount += other.restartRefusalCount;
     ownerCount += other.ownerCount;
     notFoundCount += other.notFoundCount;
     unavailableCount += other.unavailableCount;
@@ -115,7 +121,8 @@ final class TrafficStatistics {
     return new Report.Requests(
         resultCounts[RequestResult.OK.ordinal()],
         resultCounts[RequestResult.REFUSED.ordinal()],
-        resultCounts[RequestResult.UNKNOWN.ordinal()]);
+        resultCounts[RequestResult.UNKNOWN.ordinal()],
+        restartRefusalCount);
   }
 
   Map<String, Long> summarizeRefusals() {

@@ -50,7 +50,7 @@ public record Report(
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
   /** The ends of the requests that were scheduled during the measured interval. */
-  public record Requests(long ok, long refused, long unknown) {}
+  public record Requests(long ok, long refused, long unknown, long refusedByRestartingCaller) {}
 
   /** Milliseconds from the scheduled send time to the reply. */
   public record Latency(double p50, double p99, double p999, double max) {}

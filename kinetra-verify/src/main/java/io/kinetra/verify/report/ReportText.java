@@ -43,9 +43,13 @@ public final class ReportText {
     Report.Requests requests = report.requests();
     addRow(
         "requests",
-        "%,d ok, %,d refused, %,d unknown; %,d messages handled",
+        "%,d ok, %,d refused%s, %,d unknown; %,d messages handled",
         requests.ok(),
         requests.refused(),
+        requests.refusedByRestartingCaller() == 0
+            ? ""
+            : String.format(
+                Locale.ROOT, " (%,d by a restarting caller)", requests.refusedByRestartingCaller()),
         requests.unknown(),
         report.messageCount());
     Report.Latency latency = report.latency();
