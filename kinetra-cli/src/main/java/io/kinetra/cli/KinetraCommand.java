@@ -1,6 +1,7 @@
 package io.kinetra.cli;
 
 import io.kinetra.cli.cluster.ClusterCommand;
+import io.kinetra.cli.node.BundlerCommand;
 import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.cli.node.TokenCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Option;
       TraceCommand.class,
       NodeCommand.class,
       ClusterCommand.class,
+      BundlerCommand.class,
       KeyCommand.class,
       TokenCommand.class
     })

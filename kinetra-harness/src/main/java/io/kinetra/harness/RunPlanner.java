@@ -5,6 +5,7 @@ import io.kinetra.core.transport.Addresses;
 import io.kinetra.harness.child.InjectedFaults;
 import io.kinetra.harness.child.RunFiles;
 import io.kinetra.harness.hosts.HostList;
+import io.kinetra.node.NodeConfig;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
@@ -48,6 +49,11 @@ final class RunPlanner {
                 + effect.getType()
                 + " cannot be external; accepted: crash, pause, a clock's wall_step and network faults");
       }
+    }
+    if (scenario.config().get(NodeConfig.BUNDLER_PORT) != 0
+        && !InjectedFaults.select(scenario, timeline).networkFaults().isEmpty()) {
+      throw new BadInputException(
+          "network faults cannot be injected with config.node.bundler_port, because bundles hide their senders; apply them outside Kinetra, with external: true");
     }
     HostList hosts = settings.hosts();
     if (hosts != null

@@ -18,8 +18,6 @@ import io.kinetra.node.loop.DataDriver;
 import io.kinetra.node.loop.LoopWatchdog;
 import io.kinetra.node.recording.Recorder;
 import io.kinetra.node.security.KeyFileWatcher;
-import io.kinetra.node.socket.JdkUdpSocket;
-import io.kinetra.node.socket.LinuxUdpSocket;
 import io.kinetra.node.socket.UdpSocket;
 import io.kinetra.node.storage.DataDirectory;
 import java.io.Closeable;
@@ -135,23 +133,7 @@ final class NodeRuntime {
   }
 
   private ChannelStack createStack(NodeBuilder builder, Channel channel) throws IOException {
-    int bufferSize = Math.toIntExact(config.get(NodeConfig.SOCKET_BUFFER_SIZE));
-    boolean isNative =
-        channel == Channel.DATA
-            && config.get(NodeConfig.NATIVE_SOCKET)
-            && LinuxUdpSocket.isAvailable();
-    UdpSocket socket =
-        register(
-            isNative
-                ? new LinuxUdpSocket(settings.bindAddress(), channel, bufferSize)
-                : new JdkUdpSocket(settings.bindAddress(), channel, bufferSize));
-    if (channel == Channel.DATA && socket.getReceiveBufferSize() < bufferSize) {
-      LOGGER.info(
-          "The kernel limits receive buffers to {} bytes; under heavy load, raise"
-              + " net.core.rmem_max and net.core.wmem_max to {}",
-          socket.getReceiveBufferSize(),
-          bufferSize);
-    }
+    UdpSocket socket = register(NodeSockets.openSocket(settings.bindAddress(), channel, config));
     long address = settings.identity().address();
     ChannelHooks hooks = builder.createHooks(channel, new LoggingEventSink(address, logQueue));
     return new ChannelStack(

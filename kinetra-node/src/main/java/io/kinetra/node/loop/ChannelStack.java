@@ -8,6 +8,7 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.node.NodeConfig;
+import io.kinetra.node.bundle.BundlingLayer;
 import io.kinetra.node.loop.EventLoop.BatchLimits;
 import io.kinetra.node.security.DecryptingLoop;
 import io.kinetra.node.security.EncryptingTransport;
@@ -27,8 +28,8 @@ import java.util.stream.Stream;
  * The layers between one loop and its socket.
  *
  * <pre>
- * socket, inbound decorator, decryption, observer, loop
- * loop, observer, outbound decorator, encryption, socket
+ * socket, inbound decorator, decryption, unbundling, observer, loop
+ * loop, observer, outbound decorator, bundling, encryption, socket
  * </pre>
  */
 public final class ChannelStack {
@@ -47,6 +48,7 @@ public final class ChannelStack {
   private final LongSupplier clock;
   private final ChannelHooks hooks;
   private final boolean isNativeCipherAllowed;
+  private final BundlingLayer bundling;
   private final EventLoop eventLoop;
   private final EventSink events;
   private final AtomicLongArray rejectionCounts = new AtomicLongArray(RejectReason.values().length);
@@ -67,6 +69,11 @@ public final class ChannelStack {
     this.clock = clock;
     this.hooks = hooks;
     isNativeCipherAllowed = config.get(NodeConfig.NATIVE_CIPHER);
+    bundling =
+        new BundlingLayer(
+            address,
+            channel == Channel.DATA ? config.get(NodeConfig.BUNDLER_PORT) : 0,
+            new EncryptingTransport(address, channel, keyRing, createCipherFactory(), socket));
     BatchLimits limits =
         channel == Channel.CONTROL
             ? new BatchLimits(MAX_CONTROL_BATCH, Long.MAX_VALUE, 0)
@@ -97,13 +104,9 @@ public final class ChannelStack {
     return hooks.observer();
   }
 
-  /** Returns the transport for the loop; it is called once. */
+  /** Returns the transport for the loop. */
   Transport createTransport() {
-    Transport transport =
-        hooks
-            .outboundDecorator()
-            .apply(
-                new EncryptingTransport(address, channel, keyRing, createCipherFactory(), socket));
+    Transport transport = hooks.outboundDecorator().apply(bundling);
     LoopObserver observer = hooks.observer();
     return (destination, buffer, offset, length) -> {
       observer.onSend(destination, buffer, offset, length);
@@ -114,13 +117,18 @@ public final class ChannelStack {
   /** Drives {@code loop} on the calling thread until the event loop is stopped. */
   void run(Loop loop) throws IOException {
     Loop observed = new ObservedLoop(loop, hooks.observer());
-    Loop decrypting =
-        new DecryptingLoop(address, channel, keyRing, createCipherFactory(), events, observed);
     try {
-      eventLoop.run(hooks.inboundDecorator().apply(decrypting));
+      runDecrypted(channel == Channel.DATA ? bundling.wrapLoop(observed, events) : observed);
     } finally {
       hooks.observer().onStop(clock.getAsLong());
     }
+  }
+
+  /** Does the same for a loop that takes whole bundles and has no observer. */
+  void runDecrypted(Loop loop) throws IOException {
+    Loop decrypting =
+        new DecryptingLoop(address, channel, keyRing, createCipherFactory(), events, loop);
+    eventLoop.run(hooks.inboundDecorator().apply(decrypting));
   }
 
   /** Each direction has its own, so that received datagrams do not displace the sending key. */

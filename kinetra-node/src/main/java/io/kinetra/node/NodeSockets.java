@@ -1,0 +1,37 @@
+package io.kinetra.node;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.node.socket.JdkUdpSocket;
+import io.kinetra.node.socket.LinuxUdpSocket;
+import io.kinetra.node.socket.UdpSocket;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Chooses a channel's socket implementation and buffer size from the configuration. */
+final class NodeSockets {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KinetraNode.class);
+
+  private NodeSockets() {}
+
+  static UdpSocket openSocket(long bindAddress, Channel channel, Config config) throws IOException {
+    int bufferSize = Math.toIntExact(config.get(NodeConfig.SOCKET_BUFFER_SIZE));
+    boolean isNative =
+        channel == Channel.DATA
+            && config.get(NodeConfig.NATIVE_SOCKET)
+            && LinuxUdpSocket.isAvailable();
+    UdpSocket socket =
+        isNative
+            ? new LinuxUdpSocket(bindAddress, channel, bufferSize)
+            : new JdkUdpSocket(bindAddress, channel, bufferSize);
+    if (channel == Channel.DATA && socket.getReceiveBufferSize() < bufferSize) {
+      LOGGER.info(
+          "The kernel limits receive buffers to {} bytes; under heavy load, raise"
+              + " net.core.rmem_max and net.core.wmem_max to {}",
+          socket.getReceiveBufferSize(),
+          bufferSize);
+    }
+    return socket;
+  }
+}
