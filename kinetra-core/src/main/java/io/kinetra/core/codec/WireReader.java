@@ -80,11 +80,22 @@ public final class WireReader {
   }
 
   public long readVarLong() {
-    long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = readUnsignedByte();
+    int first = buffer[skip(1)];
+    return first >= 0 ? first : readVarLongTail(first & 0x7F);
+  }
+
+  /** Keeps the index in a register, because storing it for each byte makes the loads wait. */
+  private long readVarLongTail(int lowBits) {
+    long value = lowBits;
+    int index = position;
+    for (int shift = 7; shift < Long.SIZE; shift += 7) {
+      if (index == limit) {
+        throw new MalformedMessageException("variable-length number exceeds the remaining bytes");
+      }
+      int next = buffer[index++];
       value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        position = index;
         return value;
       }
     }

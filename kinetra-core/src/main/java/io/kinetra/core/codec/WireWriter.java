@@ -84,12 +84,15 @@ public class WireWriter {
   /** Writes an unsigned LEB128 number: one byte below 128, ten bytes if negative. */
   public WireWriter writeVarLong(long value) {
     reserve(MAX_VARINT_LENGTH);
+    byte[] target = buffer;
+    int index = length;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      buffer[length++] = (byte) (rest | 0x80);
+      target[index++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    buffer[length++] = (byte) rest;
+    target[index] = (byte) rest;
+    length = index + 1;
     return this;
   }
 
