@@ -36,6 +36,10 @@ public final class ShardTable {
 
   /** Returns the table of {@code next}, which has at least one member. */
   public ShardTable advanceTo(View next) {
+    return next.getDerivedTable(ShardTable.class, this::computeSuccessor);
+  }
+
+  private ShardTable computeSuccessor(View next) {
     short[] candidates = firstCandidates;
     if (next.getSlotCount() != view.getSlotCount()) {
       candidates = new short[SHARD_COUNT];

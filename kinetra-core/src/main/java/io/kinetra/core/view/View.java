@@ -5,6 +5,7 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Addresses;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ public final class View {
 
   /** A cache that threads may fill concurrently, since its entries are immutable and equal. */
   private transient @Nullable String @Nullable [] hostNames;
+
+  /** Like {@link #hostNames}, for {@link #getDerivedTable}. */
+  private transient @Nullable Object derivedTable;
 
   /**
    * Creates a view.
@@ -81,6 +85,19 @@ public final class View {
       names[slot] = name;
     }
     return name;
+  }
+
+  /**
+   * Returns what {@code derivation} computes from this view, and caches the last such value. It
+   * must have only final fields, and depend on nothing but the view.
+   */
+  public <T> T getDerivedTable(Class<T> type, Function<View, T> derivation) {
+    Object table = derivedTable;
+    if (!type.isInstance(table)) {
+      table = derivation.apply(this);
+      derivedTable = table;
+    }
+    return type.cast(table);
   }
 
   /** Returns whether {@code address} is an IPv4 address and port that a member can have. */
