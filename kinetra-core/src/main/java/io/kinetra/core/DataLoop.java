@@ -145,6 +145,22 @@ public final class DataLoop implements Loop {
     return actors.getRunningActorName();
   }
 
+  DataPlane getPlane() {
+    return plane;
+  }
+
+  LinkLayer getLinks() {
+    return links;
+  }
+
+  Router getRouter() {
+    return router;
+  }
+
+  ActorRuntime getActors() {
+    return actors;
+  }
+
   private void advanceTime(long nowNanos) {
     plane.setNowNanos(nowNanos);
     actors.checkLease();

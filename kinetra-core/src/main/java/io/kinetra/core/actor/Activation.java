@@ -175,6 +175,11 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
   }
 
   @Override
+  protected @Nullable Object getHostedObject() {
+    return actor;
+  }
+
+  @Override
   protected void onGranted() {
     if (isEnded()) {
       runtime.registrar.release(this); // It stopped while its reclaim was outstanding.

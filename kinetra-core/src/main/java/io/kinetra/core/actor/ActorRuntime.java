@@ -15,6 +15,7 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.registry.Directory;
 import io.kinetra.core.registry.Registrar;
+import io.kinetra.core.registry.RegistrationPrefetcher;
 import io.kinetra.core.registry.TransferQueue;
 import io.kinetra.core.routing.Responder;
 import io.kinetra.core.routing.Router;
@@ -157,6 +158,11 @@ public final class ActorRuntime {
         activation.emitEvent(sink, ActorEvent.STARTED, null);
       }
     }
+  }
+
+  /** Adds the activation of the name with {@code keyHash} to {@code prefetcher}. */
+  public void addActivationTo(RegistrationPrefetcher prefetcher, long keyHash) {
+    prefetcher.addName(registrar, keyHash);
   }
 
   public long getHandledCount() {

@@ -118,6 +118,11 @@ public final class ActorKey {
     return hash;
   }
 
+  /** Reads the first and the last field, which may lie in different cache lines. */
+  public int prefetchFields() {
+    return kindId + suffix.length;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof ActorKey key

@@ -98,6 +98,15 @@ public final class TimerQueue {
     return deferredTasks.isEmpty() ? nextDeadlineNanos : nowNanos;
   }
 
+  /**
+   * Reads the first timer and its task if they are due at {@code timeNanos}; returns a checksum.
+   */
+  public int prefetchDueTimer(long timeNanos) {
+    Timer timer = timeNanos < nextDeadlineNanos ? null : nearTimers.peek();
+    Object task = timer == null ? null : timer.task;
+    return task != null && task.getClass() == Object.class ? 1 : 0;
+  }
+
   private void advanceHorizon(long nowNanos) {
     if (horizonNanos - nowNanos < NEAR_HORIZON_NANOS / 2) {
       horizonNanos = nowNanos + NEAR_HORIZON_NANOS;

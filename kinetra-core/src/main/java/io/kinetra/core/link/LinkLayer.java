@@ -195,6 +195,10 @@ public final class LinkLayer implements Loop {
     return table.counters.toStatus();
   }
 
+  LinkTable getTable() {
+    return table;
+  }
+
   private long getQueuedBytes(int slot) {
     Link link = table.findLink(slot);
     if (link != null) {

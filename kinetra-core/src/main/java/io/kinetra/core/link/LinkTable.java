@@ -136,6 +136,16 @@ final class LinkTable {
     return Math.min(nearTimers.getFirstDeadlineNanos(), farTimers.getFirstDeadlineNanos());
   }
 
+  /** Returns the slot of a link whose timer is due at {@code timeNanos}, or -1. */
+  int findDueSlot(long timeNanos) {
+    LinkTimers timers = nearTimers.getFirstDeadlineNanos() <= timeNanos ? nearTimers : farTimers;
+    return timers.getFirstDeadlineNanos() <= timeNanos ? timers.getFirstSlot() : -1;
+  }
+
+  int prefetchTimers(int slot) {
+    return nearTimers.getIndex(slot) + farTimers.getIndex(slot);
+  }
+
   void scheduleDueFlushes(long nowNanos) {
     while (nearTimers.getFirstDeadlineNanos() <= nowNanos) {
       Link link = getOrCreateLink(nearTimers.removeFirstSlot());

@@ -25,6 +25,15 @@ final class LinkTimers {
     return size == 0 ? Link.NEVER : deadlines[1];
   }
 
+  int getFirstSlot() {
+    return slots[1];
+  }
+
+  /** Returns the index of {@code slot} in the heap, or 0. */
+  int getIndex(int slot) {
+    return indexes[slot];
+  }
+
   int removeFirstSlot() {
     int slot = slots[1];
     setDeadline(slot, Link.NEVER);

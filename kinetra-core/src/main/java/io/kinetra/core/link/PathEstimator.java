@@ -44,6 +44,11 @@ final class PathEstimator {
     rttDeviationTicks = average.rttDeviationTicks;
   }
 
+  /** Reads the first and the last field; see {@link LinkPrefetcher}. */
+  int prefetchFields() {
+    return lastSampleTicks + roundLostCount;
+  }
+
   int getSmoothedRttTicks() {
     return smoothedRttTicks;
   }

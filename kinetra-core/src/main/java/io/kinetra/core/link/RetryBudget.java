@@ -24,6 +24,9 @@ final class RetryBudget {
 
   private final ArrayDeque<Link> waitingLinks = new ArrayDeque<>(2);
 
+  /** The head of {@link #waitingLinks}, so that an ack reads neither the deque nor its array. */
+  private @Nullable Link firstWaitingLink;
+
   /** The time that earns one token. The balance is kept in the same unit. */
   private long tokenNanos = 1;
 
@@ -36,6 +39,11 @@ final class RetryBudget {
   /** The members on the machine; {@link LinkTable} counts them for each view. */
   int nodeCount;
 
+  /** Reads the first and the last field; see {@link LinkPrefetcher}. */
+  int prefetchFields() {
+    return nodeCount + (firstWaitingLink == null ? 0 : 1);
+  }
+
   void updateRate(int memberCount) {
     long rate = CLUSTER_PROBE_RATE * Math.max(nodeCount, NODES_PER_MACHINE) / NODES_PER_MACHINE;
     tokenNanos = NANOS_PER_SECOND * memberCount / rate;
@@ -43,20 +51,22 @@ final class RetryBudget {
 
   /** Returns the link whose turn is next. */
   @Nullable Link findFirstWaitingLink() {
-    return waitingLinks.peek();
+    return firstWaitingLink;
   }
 
   void addWaitingLink(Link link) {
     waitingLinks.add(link);
+    firstWaitingLink = waitingLinks.peek();
   }
 
   void removeWaitingLink(Link link) {
     waitingLinks.remove(link);
+    firstWaitingLink = waitingLinks.peek();
   }
 
   /** Returns when a waiting {@code link} may probe, or {@link Link#NEVER} until it is first. */
   long getGrantNanos(long nowNanos, Link link) {
-    if (waitingLinks.peek() != link) {
+    if (firstWaitingLink != link) {
       return Link.NEVER;
     }
     addBalance(nowNanos - refillNanos);

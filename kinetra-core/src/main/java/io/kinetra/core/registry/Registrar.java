@@ -7,7 +7,6 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,8 +21,7 @@ public final class Registrar<T extends Registration> {
 
   private final DataPlane plane;
   private final TransferQueue transfers;
-  private final Object2ObjectOpenHashMap<ActorKey, T> registrations =
-      new Object2ObjectOpenHashMap<>();
+  private final RegistrationMap<T> registrations = new RegistrationMap<>();
 
   /** False only if every record is registered with this node as its primary. */
   private boolean hasRemoteState;
@@ -144,6 +142,10 @@ public final class Registrar<T extends Registration> {
               : null;
       registration.onDenied(winner);
     }
+  }
+
+  RegistrationMap<T> getRegistrations() {
+    return registrations;
   }
 
   private boolean isAnswerToClaim(Registration registration, int slot, int claimView) {

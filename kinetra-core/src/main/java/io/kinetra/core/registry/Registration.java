@@ -44,6 +44,11 @@ public abstract class Registration {
     return isRegistered;
   }
 
+  /** Returns the object that a message to this name reads next, for prefetching only. */
+  protected @Nullable Object getHostedObject() {
+    return null;
+  }
+
   /** Runs when a claim or reclaim has succeeded. */
   protected abstract void onGranted();
 

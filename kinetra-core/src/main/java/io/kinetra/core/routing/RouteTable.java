@@ -48,6 +48,11 @@ final class RouteTable {
     return lastSentIds[slot];
   }
 
+  /** Reads what a message to {@code slot} for a name in {@code shard} will write. */
+  int prefetchRoute(int shard, int slot) {
+    return shardTargets[shard] + (int) lastSentIds[slot];
+  }
+
   long getLastOneWayId(int slot) {
     return lastOneWayIds[slot];
   }

@@ -136,6 +136,14 @@ public final class Router {
         detours.getDroppedTellCount());
   }
 
+  RouteTable getRoutes() {
+    return routes;
+  }
+
+  PendingRequests getRequests() {
+    return requests;
+  }
+
   private void handleSync(int slot, WireReader reader) {
     long id = reader.readVarLong();
     if (reader.readBoolean()) {
