@@ -1,11 +1,13 @@
 package io.kinetra.sim;
 
 import io.kinetra.api.Application;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.view.View;
 import io.kinetra.sim.fabric.NodeSoftware;
 import io.kinetra.sim.fabric.SimulatedNode;
 import io.kinetra.sim.fabric.SimulatedProcess;
 import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.workload.SlotSampler;
 import io.kinetra.verify.workload.Workload;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each process its workload, and takes all of them through the phases of a scenario. */
@@ -23,6 +26,7 @@ final class WorkloadDriver implements NodeSoftware {
   private final Scenario scenario;
   private final SimulationOptions options;
   private final ViewObserver observer;
+  private final SlotSampler sampler;
 
   /** The workload of each node's latest process; only that node's thread writes an element. */
   private final @Nullable Workload[] workloads;
@@ -35,6 +39,7 @@ final class WorkloadDriver implements NodeSoftware {
     this.observer = observer;
     this.scenario = scenario;
     this.options = options;
+    sampler = SlotSampler.of(scenario.workload());
     workloads = new Workload[scenario.cluster().nodeCount()];
   }
 
@@ -42,7 +47,8 @@ final class WorkloadDriver implements NodeSoftware {
   public List<Application> createApplications(SimulatedProcess process) {
     int node = process.getNode().getIndex();
     Workload workload =
-        new Workload(scenario, node, process.getNode().getStartCount() - 1, process.getDataTrace());
+        new Workload(
+            scenario, node, process.getNode().getStartCount() - 1, process.getDataTrace(), sampler);
     workloads[node] = workload;
     if (loadStartNanos != NOT_STARTED) {
       startLoad(process);
@@ -75,6 +81,11 @@ final class WorkloadDriver implements NodeSoftware {
         loadStartNanos == NOT_STARTED ? -1 : node.getNowNanos() - loadStartNanos,
         node.getIndex(),
         view);
+  }
+
+  @Override
+  public void predictSends(SimulatedNode node, long localNanos, Consumer<ActorKey> consumer) {
+    Objects.requireNonNull(workloads[node.getIndex()]).predictRequests(localNanos, consumer);
   }
 
   void registerNames(List<SimulatedProcess> processes) {

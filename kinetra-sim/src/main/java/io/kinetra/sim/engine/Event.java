@@ -16,8 +16,11 @@ public abstract class Event {
   /** The handle in the queue that holds this event, or -1. */
   int handle = -1;
 
-  /** The successor in an outbox or inbox. */
+  /** The successor in the list of one sender's events to one partition. */
   @Nullable Event next;
+
+  /** For the head of one sender's list, the head of the next list in the inbox. */
+  @Nullable Event nextList;
 
   /**
    * Creates an event.

@@ -8,13 +8,11 @@ import org.jspecify.annotations.Nullable;
 final class Outbox implements Partition.Outlet {
   private final Exchange exchange;
   private final @Nullable Event[] heads;
-  private final @Nullable Event[] tails;
   private final IntArrayList destinations = new IntArrayList();
 
   Outbox(Exchange exchange, int partitionCount) {
     this.exchange = exchange;
     heads = new Event[partitionCount];
-    tails = new Event[partitionCount];
   }
 
   @Override
@@ -23,7 +21,6 @@ final class Outbox implements Partition.Outlet {
     event.next = heads[partitionIndex];
     heads[partitionIndex] = event;
     if (event.next == null) {
-      tails[partitionIndex] = event;
       destinations.add(partitionIndex);
     }
   }
@@ -32,10 +29,7 @@ final class Outbox implements Partition.Outlet {
   void post() {
     for (int i = 0; i < destinations.size(); i++) {
       int destination = destinations.getInt(i);
-      exchange.post(
-          destination,
-          Objects.requireNonNull(heads[destination]),
-          Objects.requireNonNull(tails[destination]));
+      exchange.post(destination, Objects.requireNonNull(heads[destination]));
       heads[destination] = null;
     }
     destinations.clear();

@@ -6,11 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs partitions on several threads, the caller's among them. There is no barrier: a partition may
- * fire every event before the horizon, which is one lookahead after the earliest clock.
+ * fire every event before the horizon, which is one lookahead after the start of the earliest
+ * clock's step. Steps begin at multiples of their length, so that clocks change rarely: each change
+ * costs every other thread a cache miss.
  *
- * <p>Each thread prefers a fixed range of partitions, whose state then stays in its cache. A thread
- * that has waited for a while runs any other partition that is behind. That evens out the load, and
- * a thread that the operating system has descheduled holds nobody up unless it was inside a step.
+ * <p>Each thread prefers a fixed range of partitions, whose state then stays in its cache. A
+ * waiting thread prefetches their next events, and one that has waited for a while runs any other
+ * partition that is behind. That evens out the load, and a thread that the operating system has
+ * descheduled holds nobody up unless it was inside a step.
  */
 final class ParallelScheduler extends Scheduler {
   /** About 30 microseconds, which is more than moving a lightly loaded partition would gain. */
@@ -33,7 +36,7 @@ final class ParallelScheduler extends Scheduler {
     this.lookaheadNanos = lookaheadNanos;
     this.workerCount = workerCount;
     // Publishing the clock between short steps lets the others go on while this partition is busy.
-    stepNanos = (lookaheadNanos + 1) / 2;
+    stepNanos = Math.max(1, lookaheadNanos / 2);
     exchange = new Exchange(partitionCount);
     outboxes = new Outbox[partitionCount];
     for (int index = 0; index < partitionCount; index++) {
@@ -69,102 +72,51 @@ final class ParallelScheduler extends Scheduler {
     isClosed = true;
   }
 
-  /** Worker 0 returns when the run is complete; the others stay for the next run. */
-  private void runWorker(int worker) {
-    int first = worker * partitions.length / workerCount;
-    int ownCount = (worker + 1) * partitions.length / workerCount - first;
-    int idleCount = 0;
-    while (!isClosed) {
-      long runEndNanos = endNanos;
-      long earliestNanos = findEarliestClock();
-      if (worker == 0 && earliestNanos >= runEndNanos) {
-        return;
-      }
-      long horizonNanos = Math.min(runEndNanos, earliestNanos + lookaheadNanos);
-      if (stepOwn(first, ownCount, horizonNanos)
-          || awaitProgress(earliestNanos, runEndNanos)
-          || stepOthers(first, horizonNanos)) {
-        idleCount = 0;
-      } else {
-        backOff(++idleCount);
-      }
-    }
-  }
-
-  private long findEarliestClock() {
-    long earliestNanos = Long.MAX_VALUE;
-    for (int index = 0; index < partitions.length; index++) {
-      earliestNanos = Math.min(earliestNanos, exchange.getClock(index));
-    }
-    return earliestNanos;
-  }
-
-  /** Steps each of the worker's own partitions once; returns whether any advanced. */
-  private boolean stepOwn(int first, int count, long horizonNanos) {
-    boolean hasAdvanced = false;
-    for (int index = first; index < first + count; index++) {
-      hasAdvanced |= tryStep(index, horizonNanos);
-    }
-    return hasAdvanced;
-  }
-
-  /** Steps each other partition once, the nearest first; returns whether any advanced. */
-  private boolean stepOthers(int first, long horizonNanos) {
-    boolean hasAdvanced = false;
-    for (int offset = partitions.length - 1; offset > 0; offset--) {
-      hasAdvanced |= tryStep((first + offset) % partitions.length, horizonNanos);
-    }
-    return hasAdvanced;
-  }
-
-  /** Returns true as soon as the horizon can have moved, or false after a short wait. */
-  private boolean awaitProgress(long earliestNanos, long runEndNanos) {
-    // Reading one clock at a time leaves the cache lines of the others to their writers.
-    int laggard = 0;
-    for (int spinCount = 0; spinCount < SPIN_COUNT_BEFORE_HELP; spinCount++) {
-      while (exchange.getClock(laggard) > earliestNanos) {
-        if (++laggard == partitions.length) {
-          return true;
-        }
-      }
-      if (endNanos != runEndNanos) {
-        return true;
-      }
-      Thread.onSpinWait();
-    }
-    return false;
-  }
-
-  private boolean tryStep(int index, long horizonNanos) {
-    if (exchange.getClock(index) >= horizonNanos || !exchange.tryLock(index)) {
-      return false;
-    }
+  private void runWorker(int index) {
     try {
-      if (exchange.getClock(index) < horizonNanos) {
-        step(index, horizonNanos);
-      }
-      exchange.unlock(index);
+      new Worker(index).run();
     } catch (RuntimeException | Error e) {
       failure.compareAndSet(null, e);
       isClosed = true;
     }
+  }
+
+  /** Returns the start of the step that contains {@code timeNanos}. */
+  private long getStepStartNanos(long timeNanos) {
+    return timeNanos - timeNanos % stepNanos;
+  }
+
+  /** Runs one step unless the partition is locked or at the horizon; returns whether it did. */
+  private boolean tryStep(int index, long horizonNanos) {
+    if (exchange.getClock(index) >= horizonNanos || !exchange.tryLock(index)) {
+      return false;
+    }
+    if (exchange.getClock(index) < horizonNanos) {
+      Partition partition = partitions[index];
+      // The horizon was read before the inbox, which therefore holds every event before it.
+      exchange.emptyInbox(index, partition);
+      partition.prefetchLateEvents();
+      long startNanos = Math.min(horizonNanos, partition.queue.getFirstNanos());
+      partition.runUntil(Math.min(horizonNanos, getStepStartNanos(startNanos) + stepNanos));
+      outboxes[index].post();
+      exchange.publishClock(index, Math.min(horizonNanos, partition.queue.getFirstNanos()));
+    }
+    exchange.unlock(index);
     return true;
   }
 
-  private void step(int index, long horizonNanos) {
-    Partition partition = partitions[index];
-    // The horizon was read before the inbox, which therefore holds every event before it.
-    Event event = exchange.takeInbox(index);
-    while (event != null) {
-      Event next = event.next;
-      event.next = null;
-      partition.queue.put(event, event.timeNanos);
-      event = next;
+  /**
+   * Receives and prefetches the events before {@code limitNanos}, unless the partition is locked.
+   */
+  private void prefetchEvents(int index, long limitNanos) {
+    if (exchange.tryLock(index)) {
+      // Once every clock has reached the end, the scheduler's caller owns all partitions.
+      if (exchange.getClock(index) < endNanos) {
+        exchange.emptyInbox(index, partitions[index]);
+        partitions[index].prefetchAhead(limitNanos);
+      }
+      exchange.unlock(index);
     }
-    long startNanos = Math.min(horizonNanos, partition.queue.getFirstNanos());
-    partition.runUntil(Math.min(horizonNanos, startNanos + stepNanos));
-    outboxes[index].post();
-    exchange.publishClock(index, Math.min(horizonNanos, partition.queue.getFirstNanos()));
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // The awaited thread may need this very core.
@@ -173,6 +125,78 @@ final class ParallelScheduler extends Scheduler {
       Thread.yield();
     } else {
       LockSupport.parkNanos(SLEEP_NANOS);
+    }
+  }
+
+  /** One thread's loop over its range of partitions. */
+  private final class Worker {
+    private final boolean isCaller;
+    private final int firstIndex;
+    private final int endIndex;
+
+    Worker(int index) {
+      isCaller = index == 0;
+      firstIndex = index * partitions.length / workerCount;
+      endIndex = (index + 1) * partitions.length / workerCount;
+    }
+
+    /** The caller returns when the run is complete; the others stay for the next run. */
+    void run() {
+      int idleCount = 0;
+      while (!isClosed) {
+        long runEndNanos = endNanos;
+        long earliestNanos = exchange.findEarliestClock();
+        if (isCaller && earliestNanos >= runEndNanos) {
+          return;
+        }
+        if (tryAdvance(getStepStartNanos(earliestNanos), runEndNanos)) {
+          idleCount = 0;
+        } else {
+          backOff(++idleCount);
+        }
+      }
+    }
+
+    private boolean tryAdvance(long startNanos, long runEndNanos) {
+      long horizonNanos = Math.min(runEndNanos, startNanos + lookaheadNanos);
+      boolean hasWorkLeft = false;
+      for (int index = firstIndex; index < endIndex; index++) {
+        hasWorkLeft |= tryStep(index, horizonNanos) && exchange.getClock(index) < horizonNanos;
+      }
+      return hasWorkLeft
+          || awaitClocks(Math.min(runEndNanos, startNanos + stepNanos), horizonNanos, runEndNanos)
+          || stepOthers(horizonNanos);
+    }
+
+    /** Returns true as soon as the horizon can have moved, or false after a short wait. */
+    private boolean awaitClocks(long targetNanos, long horizonNanos, long runEndNanos) {
+      boolean isWaitingForNextRun = targetNanos == runEndNanos && !isCaller;
+      // Reading one clock at a time leaves the cache lines of the others to their writers.
+      int laggard = exchange.findLaggard(0, targetNanos);
+      for (int spinCount = 0; spinCount < SPIN_COUNT_BEFORE_HELP; spinCount++) {
+        if (laggard < partitions.length && exchange.getClock(laggard) >= targetNanos) {
+          laggard = exchange.findLaggard(laggard + 1, targetNanos);
+        }
+        if (endNanos != runEndNanos || (laggard == partitions.length && !isWaitingForNextRun)) {
+          return true;
+        }
+        for (int index = firstIndex; index < endIndex; index++) {
+          if (spinCount == 0 || exchange.hasInboxEvents(index)) {
+            prefetchEvents(index, horizonNanos + lookaheadNanos);
+          }
+        }
+        Thread.onSpinWait();
+      }
+      return false;
+    }
+
+    /** Steps each other partition once, the nearest first; returns whether any advanced. */
+    private boolean stepOthers(long horizonNanos) {
+      boolean hasAdvanced = false;
+      for (int offset = partitions.length - 1; offset > 0; offset--) {
+        hasAdvanced |= tryStep((firstIndex + offset) % partitions.length, horizonNanos);
+      }
+      return hasAdvanced;
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.kinetra.sim.engine;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A virtual clock and its pending events. During {@link Scheduler#runUntil} only this partition's
  * own events may call it; between runs the scheduler's caller may.
@@ -11,11 +13,21 @@ public final class Partition {
     void send(int partitionIndex, Event event, long timeNanos);
   }
 
+  /** Enough events to overlap their cache misses, and few enough to stay in the nearest caches. */
+  private static final int PREFETCH_BATCH_SIZE = 48;
+
   final EventQueue queue = new EventQueue();
   private final Outlet outlet;
   private final long lookaheadNanos;
   private long nowNanos;
   private long eventCount;
+  private @Nullable Prefetcher prefetcher;
+
+  /** The events before this time have been prefetched, unless they were added later. */
+  private long prefetchedUntilNanos;
+
+  /** The interval that holds about {@link #PREFETCH_BATCH_SIZE} events, or else the lookahead. */
+  private long prefetchSpanNanos = 1;
 
   Partition(Outlet outlet, long lookaheadNanos) {
     this.outlet = outlet;
@@ -54,9 +66,43 @@ public final class Partition {
     outlet.send(partitionIndex, event, timeNanos);
   }
 
+  /** Makes the partition pass its events to {@code newPrefetcher} shortly before they fire. */
+  public void setPrefetcher(Prefetcher newPrefetcher) {
+    prefetcher = newPrefetcher;
+  }
+
+  /** Queues an event from {@link #send}; {@link #prefetchLateEvents} must follow. */
+  void receive(Event event) {
+    queue.put(event, event.timeNanos);
+    if (prefetcher != null && event.timeNanos < prefetchedUntilNanos) {
+      prefetcher.add(event);
+    }
+  }
+
+  /** Prefetches the received events that precede others which have been prefetched. */
+  void prefetchLateEvents() {
+    if (prefetcher != null) {
+      prefetcher.prefetchAll();
+    }
+  }
+
+  /** Uses idle time to prefetch one batch of the events before {@code limitNanos}. */
+  void prefetchAhead(long limitNanos) {
+    long firstNanos = queue.getFirstNanos();
+    if (prefetcher != null
+        && firstNanos < limitNanos
+        && prefetchedUntilNanos < Math.min(limitNanos, firstNanos + prefetchSpanNanos)) {
+      prefetchNextBatch(prefetcher, limitNanos);
+    }
+    prefetchLateEvents();
+  }
+
   /** Fires the events before {@code limitNanos}. */
   void runUntil(long limitNanos) {
     while (queue.getFirstNanos() < limitNanos) {
+      if (prefetcher != null && queue.getFirstNanos() >= prefetchedUntilNanos) {
+        prefetchNextBatch(prefetcher, limitNanos);
+      }
       Event event = queue.removeFirst();
       nowNanos = event.timeNanos;
       eventCount++;
@@ -70,5 +116,15 @@ public final class Partition {
 
   long getEventCount() {
     return eventCount;
+  }
+
+  private void prefetchNextBatch(Prefetcher target, long limitNanos) {
+    long endNanos = Math.min(limitNanos, queue.getFirstNanos() + prefetchSpanNanos);
+    int count = queue.addEventsTo(target, prefetchedUntilNanos, endNanos);
+    target.prefetchAll();
+    prefetchedUntilNanos = endNanos;
+    long changeNanos =
+        count > PREFETCH_BATCH_SIZE ? -prefetchSpanNanos / 8 : prefetchSpanNanos / 8 + 1;
+    prefetchSpanNanos = Math.min(2 * lookaheadNanos, prefetchSpanNanos + changeNanos);
   }
 }

@@ -9,7 +9,7 @@ final class Datagram extends Event {
 
   final int sourceNode;
   final byte[] bytes;
-  private final Socket destination;
+  final Socket destination;
 
   boolean isCorrupted;
 

@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The machines and nodes of one run. Its public methods are called between scheduler runs. */
 public final class Fabric {
@@ -30,6 +29,9 @@ public final class Fabric {
 
   /** Schedulers scan all partitions in each step, so further machines share partitions. */
   private static final int MAX_PARTITION_COUNT = 64;
+
+  /** The state of fewer nodes stays in the cache, so prefetching would only add work. */
+  private static final int MIN_PREFETCHED_NODE_COUNT = 200;
 
   private static final int MAX_DESCRIBED_COUNT = 8;
 
@@ -69,7 +71,10 @@ public final class Fabric {
         IntStream.range(0, machineCount)
             .map(machine -> machine * partitionCount / machineCount)
             .toArray();
-    List<SharedViews> views = Stream.generate(SharedViews::new).limit(partitionCount).toList();
+    SharedViews views = new SharedViews();
+    for (int index = 0; nodeCount >= MIN_PREFETCHED_NODE_COUNT && index < partitionCount; index++) {
+      scheduler.getPartition(index).setPrefetcher(new EventPrefetcher(software));
+    }
     List<Machine> machines = new ArrayList<>();
     for (int partition : partitionsByMachine) {
       machines.add(
@@ -77,7 +82,7 @@ public final class Fabric {
               machines.size(),
               scheduler.getPartition(partition),
               traces.apply(partition),
-              views.get(partition),
+              views,
               new BandwidthQueue(queueBytes),
               new BandwidthQueue(queueBytes)));
     }

@@ -4,7 +4,7 @@ import io.kinetra.sim.engine.Partition;
 import io.kinetra.verify.scenario.BandwidthQueue;
 import io.kinetra.verify.trace.TraceWriter;
 
-/** One machine's network queues, and what it shares with the other machines of its partition. */
+/** One machine's network queues, and what it shares with other machines. */
 record Machine(
     int index,
     Partition partition,

@@ -2,16 +2,17 @@ package io.kinetra.sim.fabric;
 
 import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.view.View;
-import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * Lets the data loops of one partition read one instance of equal views. Views are immutable, so no
- * loop can tell; the simulator saves a cache miss or two for each datagram.
+ * Lets all data loops read one instance of equal views, and so of their shard tables. Views are
+ * immutable, so no loop can tell; the simulator saves a cache miss or two for each datagram.
  */
 final class SharedViews {
-  private static final int CAPACITY = 8;
+  private static final int CAPACITY = 32;
 
-  private final ArrayDeque<View> recentViews = new ArrayDeque<>();
+  private final List<View> recentViews = new CopyOnWriteArrayList<>();
 
   /** Returns an earlier instance with the content of {@code view}, or else {@code view}. */
   View intern(View view) {
@@ -20,10 +21,12 @@ final class SharedViews {
         return candidate;
       }
     }
-    if (recentViews.size() == CAPACITY) {
-      recentViews.removeLast();
+    synchronized (this) {
+      if (recentViews.size() == CAPACITY) {
+        recentViews.remove(CAPACITY - 1);
+      }
+      recentViews.add(0, view);
     }
-    recentViews.addFirst(view);
     return view;
   }
 

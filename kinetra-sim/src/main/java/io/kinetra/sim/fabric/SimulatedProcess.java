@@ -1,6 +1,7 @@
 package io.kinetra.sim.fabric;
 
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Application;
 import io.kinetra.core.ControlLoop;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.actor.ApplicationCatalog;
@@ -14,6 +15,7 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.view.View;
 import io.kinetra.verify.trace.NodeTrace;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +101,9 @@ public final class SimulatedProcess {
 
   void start(NodeIdentity identity, Config config, byte[] hint, NodeSoftware software) {
     long localNanos = clock.read(node.getNowNanos());
-    ApplicationCatalog catalog = ApplicationCatalog.of(software.createApplications(this));
+    List<Application> applications = software.createApplications(this);
+    data.getObjectGraph().addRoots(applications);
+    ApplicationCatalog catalog = ApplicationCatalog.of(applications);
     EffectExecutor executor =
         new EffectExecutor(
             node, catalog, data, RandomStream.EFFECT.createRandom(identity.randomSeed(), 0));

@@ -46,6 +46,10 @@ final class Socket {
     return channel;
   }
 
+  @Nullable LoopDriver<?> getBoundLoop() {
+    return boundLoop;
+  }
+
   void bind(@Nullable LoopDriver<?> loop) {
     boundLoop = loop;
   }

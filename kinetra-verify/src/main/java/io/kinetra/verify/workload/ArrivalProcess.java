@@ -2,6 +2,7 @@ package io.kinetra.verify.workload;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.core.random.SeededRandom;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -19,6 +20,8 @@ final class ArrivalProcess implements Runnable {
   /** A backlog is sent in parts, between which the loop reads its socket. */
   private static final int MAX_BATCH_SIZE = 512;
 
+  private static final int MAX_PREDICTED_COUNT = 16;
+
   private final ActorSystem system;
   private final SeededRandom random;
   private final double periodNanos;
@@ -27,6 +30,9 @@ final class ArrivalProcess implements Runnable {
   private final LongConsumer action;
   private long periodIndex;
   private long dueNanos;
+
+  /** When the pending timer fires, or the maximum value once its arrivals have been predicted. */
+  private long unpredictedTimerNanos = Long.MAX_VALUE;
 
   /** All times are on the node's clock; {@code action} receives each arrival's scheduled time. */
   ArrivalProcess(
@@ -67,6 +73,23 @@ final class ArrivalProcess implements Runnable {
     scheduleTimer(nowNanos, MIN_TIMER_INTERVAL_NANOS);
   }
 
+  /**
+   * If the timer fires by {@code timeNanos}, passes a copy of the random stream to {@code draw} for
+   * each of its arrivals. {@code draw} must consume the stream as the action does.
+   */
+  void predictArrivals(long timeNanos, Consumer<SeededRandom> draw) {
+    if (unpredictedTimerNanos > timeNanos) {
+      return;
+    }
+    unpredictedTimerNanos = Long.MAX_VALUE;
+    SeededRandom copy = random.copy();
+    long nextDueNanos = dueNanos;
+    for (int count = 0; nextDueNanos <= timeNanos && count < MAX_PREDICTED_COUNT; count++) {
+      draw.accept(copy);
+      nextDueNanos = drawDueNanos(periodIndex + count, copy);
+    }
+  }
+
   private void skipUntil(long timeNanos) {
     periodIndex = (long) ((timeNanos - originNanos) / periodNanos);
     do {
@@ -75,13 +98,19 @@ final class ArrivalProcess implements Runnable {
   }
 
   private void advance() {
-    double offsetNanos = (periodIndex++ + random.nextDouble()) * periodNanos;
-    dueNanos = offsetNanos < endNanos - originNanos ? originNanos + (long) offsetNanos : endNanos;
+    dueNanos = drawDueNanos(periodIndex++, random);
+  }
+
+  private long drawDueNanos(long period, SeededRandom source) {
+    double offsetNanos = (period + source.nextDouble()) * periodNanos;
+    return offsetNanos < endNanos - originNanos ? originNanos + (long) offsetNanos : endNanos;
   }
 
   private void scheduleTimer(long nowNanos, long minDelayNanos) {
     if (dueNanos < endNanos) {
-      system.schedule(Math.max(minDelayNanos, dueNanos - nowNanos), this);
+      long delayNanos = Math.max(minDelayNanos, dueNanos - nowNanos);
+      unpredictedTimerNanos = nowNanos + delayNanos;
+      system.schedule(delayNanos, this);
     }
   }
 }

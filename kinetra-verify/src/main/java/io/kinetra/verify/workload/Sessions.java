@@ -40,14 +40,19 @@ final class Sessions {
   private int pendingCount;
 
   Sessions(
-      Scenario scenario, int node, int processIndex, NodeTrace trace, SeededRandom fanOutRandom) {
+      Scenario scenario,
+      int node,
+      int processIndex,
+      NodeTrace trace,
+      SlotSampler sampler,
+      SeededRandom fanOutRandom) {
     WorkloadSpec spec = scenario.workload();
     this.node = node;
     this.fanOut = spec.fanOut();
     this.durationNanos = scenario.durationNanos();
     this.trace = trace;
     this.names = new NameSchedule(scenario.seed(), spec.actorCount(), spec.lifetimeNanos());
-    this.sampler = new SlotSampler(spec.actorCount(), spec.zipfExponent());
+    this.sampler = sampler;
     this.fanOutRandom = fanOutRandom;
     this.nextSequence = Sequences.getFirst(processIndex);
     this.kind =
@@ -78,6 +83,11 @@ final class Sessions {
 
   ActorRef<SessionMessage, SessionReply> getRef(long nameId) {
     return kind.getRef(WorkloadNames.format(nameId));
+  }
+
+  /** Returns the target that {@link #sendRequest} would draw from {@code random}. */
+  ActorRef<SessionMessage, SessionReply> drawRef(SeededRandom random, long nowNanos) {
+    return getRef(drawNameId(random, nowNanos));
   }
 
   /** Sets the node's time at scenario time 0. */

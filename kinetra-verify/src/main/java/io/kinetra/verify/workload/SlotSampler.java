@@ -1,6 +1,7 @@
 package io.kinetra.verify.workload;
 
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.verify.scenario.WorkloadSpec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.stream.IntStream;
 
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
  * have a bucket each, and later buckets span at most 1/32 of their first rank. A bucket's total
  * probability is exact to 0.01%, and that of a slot within it to {@code exponent / 64}.
  */
-final class SlotSampler {
+public final class SlotSampler {
   private static final int BUCKET_WIDTH_SHIFT = 5;
   private static final double THRESHOLD_SCALE = 0x1.0p32;
 
@@ -38,6 +39,11 @@ final class SlotSampler {
     thresholds = new long[weights.length];
     aliases = IntStream.range(0, weights.length).toArray();
     fillAliasTable(weights);
+  }
+
+  /** Returns the sampler of {@code spec}, which is immutable. */
+  public static SlotSampler of(WorkloadSpec spec) {
+    return new SlotSampler(spec.actorCount(), spec.zipfExponent());
   }
 
   int drawSlot(SeededRandom random) {

@@ -3,15 +3,18 @@ package io.kinetra.verify.workload;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
 import io.kinetra.verify.trace.NodeTrace;
 import io.kinetra.verify.trace.WorkloadNames;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The load that one process generates, and the session actors that it hosts. Instances share no
- * state. Apart from {@link #configure}, every method must be called on the data loop.
+ * mutable state. Apart from {@link #configure}, every method must be called on the data loop.
  */
 public final class Workload implements Application {
   private static final long STREAM_LABEL = 0x6C6F6164L;
@@ -26,6 +29,8 @@ public final class Workload implements Application {
   private final long processSeed;
   private final Sessions sessions;
   private final NameRegistrar registrar;
+  private @Nullable ArrivalProcess requests;
+  private @Nullable ArrivalProcess lookups;
 
   /**
    * Creates the workload of one process.
@@ -34,12 +39,19 @@ public final class Workload implements Application {
    * @param trace the trace of the process's data loop
    */
   public Workload(Scenario scenario, int node, int processIndex, NodeTrace trace) {
+    this(scenario, node, processIndex, trace, SlotSampler.of(scenario.workload()));
+  }
+
+  /** Creates a workload that shares the scenario's {@code sampler} with others in the same JVM. */
+  public Workload(
+      Scenario scenario, int node, int processIndex, NodeTrace trace, SlotSampler sampler) {
     this.scenario = scenario;
     this.processSeed =
         SeededRandom.deriveSeed(
             SeededRandom.deriveSeed(scenario.seed(), STREAM_LABEL),
             (long) processIndex << 32 | node);
-    this.sessions = new Sessions(scenario, node, processIndex, trace, createRandom(Stream.FAN_OUT));
+    this.sessions =
+        new Sessions(scenario, node, processIndex, trace, sampler, createRandom(Stream.FAN_OUT));
     this.registrar =
         new NameRegistrar(
             sessions, node, scenario.cluster().nodeCount(), scenario.workload().localShare());
@@ -70,25 +82,41 @@ public final class Workload implements Application {
       new SaturatingLoad(system, sessions, requestRandom, endNanos)
           .start(originNanos, spec.payloadBytes());
     } else if (spec.requestRate() > 0) {
-      new ArrivalProcess(
+      requests =
+          new ArrivalProcess(
               system,
               requestRandom,
               spec.requestRate(),
               originNanos,
               endNanos,
-              scheduledNanos -> sessions.sendRequest(system, requestRandom, scheduledNanos, null))
-          .start();
+              scheduledNanos -> sessions.sendRequest(system, requestRandom, scheduledNanos, null));
+      requests.start();
     }
     if (spec.lookupRate() > 0) {
       SeededRandom lookupRandom = createRandom(Stream.LOOKUPS);
-      new ArrivalProcess(
+      lookups =
+          new ArrivalProcess(
               system,
               lookupRandom,
               spec.lookupRate(),
               originNanos,
               endNanos,
-              scheduledNanos -> sessions.sendLookup(system, lookupRandom))
-          .start();
+              scheduledNanos -> sessions.sendLookup(system, lookupRandom));
+      lookups.start();
+    }
+  }
+
+  /**
+   * Names the targets of the next requests, if they are due at {@code timeNanos}, for prefetching.
+   */
+  public void predictRequests(long timeNanos, Consumer<ActorKey> consumer) {
+    Consumer<SeededRandom> draw =
+        random -> consumer.accept(sessions.drawRef(random, timeNanos).key());
+    if (requests != null) {
+      requests.predictArrivals(timeNanos, draw);
+    }
+    if (lookups != null) {
+      lookups.predictArrivals(timeNanos, draw);
     }
   }
 
