@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kinetra.core.random.SeededRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulerTest {
   private static final int PARTITION_COUNT = 7;
+  private static final int TOKEN_COUNT = 50;
   private static final long LOOKAHEAD_NANOS = 10;
   private static final long END_NANOS = 5_000;
 
@@ -25,7 +28,7 @@ class SchedulerTest {
 
     TokenModel(Scheduler scheduler) {
       this.scheduler = scheduler;
-      for (int token = 0; token < 50; token++) {
+      for (int token = 0; token < TOKEN_COUNT; token++) {
         send(token % PARTITION_COUNT, 0, token);
       }
     }
@@ -69,6 +72,41 @@ class SchedulerTest {
       assertThat(parallel.getEventCount())
           .isEqualTo(sequential.getEventCount())
           .isGreaterThan(20_000);
+    }
+  }
+
+  @ParameterizedTest(name = "threadCount={0}")
+  @ValueSource(ints = {1, 3, 7})
+  void prefetcherSeesEachPendingEventOnceAndOnlyDuringARun(int threadCount) {
+    try (Scheduler scheduler =
+        Scheduler.createParallel(PARTITION_COUNT, LOOKAHEAD_NANOS, threadCount)) {
+      AtomicBoolean isRunning = new AtomicBoolean();
+      AtomicLong prefetchedCount = new AtomicLong();
+      for (int index = 0; index < PARTITION_COUNT; index++) {
+        scheduler
+            .getPartition(index)
+            .setPrefetcher(
+                new Prefetcher() {
+                  @Override
+                  public void add(Event event) {
+                    assertThat(event.getScheduledNanos()).isLessThan(Long.MAX_VALUE);
+                    prefetchedCount.incrementAndGet();
+                  }
+
+                  @Override
+                  public void prefetchAll() {
+                    assertThat(isRunning).isTrue();
+                  }
+                });
+      }
+      new TokenModel(scheduler);
+      for (long timeNanos = 0; timeNanos < END_NANOS; timeNanos += 33) {
+        isRunning.set(true);
+        scheduler.runUntil(timeNanos);
+        isRunning.set(false);
+      }
+      assertThat(prefetchedCount.get() - scheduler.getEventCount())
+          .isBetween(0L, (long) TOKEN_COUNT);
     }
   }
 
