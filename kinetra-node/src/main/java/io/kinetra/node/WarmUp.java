@@ -4,6 +4,7 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
@@ -18,9 +19,11 @@ import io.kinetra.core.cluster.DataOutput;
 import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -28,26 +31,35 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
- * Runs a throwaway cluster of two nodes in memory, on a virtual clock, before a process joins the
- * real one. Otherwise the first actors that move to a new process wait while its loops load classes
- * and build tables; journal/node-footprint.md has the measurements.
+ * Runs a rolling restart of a throwaway cluster under load, in memory and on a virtual clock,
+ * before a process joins the real one. That loads and compiles the code of a view change, and
+ * enters its branches into the JVM's profiles. Otherwise the first deploy deoptimizes the message
+ * path of every node at once; journal/rolling-restart.md has the measurements.
  */
 final class WarmUp {
-  private static final long STEP_NANOS = 10_000_000;
-  private static final int MAX_STEP_COUNT = 2_000;
-  private static final List<Long> ADDRESSES = List.of(1L, 2L);
+  private static final long STEP_NANOS = 5_000_000;
+  private static final int MAX_STEP_COUNT = 4_000;
+  private static final int ACTOR_COUNT = 400;
+
+  /**
+   * Few enough that the optimizing compiler does not specialize the message path for this actor.
+   */
+  private static final int REQUESTS_PER_STEP = 3;
+
+  private static final List<Long> ADDRESSES = List.of(1L, 2L, 3L);
   private static final ActorKind<String, String> KIND =
-      ActorKind.of("warm-up", Codecs.STRING, Codecs.STRING, Echo::new);
+      ActorKind.of("warm-up", Codecs.STRING, Codecs.STRING, Echo::new).withActivationOnDemand();
 
   private static boolean hasRun;
 
   private final Queue<Runnable> inputs = new ArrayDeque<>();
-  private final List<Node> nodes;
+  private final List<Node> nodes = new ArrayList<>();
+  private final SeededRandom random = new SeededRandom(1);
   private long nowNanos = 1;
   private int replyCount;
 
   WarmUp() {
-    nodes = ADDRESSES.stream().map(Node::new).toList();
+    ADDRESSES.forEach(address -> nodes.add(new Node(address)));
   }
 
   static synchronized void runOncePerProcess() {
@@ -57,27 +69,49 @@ final class WarmUp {
     }
   }
 
-  /** Joins, creates, calls, watches and migrates; returns whether every step completed. */
+  /** Founds the cluster and restarts each node; returns whether every step completed. */
   boolean run() {
-    Node host = nodes.get(0);
-    Node caller = nodes.get(1);
-    host.sendCommand(new ControlCommand.Initialize());
-    if (!runUntil(() -> caller.state.isLeased(nowNanos) && host.state.isLeased(nowNanos))) {
-      return false;
+    nodes.get(0).sendCommand(new ControlCommand.Initialize());
+    boolean isComplete = runUntil(this::isSettled);
+    for (int index = 0; index < nodes.size() && isComplete; index++) {
+      Node node = nodes.get(index);
+      node.data.execute(nowNanos, this::createAndWatch);
+      node.sendCommand(new ControlCommand.Drain());
+      isComplete = runUntil(() -> node.hasLeft);
+      nodes.set(index, new Node(ADDRESSES.get(index)));
+      isComplete &= runUntil(this::isSettled);
     }
-    ActorRef<String, String> target = KIND.getRef("a");
-    host.data.execute(nowNanos, system -> system.create(target, Placement.LOCAL, this::countReply));
-    if (!runUntil(() -> replyCount == 1)) {
-      return false;
+    return isComplete && replyCount > 0;
+  }
+
+  private boolean isSettled() {
+    return nodes.stream()
+        .map(node -> node.state)
+        .allMatch(
+            state ->
+                state.isLeased(nowNanos)
+                    && state.view().getMemberCount() == nodes.size()
+                    && state.settledViewNumber() == state.view().getNumber());
+  }
+
+  private void createAndWatch(ActorSystem system) {
+    ActorRef<String, String> target = KIND.getRef("local-" + nowNanos);
+    system.create(target, Placement.LOCAL, outcome -> system.watch(target, () -> {}));
+    system.tell(target, Echo.TICK);
+  }
+
+  private void sendRequests(ActorSystem system) {
+    for (int i = 0; i < REQUESTS_PER_STEP; i++) {
+      system.ask(drawTarget(), "", this::countReply);
     }
-    caller.data.execute(
-        nowNanos,
-        system -> {
-          system.watch(target, () -> {});
-          system.ask(target, "", this::countReply);
-        });
-    host.sendCommand(new ControlCommand.Drain());
-    return runUntil(() -> replyCount == 2 && host.hasLeft);
+    if (random.nextInt(REQUESTS_PER_STEP) == 0) {
+      system.tell(drawTarget(), "");
+      system.lookup(drawTarget(), outcome -> {});
+    }
+  }
+
+  private ActorRef<String, String> drawTarget() {
+    return KIND.getRef(Integer.toString(random.nextInt(ACTOR_COUNT)));
   }
 
   private void countReply(Outcome<?> outcome) {
@@ -91,6 +125,7 @@ final class WarmUp {
         inputs.remove().run();
       }
       for (Node node : nodes) {
+        node.data.execute(nowNanos, this::sendRequests);
         node.control.poll(nowNanos);
         node.data.poll(nowNanos);
       }
@@ -105,7 +140,8 @@ final class WarmUp {
     boolean hasLeft;
 
     Node(long address) {
-      NodeIdentity identity = new NodeIdentity(address, (int) address, ADDRESSES, false, address);
+      NodeIdentity identity =
+          new NodeIdentity(address, (int) address, ADDRESSES, false, random.nextLong());
       control =
           new ControlLoop(
               identity,
@@ -161,11 +197,15 @@ final class WarmUp {
   }
 
   private static final class Echo implements Actor<String, String> {
+    static final String TICK = "tick";
+
     @Override
     public void onMessage(
         ActorContext<String, String> context, String message, Reply<String> reply) {
-      context.scheduleAtFixedRate(
-          STEP_NANOS, (skippedCount, latenessNanos) -> context.publish(message));
+      if (message.equals(TICK)) {
+        context.scheduleAtFixedRate(
+            STEP_NANOS, (skippedCount, latenessNanos) -> context.publish(message));
+      }
       reply.send(message);
     }
 
