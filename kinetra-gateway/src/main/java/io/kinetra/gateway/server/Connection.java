@@ -6,14 +6,24 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** What HTTP and WebSocket connections share: a deadline, back pressure and error handling. */
 abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Connections are checked in this many groups, so that the checks delay no update for long. */
+  private static final int CHECK_GROUP_COUNT = 50;
+
   final GatewayContext gateway;
   final Channel channel;
   final IoThread ioThread;
   final ActorCalls calls;
   private long deadlineNanos;
+  private @Nullable Future<?> periodicCheck;
 
   Connection(Class<T> messageType, GatewayContext gateway, Channel channel) {
     super(messageType);
@@ -28,11 +38,31 @@ abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
   public void handlerAdded(ChannelHandlerContext context) {
     gateway.connections.add(this);
     gateway.metrics.connectionCount.incrementAndGet();
+    schedulePeriodicCheck();
+  }
+
+  /** The checks of one group are due at the same time, and so share a wake-up. */
+  private void schedulePeriodicCheck() {
+    long phaseNanos =
+        ThreadLocalRandom.current().nextInt(CHECK_GROUP_COUNT)
+            * CHECK_INTERVAL_NANOS
+            / CHECK_GROUP_COUNT;
+    periodicCheck =
+        channel
+            .eventLoop()
+            .scheduleAtFixedRate(
+                () -> checkDeadline(System.nanoTime()),
+                Math.floorMod(phaseNanos - System.nanoTime(), CHECK_INTERVAL_NANOS),
+                CHECK_INTERVAL_NANOS,
+                TimeUnit.NANOSECONDS);
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     gateway.connections.remove(this);
+    if (periodicCheck != null) {
+      periodicCheck.cancel(false);
+    }
     gateway.metrics.connectionCount.decrementAndGet();
   }
 

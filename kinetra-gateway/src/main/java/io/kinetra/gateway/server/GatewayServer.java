@@ -30,13 +30,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts connections, and runs the periodic checks of connections, keys and certificates. */
+/** Accepts connections, and runs the periodic checks of readiness, keys and certificates. */
 public final class GatewayServer {
   private static final Logger LOGGER = LoggerFactory.getLogger("io.kinetra.gateway");
   private static final int MAX_HEADER_SIZE = 16 << 10;
   private static final int MAX_WRITES_PER_FLUSH = 256;
   private static final long READINESS_CHECK_MILLIS = 250;
-  private static final long DEADLINE_CHECK_MILLIS = 1_000;
 
   /** Connections past the limit that stay open just long enough to be told so. */
   private static final int MAX_REFUSED_CONNECTION_COUNT = 256;
@@ -76,7 +75,6 @@ public final class GatewayServer {
       scheduleTask(workers, () -> reloadCertificate(tlsFiles), reloadMillis);
     }
     scheduleTask(ioGroup, this::checkReadiness, READINESS_CHECK_MILLIS);
-    scheduleTask(ioGroup, this::checkDeadlines, DEADLINE_CHECK_MILLIS);
     LOGGER.info(
         "The gateway listens on {}://{} {} tokens",
         tlsFiles == null ? "http" : "https",
@@ -148,11 +146,6 @@ public final class GatewayServer {
     if (!gateway.node.isReady()) {
       forEachConnection(Connection::handleNodeUnavailable);
     }
-  }
-
-  private void checkDeadlines() {
-    long nowNanos = System.nanoTime();
-    forEachConnection(connection -> connection.checkDeadline(nowNanos));
   }
 
   private void forEachConnection(Consumer<Connection<?>> action) {
