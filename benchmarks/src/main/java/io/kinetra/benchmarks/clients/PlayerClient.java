@@ -1,6 +1,7 @@
 package io.kinetra.benchmarks.clients;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.kinetra.gateway.protocol.Json;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -15,6 +16,24 @@ final class PlayerClient implements Clients.Client {
    * due.
    */
   record Lateness(Recorder inActor, Recorder atClient) {}
+
+  /** The fields that are checked. A tree of each message would make the collector delay ticks. */
+  static final class Message {
+    public String op = "";
+    public String actor = "";
+    public Tick value = new Tick();
+  }
+
+  static final class Tick {
+    public long tick;
+    public long dueNanos;
+    public long latenessNanos;
+  }
+
+  private static final ObjectReader MESSAGE_READER =
+      Json.MAPPER
+          .readerFor(Message.class)
+          .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private final String actor;
   private final String token;
@@ -69,17 +88,17 @@ final class PlayerClient implements Clients.Client {
   @Override
   public void handleText(Channel channel, String text) throws IOException {
     long nowNanos = System.nanoTime();
-    JsonNode message = Json.MAPPER.readTree(text);
-    if (lastTick == 0 && message.path("op").asText().equals("detached")) {
+    Message message = MESSAGE_READER.readValue(text);
+    if (lastTick == 0 && message.op.equals("detached")) {
       return; // The watch came before the input that starts the match.
     }
-    JsonNode state = message.path("value");
-    if (state.path("tick").asLong() <= lastTick || !message.path("actor").asText().equals(actor)) {
+    Tick state = message.value;
+    if (state.tick <= lastTick || !message.actor.equals(actor)) {
       throw new IOException(
           "expected a tick of " + actor + " after " + lastTick + ", but received " + text);
     }
-    lastTick = state.path("tick").asLong();
-    lateness.inActor().recordValue(state.path("latenessNanos").asLong());
-    lateness.atClient().recordValue(nowNanos - state.path("dueNanos").asLong());
+    lastTick = state.tick;
+    lateness.inActor().recordValue(state.latenessNanos);
+    lateness.atClient().recordValue(nowNanos - state.dueNanos);
   }
 }

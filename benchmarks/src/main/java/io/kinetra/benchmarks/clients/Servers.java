@@ -17,7 +17,8 @@ import java.util.Set;
 /** The server processes of one run. */
 final class Servers implements AutoCloseable {
   /** The heap that docs/gateway.md recommends for nodes with many clients. */
-  private static final List<String> HEAP_OPTIONS = List.of("-Xms400m", "-Xmn320m");
+  private static final List<String> HEAP_OPTIONS =
+      List.of("-Xms400m", "-Xmn320m", "-XX:MaxTenuringThreshold=1");
 
   private final JvmLauncher launcher = new JvmLauncher();
   private final List<Process> processes = new ArrayList<>();
