@@ -15,7 +15,11 @@ final class NoticeSender {
   private static final long SWEEP_INTERVAL_NANOS = 2 * Durations.SECOND;
   private static final long SWEEP_RETRY_NANOS = 50 * Durations.MILLISECOND;
   private static final int SWEEP_COUNT = 3;
-  private static final int MAX_SWEEP_ADDRESS_COUNT = 1_024;
+
+  /** Each invitation brings a full-size request, so a slice every 8 ms draws 3 MB/s. */
+  private static final int SWEEP_SLICE_SIZE = 16;
+
+  private static final long SWEEP_SLICE_NANOS = 8 * Durations.MILLISECOND;
 
   private final ControlContext context;
   private final ViewHistory history;
@@ -24,7 +28,8 @@ final class NoticeSender {
   private long nextInvitationNanos;
   private long nextSweepNanos;
   private long quorumWithheldUntilNanos;
-  private int remainingSweepCount;
+  private int remainingSliceCount;
+  private long sliceNanos;
   private int lostCursor;
   private int seedCursor;
 
@@ -55,10 +60,10 @@ final class NoticeSender {
     if (nowNanos < nextInvitationNanos) {
       return;
     }
-    boolean isSweep = remainingSweepCount > 0;
-    remainingSweepCount -= isSweep ? 1 : 0;
-    nextInvitationNanos = nowNanos + (isSweep ? SWEEP_RETRY_NANOS : INVITATION_INTERVAL_NANOS);
-    inviteEvictedAddresses(nowNanos, isSweep ? MAX_SWEEP_ADDRESS_COUNT : 1);
+    boolean isSweep = remainingSliceCount > 0;
+    remainingSliceCount -= isSweep ? 1 : 0;
+    nextInvitationNanos = nowNanos + (isSweep ? sliceNanos : INVITATION_INTERVAL_NANOS);
+    inviteEvictedAddresses(nowNanos, isSweep ? SWEEP_SLICE_SIZE : 1);
     LongList seeds = memory.getSeeds();
     for (int i = 0; i < seeds.size(); i++) {
       seedCursor = (seedCursor + 1) % seeds.size();
@@ -69,13 +74,16 @@ final class NoticeSender {
     }
   }
 
-  /** When one evicted node returns, a split has probably healed: invites all of them at once. */
+  /** When one evicted node returns, a split has probably healed: invites all of them. */
   void sweepIfReturning(long nowNanos, long address) {
     View view = history.getView();
     int slot = view.findLastSlot(address);
     if (nowNanos >= nextSweepNanos && slot >= 0 && view.getEvictedAddress(slot) == address) {
       nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
-      remainingSweepCount = SWEEP_COUNT;
+      int vacantCount = view.getSlotCount() - view.getMemberCount();
+      int sliceCount = (vacantCount + SWEEP_SLICE_SIZE - 1) / SWEEP_SLICE_SIZE;
+      remainingSliceCount = SWEEP_COUNT * sliceCount;
+      sliceNanos = Math.max(SWEEP_SLICE_NANOS, SWEEP_RETRY_NANOS / sliceCount);
       nextInvitationNanos = nowNanos;
     }
   }

@@ -17,7 +17,7 @@ import java.util.List;
 public final class Messenger {
   private static final int FRAGMENT_CONTENT_LENGTH = Transport.MAX_DATAGRAM_LENGTH - 40;
   private static final int DATAGRAM_OVERHEAD_BYTES = 64;
-  private static final long BURST_NANOS = 12 * Durations.MILLISECOND;
+  private static final long BURST_NANOS = 2 * Durations.MILLISECOND;
 
   private final Transport transport;
   private final Membership membership;

@@ -213,18 +213,22 @@ public final class Voter {
     nextCycleNanos = nowNanos + chooseCycleNanos(nowNanos, isLapsed);
   }
 
-  /** The jitter spreads the votes that a new view has synchronized. */
+  /** The jitter spreads the votes that a new view or a split has synchronized. */
   private long chooseCycleNanos(long nowNanos, boolean isLapsed) {
     boolean isAwaitingNews =
         !lease.hasEvidence() || completedViewNumber > lease.getSettledViewNumber();
     if (!isLapsed && isOlderThan(nowNanos, 5)) {
-      return renewNanos / (isOlderThan(nowNanos, 6) ? 4 : 2);
+      return subtractJitter(renewNanos / (isOlderThan(nowNanos, 6) ? 4 : 2), 4);
     }
     if (nowNanos - lastNewsNanos < 2 * renewNanos) {
       long maxNanos = isAwaitingNews ? renewNanos / 2 : renewNanos;
-      return maxNanos - context.random().nextLong(maxNanos / 2);
+      return subtractJitter(maxNanos, 2);
     }
-    return isLapsed ? 2 * renewNanos : renewNanos - context.random().nextLong(renewNanos / 16);
+    return isLapsed ? subtractJitter(2 * renewNanos, 4) : subtractJitter(renewNanos, 16);
+  }
+
+  private long subtractJitter(long nanos, int divisor) {
+    return nanos - context.random().nextLong(nanos / divisor);
   }
 
   /**

@@ -53,7 +53,10 @@ final class PathRouter {
       return;
     }
     sendStreamThrough(detour.relaySlot, link);
-    if (nowNanos >= detour.nextPathProbeNanos) {
+    if (detour.nextPathProbeNanos == 0) {
+      // After a heal, thousands of links adopt a relay at once.
+      detour.nextPathProbeNanos = nowNanos + 1 + random.nextLong(PATH_PROBE_INTERVAL_NANOS);
+    } else if (nowNanos >= detour.nextPathProbeNanos) {
       detour.nextPathProbeNanos = nowNanos + PATH_PROBE_INTERVAL_NANOS;
       sendPadded(link.slot, DatagramKind.PATH_PROBE);
     }

@@ -7,6 +7,7 @@ import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.link.AckFence;
+import io.kinetra.core.random.SeededRandom;
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,12 @@ public final class TransferQueue {
   private static final long MIN_BYTES_PER_SECOND = 32 * 1024;
   private static final long BURST_NANOS = 20_000_000;
   private static final int MAX_TRANSFERS_PER_POLL = 4_096;
+
+  /** The number of moved shards from which every member counts as a sender, as after a split. */
+  private static final int MASS_MOVE_COUNT = ShardTable.SHARD_COUNT / 4;
+
+  /** The senders of a mass move start within the time that this takes at the paced rate. */
+  private static final long START_SPREAD_BYTES = 24 * 1024;
 
   private final DataPlane plane;
   private final DataOutput output;
@@ -53,12 +60,34 @@ public final class TransferQueue {
 
   /** Sets the rate for the transfers of a new view; call it before they are added. */
   public void handleView(ShardTable previous) {
-    int movedCount = queue.isEmpty() ? 1 : senderCount;
-    int memberCount = plane.getView().getMemberCount();
-    for (int shard = 0; shard < ShardTable.SHARD_COUNT && movedCount < memberCount; shard++) {
+    int movedCount = 0;
+    for (int shard = 0; shard < ShardTable.SHARD_COUNT && movedCount < MASS_MOVE_COUNT; shard++) {
       movedCount += plane.getShards().hasSamePrimary(shard, previous) ? 0 : 1;
     }
-    senderCount = movedCount;
+    int memberCount = plane.getView().getMemberCount();
+    boolean isMassMove = movedCount == MASS_MOVE_COUNT;
+    senderCount =
+        isMassMove
+            ? memberCount
+            : Math.min(memberCount, (queue.isEmpty() ? 1 : senderCount) + movedCount);
+    if (isMassMove && previous.getView().getMemberCount() > 0) {
+      staggerStart();
+    }
+  }
+
+  /**
+   * Delays this node's first transfer by a pseudo-random time. The nodes of one machine install a
+   * view together, and their first messages would otherwise fill its queue.
+   */
+  private void staggerStart() {
+    long spreadNanos = START_SPREAD_BYTES * NANOS_PER_SECOND / getBytesPerSecond();
+    long hash = SeededRandom.deriveSeed(plane.getView().getNumber(), plane.getSelfSlot());
+    busyUntilNanos =
+        Math.max(busyUntilNanos, plane.getNowNanos() + Math.floorMod(hash, spreadNanos + 1));
+  }
+
+  private long getBytesPerSecond() {
+    return Math.max(MIN_BYTES_PER_SECOND, clusterBytesPerSecond / senderCount);
   }
 
   public void handleGenerationEnd() {
@@ -73,7 +102,7 @@ public final class TransferQueue {
       return;
     }
     long nowNanos = plane.getNowNanos();
-    long bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, clusterBytesPerSecond / senderCount);
+    long bytesPerSecond = getBytesPerSecond();
     busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
     for (int i = 0;
         i < MAX_TRANSFERS_PER_POLL && !queue.isEmpty() && busyUntilNanos < nowNanos + BURST_NANOS;

@@ -20,8 +20,11 @@ final class Detours {
   private static final long MIN_BACKOFF_NANOS = 1_000_000;
   private static final int MAX_BACKOFF_SHIFT = 6;
 
+  /** After about 250 ms, the wait is for a whole rebuild, and the backoff doubles once more. */
+  private static final int LONG_WAIT_ATTEMPT_COUNT = 11;
+
   /** Ends the retries of a one-way message, which has no deadline, after about four seconds. */
-  private static final int MAX_TELL_ATTEMPT_COUNT = 72;
+  private static final int MAX_TELL_ATTEMPT_COUNT = 41;
 
   private static final int HELD_OVERHEAD_BYTES = 128;
 
@@ -202,7 +205,8 @@ final class Detours {
 
   private void scheduleRelease(Detour detour) {
     int attempt = detour.bounced.isEmpty() ? 0 : detour.bounced.get(0).envelope().attempt();
-    int shift = Math.min(attempt - IMMEDIATE_ATTEMPT_COUNT, MAX_BACKOFF_SHIFT);
+    int maxShift = MAX_BACKOFF_SHIFT + (attempt < LONG_WAIT_ATTEMPT_COUNT ? 0 : 1);
+    int shift = Math.min(attempt - IMMEDIATE_ATTEMPT_COUNT, maxShift);
     if (shift < 0) {
       plane.getTimers().defer(() -> release(detour));
     } else {
