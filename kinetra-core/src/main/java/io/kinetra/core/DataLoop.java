@@ -190,6 +190,21 @@ public final class DataLoop implements Loop {
 
   /** Passes each link message to the part that handles its type. */
   private final class Dispatcher implements LinkListener, ViewGate.Handler {
+    private final DataPrefetcher prefetcher = new DataPrefetcher();
+
+    @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from removing the reads.
+    private int prefetchChecksum;
+
+    @Override
+    public void previewMessage(WireReader message) {
+      prefetcher.addMessage(DataLoop.this, message);
+    }
+
+    @Override
+    public void prefetchPreviewed() {
+      prefetchChecksum = prefetcher.prefetchAll();
+    }
+
     @Override
     public void onMessage(int slot, int senderRefutation, WireReader message) {
       try {

@@ -32,7 +32,7 @@ public final class DataPrefetcher {
     links.addLink(loop.getLinks(), loop.getPlane().getView().findLastSlot(source));
     try {
       if (links.trySkipToMessage(reader.wrap(buffer, offset, length))) {
-        addMessage(loop, reader.readChoice(MessageType.VALUES));
+        addMessage(loop, reader);
       }
     } catch (MalformedMessageException expected) {
       // The loop rejects and counts the datagram when it is delivered.
@@ -63,11 +63,17 @@ public final class DataPrefetcher {
     return links.prefetchAll() + registrations.prefetchAll() + routes.prefetchAll() + timerChecksum;
   }
 
-  private void addMessage(DataLoop loop, MessageType type) {
-    if (type.isEnvelope()) {
-      loop.getActors().addActivationTo(registrations, Envelope.read(type, reader).key().getHash());
-    } else if (type == MessageType.REPLY) {
-      routes.addAnswer(loop.getRouter(), reader.readVarLong());
+  /** Adds a link message of any content. */
+  void addMessage(DataLoop loop, WireReader message) {
+    try {
+      MessageType type = message.readChoice(MessageType.VALUES);
+      if (type.isEnvelope()) {
+        loop.getActors().addActivationTo(registrations, Envelope.readKeyHash(message));
+      } else if (type == MessageType.REPLY) {
+        routes.addAnswer(loop.getRouter(), message.readVarLong());
+      }
+    } catch (MalformedMessageException expected) {
+      // The loop rejects and counts the message when it is delivered.
     }
   }
 }

@@ -14,6 +14,9 @@ final class IncomingStreams {
   /** The estimated memory of a buffered segment beyond its bytes. */
   private static final int SEGMENT_OVERHEAD_BYTES = 32;
 
+  /** A segment with fewer messages than this has too few cache misses to overlap. */
+  static final int MIN_PREVIEW_COUNT = 4;
+
   private final LinkTable table;
   private final LinkConfig config;
   private final LinkListener listener;
@@ -145,6 +148,9 @@ final class IncomingStreams {
         && !hasReassemblyCapacity(Records.getAnnouncedLength(buffer, offset))) {
       return false;
     }
+    if (Records.getPayloadLength(buffer, offset) < length / MIN_PREVIEW_COUNT) {
+      previewMessages(buffer, offset, length);
+    }
     int position = offset;
     while (position < offset + length) {
       int payloadOffset = position + Records.HEADER_LENGTH;
@@ -158,6 +164,19 @@ final class IncomingStreams {
     }
     link.nextReceiveSequence++;
     return true;
+  }
+
+  private void previewMessages(byte[] buffer, int offset, int length) {
+    int position = offset;
+    while (position < offset + length) {
+      int payloadOffset = position + Records.HEADER_LENGTH;
+      int payloadLength = Records.getPayloadLength(buffer, position);
+      if (Records.getType(buffer, position) == Records.WHOLE) {
+        listener.previewMessage(messageReader.wrap(buffer, payloadOffset, payloadLength));
+      }
+      position = payloadOffset + payloadLength;
+    }
+    listener.prefetchPreviewed();
   }
 
   /** One message is always admitted, so that a limit below its length cannot block it for ever. */

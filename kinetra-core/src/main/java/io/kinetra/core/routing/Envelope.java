@@ -23,6 +23,16 @@ public record Envelope(
     return new Envelope(type, id, attempt, firstId, reader.readVarLong(), ActorKey.read(reader));
   }
 
+  /** Returns the hash of the key that {@link #read} would read, and allocates nothing. */
+  public static long readKeyHash(WireReader reader) {
+    reader.readVarLong();
+    if (reader.readVarInt() != 0) {
+      reader.readVarLong();
+    }
+    reader.readVarLong();
+    return ActorKey.readHash(reader);
+  }
+
   /** Writes the fields that follow the type byte. */
   public void write(WireWriter writer) {
     writer.writeVarLong(id).writeVarLong(attempt);
