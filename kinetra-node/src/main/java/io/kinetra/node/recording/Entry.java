@@ -19,11 +19,16 @@ public final class Entry {
   /** Appends an entry: type (uint8), time since the previous entry, payload length, payload. */
   public static void write(
       WireWriter writer, EntryType type, long elapsedNanos, WireWriter payload) {
+    write(writer, type, elapsedNanos, payload.getBuffer(), payload.getLength());
+  }
+
+  static void write(
+      WireWriter writer, EntryType type, long elapsedNanos, byte[] payload, int length) {
     writer
         .writeByte(EntryType.ALL.indexOf(type))
         .writeSignedVarLong(elapsedNanos)
-        .writeVarLong(payload.getLength())
-        .writeRawBytes(payload.getBuffer(), 0, payload.getLength());
+        .writeVarLong(length)
+        .writeRawBytes(payload, 0, length);
   }
 
   static Entry read(WireReader reader, long previousNanos) {
@@ -37,6 +42,10 @@ public final class Entry {
 
   public long getTimeNanos() {
     return timeNanos;
+  }
+
+  byte[] getPayload() {
+    return payload;
   }
 
   /** Returns a new reader at the beginning of the payload. */

@@ -27,6 +27,8 @@ public final class SegmentReader implements Closeable {
 
   private final DataInputStream input;
   private final WireReader block = new WireReader();
+  private final BlockPacker packer = new BlockPacker();
+  private final int version;
   private final String buildId;
   private final SegmentHeader header;
   private long timeNanos;
@@ -37,12 +39,12 @@ public final class SegmentReader implements Closeable {
     if (input.readInt() != SegmentWriter.MAGIC) {
       throw new IOException("not a recording");
     }
-    int version = input.readInt();
-    if (version != SegmentWriter.FORMAT_VERSION) {
+    version = input.readInt();
+    if (version < 1 || version > SegmentWriter.FORMAT_VERSION) {
       throw new IOException(
           "format version="
               + version
-              + " is not supported; expected "
+              + " is not supported; expected 1 to "
               + SegmentWriter.FORMAT_VERSION);
     }
     if (!readBlock()) {
@@ -80,16 +82,19 @@ public final class SegmentReader implements Closeable {
 
   /** Returns the next entry, or null at the end of the readable part. */
   public @Nullable Entry readEntry() throws IOException {
-    while (ending == null && (block.getRemaining() > 0 || readBlock())) {
-      if (block.getRemaining() > 0) {
-        try {
+    try {
+      while (ending == null) {
+        if (block.getRemaining() > 0) {
           Entry entry = Entry.read(block, timeNanos);
           timeNanos = entry.getTimeNanos();
           return entry;
-        } catch (MalformedMessageException e) {
-          ending = Ending.TORN;
+        }
+        if (readBlock() && version > 1 && block.readBoolean()) {
+          block.wrap(packer.unpackBlock(block, timeNanos));
         }
       }
+    } catch (MalformedMessageException e) {
+      ending = Ending.TORN;
     }
     return null;
   }

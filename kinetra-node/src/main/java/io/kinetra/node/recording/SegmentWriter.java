@@ -1,5 +1,6 @@
 package io.kinetra.node.recording;
 
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Channel;
 import java.io.Closeable;
@@ -9,27 +10,36 @@ import java.io.OutputStream;
 import java.util.zip.CRC32C;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one segment file: a gzip stream of the magic number, the format version and blocks. A
  * block is its length, its CRC-32C and its bytes, and is flushed by itself, so a torn file keeps
  * every complete block. The first block is the build id and the header; the others hold whole
- * entries.
+ * entries, after a byte that says whether they are {@linkplain BlockPacker packed}. Version 1 lacks
+ * that byte.
  */
 public final class SegmentWriter implements Closeable {
   /** The extension of segment files. */
   public static final String EXTENSION = ".krec";
 
   static final int MAGIC = 0x4B524543;
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int MAX_BLOCK_LENGTH = 256 << 20;
 
+  /** Smaller blocks, such as all of an ordinary node's, are not worth the CPU time of packing. */
+  private static final int MIN_PACKED_LENGTH = 2_048;
+
+  private final @Nullable BlockPacker packer;
   private final OutputStream file;
   private final DataOutputStream output;
+  private long timeNanos;
 
   /** Writes the beginning of a segment to {@code file}, which {@link #close} closes. */
   public SegmentWriter(OutputStream file, String buildId, SegmentHeader header) throws IOException {
     this.file = file;
+    packer = header.channel() == Channel.CONTROL ? new BlockPacker() : null;
+    timeNanos = header.startNanos();
     output =
         new DataOutputStream(
             new GZIPOutputStream(file, 16 << 10, /* syncFlush= */ true) {
@@ -45,11 +55,25 @@ public final class SegmentWriter implements Closeable {
     output.writeInt(FORMAT_VERSION);
     WireWriter block = new WireWriter().writeString(buildId);
     header.write(block);
-    writeBlock(block.toByteArray());
+    writeFrame(block.toByteArray());
   }
 
   /** Appends one block and passes it to the operating system. */
   public void writeBlock(byte[] block) throws IOException {
+    WireWriter frame = new WireWriter(1 + block.length);
+    if (packer != null && block.length >= MIN_PACKED_LENGTH) {
+      packer.packBlock(block, timeNanos, frame.writeBoolean(true));
+    } else {
+      frame.writeBoolean(false).writeRawBytes(block, 0, block.length);
+    }
+    WireReader entries = new WireReader().wrap(block);
+    while (packer != null && entries.getRemaining() > 0) {
+      timeNanos = Entry.read(entries, timeNanos).getTimeNanos();
+    }
+    writeFrame(frame.toByteArray());
+  }
+
+  private void writeFrame(byte[] block) throws IOException {
     output.writeLong(
         (long) block.length << Integer.SIZE | Integer.toUnsignedLong(computeChecksum(block)));
     output.write(block);

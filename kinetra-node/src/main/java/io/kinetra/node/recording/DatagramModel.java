@@ -1,0 +1,199 @@
+package io.kinetra.node.recording;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Encodes the payload of a {@link EntryType#DATAGRAM} or {@link EntryType#SEND} entry by how it
+ * differs from the last one of that type, peer and length: a common prefix, and a prediction for
+ * each remaining {@linkplain Tokens token}. It knows no message layout, so a change of the protocol
+ * can only make a file larger. An instance either encodes or decodes the entries of one segment.
+ */
+final class DatagramModel {
+  static final int MAX_PAYLOAD_LENGTH = 96;
+
+  private static final int MAX_PEER_COUNT = 8_192;
+  private static final int MAX_REFERENCE_COUNT = 32_768;
+
+  /** Messages hold clock readings in units of 1,024 ns. */
+  private static final int TICK_SHIFT = 10;
+
+  private static final long MAX_RESIDUAL = 1 << 20;
+
+  /** Where a token comes from. The file stores the index; the last two are followed by a value. */
+  private enum Source {
+    REFERENCE,
+    LAST_RECEIVED,
+    LAST_SENT,
+    CLOCK,
+    /** The reference's token plus the time since then, as for a reading of the peer's clock. */
+    ADVANCED_REFERENCE,
+    LITERAL;
+
+    static final List<Source> ALL = List.of(values());
+  }
+
+  private record Reference(
+      @SuppressWarnings("ArrayRecordComponent") byte[] payload, long timeNanos) {}
+
+  /** The least recently used peer is first, so periodic senders have small indexes. */
+  private final LongArrayList peers = new LongArrayList();
+
+  private final Long2ObjectOpenHashMap<Reference> references = new Long2ObjectOpenHashMap<>();
+  private long[] lastReceivedTokens = new long[0];
+  private long[] lastSentTokens = new long[0];
+
+  // The current entry.
+  private long[] referenceTokens = new long[0];
+  private long nowTicks;
+  private long elapsedTicks;
+
+  /** Writes what repeats among entries to {@code layout}, and the rest to {@code values}. */
+  void encodePayload(
+      EntryType type, long timeNanos, byte[] payload, WireWriter layout, WireWriter values) {
+    long peer = Tokens.splitBytes(payload, 0)[0];
+    encodePeer(peer, layout, values);
+    long key = computeKey(type, peer, payload.length);
+    Reference reference = getReference(key, peer, timeNanos);
+    int mismatch = Arrays.mismatch(payload, reference.payload());
+    int prefixLength = mismatch < 0 ? payload.length : mismatch;
+    layout.writeByte(payload.length).writeByte(prefixLength);
+    beginEntry(reference, prefixLength, timeNanos);
+    long[] tokens = Tokens.splitBytes(payload, prefixLength);
+    for (int index = 0; index < tokens.length; index++) {
+      Source source = chooseSource(tokens[index], index);
+      layout.writeByte(Source.ALL.indexOf(source));
+      if (source == Source.ADVANCED_REFERENCE) {
+        values.writeSignedVarLong(tokens[index] - predictToken(source, index));
+      } else if (source == Source.LITERAL) {
+        layout.writeVarLong(Long.rotateLeft(tokens[index], Byte.SIZE));
+      }
+    }
+    finishEntry(type, key, new Reference(payload, timeNanos), tokens);
+  }
+
+  /** Reverses {@link #encodePayload}. */
+  byte[] decodePayload(EntryType type, long timeNanos, WireReader layout, WireReader values) {
+    long peer = decodePeer(layout, values);
+    int length = layout.readUnsignedByte();
+    int prefixLength = layout.readUnsignedByte();
+    long key = computeKey(type, peer, length);
+    Reference reference = getReference(key, peer, timeNanos);
+    if (prefixLength > reference.payload().length) {
+      throw new MalformedMessageException(
+          "prefixLength=" + prefixLength + " exceeds its reference");
+    }
+    beginEntry(reference, prefixLength, timeNanos);
+    WireWriter writer = new WireWriter(length).writeRawBytes(reference.payload(), 0, prefixLength);
+    for (int index = 0; writer.getLength() < length; index++) {
+      Source source = layout.readChoice(Source.ALL);
+      long token =
+          switch (source) {
+            case LITERAL -> Long.rotateRight(layout.readVarLong(), Byte.SIZE);
+            case ADVANCED_REFERENCE -> predictToken(source, index) + values.readSignedVarLong();
+            default -> predictToken(source, index);
+          };
+      Tokens.writeToken(token, writer);
+    }
+    byte[] payload = writer.toByteArray();
+    finishEntry(
+        type, key, new Reference(payload, timeNanos), Tokens.splitBytes(payload, prefixLength));
+    return payload;
+  }
+
+  /** Writes 0 for the latest peer, 1 and an index for another known one, or 2 and its token. */
+  private void encodePeer(long peer, WireWriter layout, WireWriter values) {
+    if (!peers.isEmpty() && peers.topLong() == peer) {
+      layout.writeByte(0);
+      return;
+    }
+    int index = peers.indexOf(peer);
+    layout.writeByte(index >= 0 ? 1 : 2);
+    values.writeVarLong(index >= 0 ? index : peer);
+    movePeerToEnd(index, peer);
+  }
+
+  private long decodePeer(WireReader layout, WireReader values) {
+    int kind = layout.readUnsignedByte();
+    if (kind == 2) {
+      movePeerToEnd(-1, values.readVarLong());
+    } else {
+      int index = kind == 0 ? peers.size() - 1 : values.readVarInt();
+      if (index < 0 || index >= peers.size()) {
+        throw new MalformedMessageException("peer index=" + index + " is unknown");
+      }
+      movePeerToEnd(index, peers.getLong(index));
+    }
+    return peers.topLong();
+  }
+
+  private void movePeerToEnd(int index, long peer) {
+    if (index >= 0 || peers.size() == MAX_PEER_COUNT) {
+      peers.removeLong(Math.max(index, 0));
+    }
+    peers.add(peer);
+  }
+
+  /** A collision only makes a prediction worse. */
+  private static long computeKey(EntryType type, long peer, int length) {
+    return Long.rotateLeft(peer, Byte.SIZE + 1) ^ (length << 1 | (type == EntryType.SEND ? 1 : 0));
+  }
+
+  private Reference getReference(long key, long peer, long timeNanos) {
+    Reference reference = references.get(key);
+    if (reference != null) {
+      return reference;
+    }
+    WireWriter address = new WireWriter(Long.BYTES);
+    Tokens.writeToken(peer, address);
+    return new Reference(address.toByteArray(), timeNanos);
+  }
+
+  private void beginEntry(Reference reference, int prefixLength, long timeNanos) {
+    referenceTokens = Tokens.splitBytes(reference.payload(), prefixLength);
+    nowTicks = timeNanos >> TICK_SHIFT;
+    elapsedTicks = nowTicks - (reference.timeNanos() >> TICK_SHIFT);
+  }
+
+  private void finishEntry(EntryType type, long key, Reference entry, long[] tokens) {
+    if (references.size() == MAX_REFERENCE_COUNT) {
+      references.clear();
+    }
+    references.put(key, entry);
+    if (type == EntryType.SEND) {
+      lastSentTokens = tokens;
+    } else {
+      lastReceivedTokens = tokens;
+    }
+  }
+
+  private Source chooseSource(long token, int index) {
+    for (Source source : Source.ALL) {
+      long residual = token - predictToken(source, index);
+      if (source == Source.ADVANCED_REFERENCE ? Math.abs(residual) < MAX_RESIDUAL : residual == 0) {
+        return source;
+      }
+    }
+    return Source.LITERAL;
+  }
+
+  private long predictToken(Source source, int index) {
+    return switch (source) {
+      case REFERENCE -> getToken(referenceTokens, index);
+      case LAST_RECEIVED -> getToken(lastReceivedTokens, index);
+      case LAST_SENT -> getToken(lastSentTokens, index);
+      case CLOCK -> Tokens.encodeNumber(nowTicks);
+      case ADVANCED_REFERENCE -> getToken(referenceTokens, index) + elapsedTicks;
+      case LITERAL -> 0;
+    };
+  }
+
+  private static long getToken(long[] tokens, int index) {
+    return index < tokens.length ? tokens[index] : 0;
+  }
+}
