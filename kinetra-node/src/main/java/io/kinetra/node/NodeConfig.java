@@ -19,7 +19,7 @@ public final class NodeConfig {
       ConfigKey.ofBoolean(
           "node.native_socket",
           true,
-          "Whether the data socket batches system calls through native code, where Linux allows it.");
+          "Whether the UDP sockets batch system calls through native code, where Linux allows it.");
   public static final ConfigKey<Boolean> NATIVE_CIPHER =
       ConfigKey.ofBoolean(
           "node.native_cipher",

@@ -17,10 +17,7 @@ final class NodeSockets {
 
   static UdpSocket openSocket(long bindAddress, Channel channel, Config config) throws IOException {
     int bufferSize = Math.toIntExact(config.get(NodeConfig.SOCKET_BUFFER_SIZE));
-    boolean isNative =
-        channel == Channel.DATA
-            && config.get(NodeConfig.NATIVE_SOCKET)
-            && LinuxUdpSocket.isAvailable();
+    boolean isNative = config.get(NodeConfig.NATIVE_SOCKET) && LinuxUdpSocket.isAvailable();
     UdpSocket socket =
         isNative
             ? new LinuxUdpSocket(bindAddress, channel, bufferSize)
