@@ -142,7 +142,8 @@ public final class LinkLayer implements Loop {
         return false;
       }
     }
-    return hasCapacity(slot, length);
+    return hasCapacity(slot, length)
+        && (link == null || link.budget.shedder.tryAdmit(lastInputNanos));
   }
 
   /** Returns whether the queue is so long that even replies and updates should be dropped. */

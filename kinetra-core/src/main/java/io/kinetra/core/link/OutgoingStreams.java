@@ -77,8 +77,11 @@ final class OutgoingStreams {
       return;
     }
     if (ackedCount > 0) {
-      removeAckedSegments(nowNanos, link, queue, ackedCount);
       int nowTicks = StreamHeader.toTicks(nowNanos);
+      if (queue.getSegmentCount() <= LoadShedder.MAX_SPARSE_SEGMENT_COUNT) {
+        link.budget.shedder.addRttSample(nowNanos, nowTicks - header.echo);
+      }
+      removeAckedSegments(nowNanos, link, queue, ackedCount);
       link.path.addRttSample(nowTicks, nowTicks - header.echo);
       table.averagePath.addRttSample(nowTicks, nowTicks - header.echo);
     }
