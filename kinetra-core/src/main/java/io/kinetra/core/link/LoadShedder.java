@@ -3,13 +3,13 @@ package io.kinetra.core.link;
 /**
  * Refuses a share of one node's new requests to one machine while a queue stands on the way.
  *
- * <p>A link with one segment in flight has no window to shrink, and thousands of them can fill a
+ * <p>A link with a few messages in flight has no window to shrink, and thousands of them can fill a
  * machine's queue until most requests and probes time out. Each round trip of such a link raises a
  * score if it was delayed and lowers it otherwise, which holds the median delay near a target.
  */
 final class LoadShedder {
-  /** Links with more segments in flight are controlled by their window. */
-  static final int MAX_SPARSE_SEGMENT_COUNT = 2;
+  /** Links that hold more are controlled by their window. */
+  static final int MAX_SPARSE_BYTES = PathEstimator.MIN_WINDOW_BYTES;
 
   /** Well below the failure detector's retry interval, and above a busy machine's scheduling. */
   private static final int TARGET_DELAY_TICKS = StreamHeader.toTicks(50_000_000);
@@ -25,16 +25,19 @@ final class LoadShedder {
 
   private static final long MAX_DELAYED_NANOS = 5_000_000_000L;
 
-private int baseRttTicks = Integer.MAX_VALUE;
+  private int baseRttTicks = Integer.MAX_VALUE;
   private int score;
   private int refusalCredit;
-  private long decayNanos; private long delayStartNanos;
+  private long decayNanos;
+  private long delayStartNanos;
 
   void addRttSample(long nowNanos, int rttTicks) {
     applyDecay(nowNanos);
     baseRttTicks = Math.min(baseRttTicks, Math.max(rttTicks, 0));
     boolean isDelayed = rttTicks - baseRttTicks > TARGET_DELAY_TICKS;
-    if (!isDelayed || score <= TOLERATED_SCORE) { delayStartNanos = nowNanos; }
+    if (!isDelayed || score <= TOLERATED_SCORE) {
+      delayStartNanos = nowNanos;
+    }
     score = isDelayed ? Math.min(score + 1, MAX_SCORE) : Math.max(score - 1, 0);
     if (nowNanos - delayStartNanos > MAX_DELAYED_NANOS) {
       // Refusals do not shorten this delay, so the path itself has become longer.

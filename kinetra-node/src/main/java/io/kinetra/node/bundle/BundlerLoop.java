@@ -12,8 +12,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
  * otherwise the destination itself.
  */
 public final class BundlerLoop implements Loop {
-  /** How long a frame waits for others; journal/shared-datagrams.md has the measurements. */
-  static final long FLUSH_DELAY_NANOS = 2_000_000;
+  /** How long a frame waits for others to the same hop. */
+  private static final long FLUSH_DELAY_NANOS = 2_000_000;
 
   /** Bounds the table of a process that outlives many nodes' addresses. */
   private static final int MAX_PATH_COUNT = 1 << 14;
