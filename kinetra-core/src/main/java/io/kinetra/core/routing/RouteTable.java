@@ -12,6 +12,7 @@ import java.util.Arrays;
 final class RouteTable {
   private final DataPlane plane;
   private final RouteCache cache;
+  private final DefaultRoutes defaults;
 
   /**
    * For each shard: slot + 1 of the node that received its last uncached message, negated while
@@ -33,6 +34,7 @@ final class RouteTable {
   RouteTable(DataPlane plane, int cacheCapacity) {
     this.plane = plane;
     cache = new RouteCache(plane, cacheCapacity);
+    defaults = new DefaultRoutes(plane);
   }
 
   /** Returns the id that the next envelope or flush will get. */
@@ -68,6 +70,7 @@ final class RouteTable {
   void handleView(ShardTable previous) {
     lastSentIds = Arrays.copyOf(lastSentIds, plane.getView().getSlotCount());
     lastOneWayIds = Arrays.copyOf(lastOneWayIds, lastSentIds.length);
+    defaults.handleView(previous);
     leavingSlots.removeIf((int slot) -> !plane.getShards().hasSameMember(slot, previous));
   }
 
@@ -84,7 +87,7 @@ final class RouteTable {
       return isLeaving(cached) ? ~cached : cached;
     }
     int shard = ShardTable.getShard(key);
-    int target = getDefaultSlot(shard);
+    int target = defaults.selectSlot(shard);
     int previous = Math.abs(shardTargets[shard]) - 1;
     if (previous != target && plane.getView().isOccupied(previous)) {
       if (!plane.isUnresponsive(previous)) {
@@ -117,7 +120,7 @@ final class RouteTable {
    */
   int reroute(ActorKey key, int suggestedSlot, int bouncerSlot) {
     int shard = ShardTable.getShard(key);
-    int defaultSlot = getDefaultSlot(shard);
+    int defaultSlot = defaults.selectSlot(shard);
     int slot = suggestedSlot;
     if (slot < 0 || isLeaving(slot)) {
       // A backup without a hint implies that the primary hosts the name, if any node does.
@@ -147,27 +150,5 @@ final class RouteTable {
 
   private boolean isLeaving(int slot) {
     return !leavingSlots.isEmpty() && leavingSlots.contains(slot);
-  }
-
-  private int getDefaultSlot(int shard) {
-    int primary = plane.getShards().getPrimary(shard);
-    if (isServing(primary)) {
-      return primary;
-    }
-    int backup = plane.getShards().findBackup(shard);
-    boolean isBackupBetter =
-        backup >= 0
-            && (plane.isUnresponsive(primary) ? !plane.isUnresponsive(backup) : isServing(backup));
-    return isBackupBetter ? backup : primary;
-  }
-
-  /** A joiner may not know of its admission until the view that admitted it has settled. */
-  private boolean isServing(int slot) {
-    int settledViewNumber = plane.getState().settledViewNumber();
-    boolean isJoining =
-        settledViewNumber < plane.getView().getNumber()
-            && plane.getView().getGeneration(slot) > settledViewNumber
-            && slot != plane.getSelfSlot();
-    return !isJoining && !plane.isUnresponsive(slot);
   }
 }

@@ -8,9 +8,11 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.SimulationOptions;
+import io.kinetra.sim.actor.Ledger.Append;
 import io.kinetra.sim.actor.Ledger.Command;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.scenario.ScenarioReader;
@@ -69,6 +71,26 @@ class RollingRestartTest {
           - {at: 7s, type: leave, nodes: [3], restart_after: 1s}
         """
             .replace("%d", Long.toString(seed)));
+  }
+
+  @Test
+  void answersForLiveActorsWhileTheirNewPrimaryStallsAfterJoining() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).start()) {
+      List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 3, "match-", 100);
+      cluster.leave(3).runFor(Duration.ofSeconds(2));
+      cluster.restart(3).runFor(Duration.ofMillis(700));
+      ClusterState state = cluster.getProcess(0).getClusterState();
+      assertThat(state.view().getMemberCount()).isEqualTo(4);
+      assertThat(state.settledViewNumber()).isEqualTo(state.view().getNumber());
+
+      List<Outcome<Long>> outcomes = new ArrayList<>();
+      cluster.pause(3);
+      cluster.execute(
+          0, system -> refs.forEach(ref -> system.ask(ref, new Append(1), outcomes::add)));
+      cluster.runFor(Duration.ofMillis(50));
+
+      assertThat(outcomes).hasSameSizeAs(refs).allMatch(outcome -> getValue(outcome) == 1);
+    }
   }
 
   /** The paused member hosts the taken names, so no entry for them reaches the joiner. */
