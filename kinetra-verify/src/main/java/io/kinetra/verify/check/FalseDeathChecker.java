@@ -67,7 +67,8 @@ final class FalseDeathChecker {
 
   void onRemoval(ViewHistory.Removal removal) {
     boolean wasHealthy =
-        processes.getGeneration(removal.node()) == removal.generation()
+        !removal.isForced()
+            && processes.getGeneration(removal.node()) == removal.generation()
             && truth.holdsThroughout(
                 removal.timeNanos() - evictionWindowNanos,
                 removal.timeNanos() - 1,

@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The members of the views that any node has installed, and when each generation was removed. */
 final class ViewHistory {
-  /** The first view without a generation. */
-  record Removal(long timeNanos, int node, int generation, int viewNumber, int installer) {}
+  /**
+   * The first view without a generation.
+   *
+   * @param isForced whether it is a recovery's, and the survivors had no other way to continue
+   */
+  record Removal(
+      long timeNanos, int node, int generation, int viewNumber, int installer, boolean isForced) {}
 
   private record Entry(int number, int[] generations) {}
 
@@ -50,6 +55,8 @@ final class ViewHistory {
   /** Notes an installation, and returns whether the view is the new latest one. */
   boolean install(long nowNanos, int node, Records.ViewChange change, boolean isOnLargerSide) {
     Entry previous = change.isFirst() ? null : viewsById.get(change.previousId());
+    boolean isForced =
+        isExclusive && change.isFirst() && !viewsById.containsKey(change.id()) && isQuorumLost();
     installed[node] = viewsById.getOrDefault(change.id(), empty);
     if (viewsById.containsKey(change.id()) || (previous == null && !change.isFirst())) {
       return false;
@@ -72,7 +79,8 @@ final class ViewHistory {
     idsByNumber.putIfAbsent(view.number(), change.id());
     // Under the available policy, a smaller side removes everyone else, and that binds nobody.
     if (isExclusive || isOnLargerSide) {
-      noteRemovals(nowNanos, node, isExclusive || previous == null ? latest : previous, view);
+      noteRemovals(
+          nowNanos, node, isExclusive || previous == null ? latest : previous, view, isForced);
     }
     if (view.number() <= latest.number()) {
       return false;
@@ -125,6 +133,23 @@ final class ViewHistory {
     return viewsById.size();
   }
 
+  /**
+   * Returns whether every process that had the latest view has been replaced, and the others are no
+   * majority of the newest view that they know. They can then never learn the latest one.
+   */
+  private boolean isQuorumLost() {
+    Entry known =
+        Arrays.stream(installed).max(Comparator.comparingInt(Entry::number)).orElse(empty);
+    int memberCount = 0;
+    int survivorCount = 0;
+    for (int node = 0; node < installed.length; node++) {
+      int generation = known.generations()[node];
+      memberCount += generation == 0 ? 0 : 1;
+      survivorCount += generation != 0 && installed[node].generations()[node] == generation ? 1 : 0;
+    }
+    return known.number() < latest.number() && 2 * survivorCount <= memberCount;
+  }
+
   private int[] applyChange(@Nullable Entry previous, Records.ViewChange change) {
     int[] generations =
         previous == null ? new int[latest.generations().length] : previous.generations().clone();
@@ -143,7 +168,8 @@ final class ViewHistory {
     }
   }
 
-  private void noteRemovals(long nowNanos, int installer, Entry before, Entry after) {
+  private void noteRemovals(
+      long nowNanos, int installer, Entry before, Entry after, boolean isForced) {
     for (int node = 0;
         after.number() > before.number() && node < before.generations().length;
         node++) {
@@ -152,7 +178,8 @@ final class ViewHistory {
           && generation != after.generations()[node]
           && getRemovalNanos(node, generation) == Limits.NEVER) {
         removalTimes.put(toKey(node, generation), nowNanos);
-        newRemovals.add(new Removal(nowNanos, node, generation, after.number(), installer));
+        newRemovals.add(
+            new Removal(nowNanos, node, generation, after.number(), installer, isForced));
       }
     }
   }

@@ -27,6 +27,36 @@ class FalseDeathCheckerTest {
   }
 
   @Test
+  void acceptsARecoveryWhenOnlyAReplacedProcessKnewTheViewWithAQuorum() {
+    removeTwoNodesAndRestartTheProposer(List.of(0)).recover(20, 0).assertAccepted(22);
+  }
+
+  @Test
+  void rejectsARecoveryWhenASurvivorKnowsTheViewWithAQuorum() {
+    removeTwoNodesAndRestartTheProposer(List.of(0, 1))
+        .recover(20, 0)
+        .assertRejected(22, "S2", "node=1 generation=1 was evicted");
+  }
+
+  @Test
+  void rejectsARecoveryWhenTheSurvivorsAreAQuorumOfTheViewThatTheyKnow() {
+    restart(7, 4).changeView(8, List.of(0, 1, 2, 3), List.of(0));
+    restart(9, 0).recover(20, 0).assertRejected(22, "S2", "node=1 generation=1 was evicted");
+  }
+
+  private ScriptedHistory removeTwoNodesAndRestartTheProposer(List<Integer> observers) {
+    restart(7, 3);
+    restart(7, 4).changeView(8, List.of(0, 1, 2), observers);
+    return restart(9, 0);
+  }
+
+  private ScriptedHistory restart(double seconds, int node) {
+    return history
+        .process(seconds, node, ProcessEvent.CRASH)
+        .process(seconds + 0.1, node, ProcessEvent.START);
+  }
+
+  @Test
   void countsAnEvictionButNotAGracefulStop() {
     history.evictLastNode(20).member(20, 0, 4, 1, 0, MemberStatus.LEFT, MemberCause.VIEW);
     history.process(21, 3, ProcessEvent.CRASH).changeView(24, List.of(0, 1, 2), List.of(0, 1, 2));

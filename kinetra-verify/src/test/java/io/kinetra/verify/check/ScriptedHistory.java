@@ -179,6 +179,15 @@ public final class ScriptedHistory {
     return this;
   }
 
+  /** Founds a view of {@code node} alone, as a recovery does. */
+  public ScriptedHistory recover(double seconds, int node) {
+    int number = view.getNumber() + 4_096;
+    Member founder = new Member(node, getAddress(node), number, node, false);
+    View next = new View(number, 1_000 + number, NODE_COUNT, List.of(founder));
+    view = next;
+    return atNode(seconds, node, trace -> trace.onView(toNanos(seconds), View.EMPTY, next));
+  }
+
   public View getView() {
     return view;
   }
