@@ -13,8 +13,7 @@ import io.kinetra.core.config.Config;
  * accuses, since the acks of a sweep would keep an overloaded machine overloaded. A split does not
  * look like this: there, a member answers the first ping or none.
  *
- * <p>A node that gets acks, but all of them very late, is lagged. Its probes would expire whether
- * or not their targets are alive, so it suspends all but one probe per round.
+ * <p>A node that {@link LagDetector} finds lagged suspends all but one probe per round.
  */
 final class LocalHealth {
   /** The limit on the score: 1.5 s with the default retry interval. */
@@ -25,17 +24,17 @@ final class LocalHealth {
 
   private final boolean isEnabled;
   private final long isolationTimeoutNanos;
+  private final LagDetector lag;
   private int score;
   private int lossScore;
   private long lastReceiveNanos;
-  private long lastTimelyAckNanos;
-  private long lagEndNanos;
 
   LocalHealth(Config config) {
     isEnabled = config.get(MembershipConfig.LOCAL_HEALTH);
     // Below the probe timeout, so that isolation is known before the first suspicion that it
     // causes.
     isolationTimeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) * 3 / 4;
+    lag = new LagDetector(isolationTimeoutNanos);
   }
 
   boolean isEnabled() {
@@ -48,6 +47,7 @@ final class LocalHealth {
 
   void recordReceive(long nowNanos) {
     lastReceiveNanos = nowNanos;
+    lag.recordReceive(nowNanos);
   }
 
   void recordPromptAck() {
@@ -64,22 +64,22 @@ final class LocalHealth {
   }
 
   /** Records a direct ack; {@code isTimely} is whether a good link can have its round trip. */
-  void recordDirectAck(long nowNanos, boolean isTimely) {
+  void recordDirectAck(long nowNanos, int slot, long roundTripNanos, boolean isTimely) {
     if (isTimely) {
-      lastTimelyAckNanos = nowNanos;
-      lagEndNanos = 0;
-    } else if (isEnabled && nowNanos - lastTimelyAckNanos > isolationTimeoutNanos) {
-      lagEndNanos = nowNanos + isolationTimeoutNanos;
+      lag.recordTimelyAck(nowNanos);
+    } else {
+      lag.recordLateAck(nowNanos, slot, roundTripNanos);
     }
   }
 
   boolean isLagged(long nowNanos) {
-    return nowNanos < lagEndNanos;
+    return isEnabled && lag.isLagged(nowNanos);
   }
 
   /** Lets the evidence of loss expire, so that a node that is then cut off still sweeps. */
   void recordRound() {
     lossScore = Math.max(0, lossScore - 1);
+    lag.recordRound();
   }
 
   boolean isLossy() {

@@ -126,7 +126,7 @@ final class MessageHandler {
 
   private void handleAck(long nowNanos, int slot, int refutation, Envelope envelope) {
     if (envelope.originSlot() < 0 && !envelope.isFullSize()) {
-      prober.recordAckDelay(nowNanos, envelope.nonce());
+      prober.recordAckDelay(nowNanos, slot, envelope.nonce());
     }
     if (!admit(nowNanos, slot, refutation, false)) {
       return;

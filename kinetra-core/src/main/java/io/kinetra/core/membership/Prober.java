@@ -130,9 +130,10 @@ final class Prober {
   }
 
   /** Measures the round trip of a direct ack, also of one that is rejected or ends no probe. */
-  void recordAckDelay(long nowNanos, long nonce) {
+  void recordAckDelay(long nowNanos, int slot, long nonce) {
     if (nonce != Envelope.UNSOLICITED.nonce() && nonce <= tick) {
-      health.recordDirectAck(nowNanos, timeline.isTimely(tick - nonce));
+      long tickCount = tick - nonce;
+      health.recordDirectAck(nowNanos, slot, tickCount * tickNanos, timeline.isTimely(tickCount));
     }
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.cluster.ControlCluster.NetworkRule;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import java.util.ArrayList;
 import java.util.List;
@@ -197,5 +198,38 @@ class JoinTest {
     cluster.startAll();
     cluster.get(0).submit(new ControlCommand.Drain());
     assertThat(cluster.get(0).hasLeft).isTrue();
+  }
+
+  @Test
+  void answersPingsWhileItDownloadsItsView() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    cluster.rules.add(
+        (from, to, datagram) ->
+            ControlCluster.describeType(datagram).equals("snapshot_page") ? NetworkRule.DROP : 0);
+    cluster.start(4, NO_HINT);
+
+    cluster.runFor(4 * SECOND);
+
+    assertThat(cluster.get(4).getState().isMember()).isFalse();
+    assertThat(cluster.listRunning(index -> index < 4))
+        .flatMap(process -> process.getStatus().members())
+        .hasSize(20)
+        .allMatch(member -> member.status() == MemberStatus.ALIVE);
+  }
+
+  @Test
+  void keepsACrashLoopingAddressOutUntilAProcessStaysUp() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    for (int i = 0; i < 12; i++) {
+      cluster.start(4, NO_HINT);
+      cluster.runFor(50 * MILLISECOND);
+      cluster.get(4).crash();
+      cluster.runFor(1_200 * MILLISECOND);
+    }
+    assertThat(cluster.get(0).getState().view().getMemberCount()).isEqualTo(4);
+
+    cluster.start(4, NO_HINT);
+
+    assertThat(cluster.waitUntilConverged(7 * SECOND)).isGreaterThan(5 * SECOND);
   }
 }

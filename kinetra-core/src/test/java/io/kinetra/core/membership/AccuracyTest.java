@@ -141,4 +141,21 @@ class AccuracyTest {
 
     assertThat(network.findChanges(slot -> true, SUSPECT)).isEmpty();
   }
+
+  @ParameterizedTest(name = "latencyMillis={0}")
+  @ValueSource(ints = {1_200, 2_400, 7_000})
+  void trafficSubsidesWhileEveryAckIsLate(int latencyMillis) {
+    int nodeCount = 150;
+    TestNetwork network = new TestNetwork(nodeCount, 1);
+    network.latencyNanos = latencyMillis * MILLISECOND;
+    network.runFor(50 * SECOND);
+    long datagramCount = network.datagramCount;
+
+    network.runFor(10 * SECOND);
+
+    assertThat((network.datagramCount - datagramCount) / nodeCount / 10).isLessThan(150);
+    network.latencyNanos = MILLISECOND / 2;
+    network.runFor(30 * SECOND);
+    assertThat(network.isConverged()).isTrue();
+  }
 }
