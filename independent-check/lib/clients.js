@@ -16,6 +16,27 @@ const NOT_READY_CLOSE_CODE = 4503;
 const WATCHED_ACTORS = Array.from({ length: 10 }, (_, index) => `counter/${index}`);
 const HTTP_METHODS = { call: "POST", tell: "POST", create: "PUT", lookup: "GET" };
 
+/** @typedef {{expectedReason: string, actor: string, method: string, body: string}} BadRequest */
+
+/** @type {BadRequest[]} */
+const BAD_REQUESTS = [
+  { expectedReason: "malformed", actor: "ledger/bad", method: "increment", body: '{"id":' },
+  {
+    expectedReason: "malformed",
+    actor: "ledger/bad",
+    method: "increment",
+    body: '{"id":0,"extra":0}',
+  },
+  {
+    expectedReason: "too_large",
+    actor: "ledger/bad",
+    method: "increment",
+    body: `{"id":0${" ".repeat(70_000)}}`,
+  },
+  { expectedReason: "unknown_method", actor: "ledger/bad", method: "missing", body: '{"id":0}' },
+  { expectedReason: "unknown_kind", actor: "missing/bad", method: "increment", body: '{"id":0}' },
+];
+
 /** @param {number} count */
 function drawIndex(count) {
   return Math.floor(Math.random() * count);
@@ -39,8 +60,12 @@ export class Clients {
   #roomCount = 0;
   #tickCount = 0;
 
-  /** @param {string[]} addresses of the gateways */
-  constructor(addresses) {
+  /**
+   * @param {string[]} addresses of the gateways
+   * @param {() => boolean} shouldSendBadRequests
+   */
+  constructor(addresses, shouldSendBadRequests) {
+    this.shouldSendBadRequests = shouldSendBadRequests;
     this.gateways = addresses.map((address, node) => new GatewayClient(this, address, node));
     this.timer = setInterval(() => this.#sendRequests(), TICK_MS);
     // The product's client is an object of the check here: it promises order across gateways.
@@ -79,6 +104,11 @@ export class Clients {
     if (this.#tickCount++ % TICKS_PER_ROOM === 0) {
       const room = `room/${this.#roomCount++}`;
       this.gateways.forEach((gateway) => gateway.sendOverHttp("create", room));
+      for (const badRequest of this.shouldSendBadRequests() ? BAD_REQUESTS : []) {
+        this.gateways.forEach((gateway) =>
+          gateway.sendOverHttp("call", badRequest.actor, badRequest),
+        );
+      }
     }
     for (const gateway of this.gateways) {
       // Back-to-back messages to one name give a reordering the chance to occur.
@@ -123,13 +153,19 @@ class GatewayClient {
   /**
    * @param {Request["operation"]} operation
    * @param {string} actor
+   * @param {BadRequest} [badRequest]
    */
-  sendOverHttp(operation, actor) {
+  sendOverHttp(operation, actor, badRequest) {
     if (this.#pendingHttpCount >= MAX_PENDING_COUNT) {
       return;
     }
     const request = this.#beginRequest(operation, actor, "http");
-    const url = `http://${this.address}/v1/actors/${actor}${operation === "call" ? "/increment" : ""}`;
+    request.expectedReason = badRequest?.expectedReason;
+    const { method, body } = badRequest ?? {
+      method: "increment",
+      body: JSON.stringify({ id: request.id }),
+    };
+    const url = `http://${this.address}/v1/actors/${actor}${operation === "call" ? `/${method}` : ""}`;
     const options = { method: HTTP_METHODS[operation], agent: this.#agent };
     const handleError = () => endRequest(request, { outcome: "disconnected" });
     this.#pendingHttpCount++;
@@ -140,7 +176,7 @@ class GatewayClient {
     })
       .on("error", handleError)
       .on("close", () => this.#pendingHttpCount--)
-      .end(operation === "call" ? JSON.stringify({ id: request.id }) : undefined);
+      .end(operation === "call" ? body : undefined);
   }
 
   /**

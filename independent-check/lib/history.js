@@ -3,7 +3,20 @@
 /**
  * @import { ActorEvent, Fault, RunRecord } from "./record.js"
  * @typedef {{start: ActorEvent, events: ActorEvent[], successor?: Activation}} Activation
+ * @typedef {(history: History) => Iterable<[boolean, ...unknown[]]>} Check
  */
+
+/**
+ * The faults after which a node may be evicted.
+ *
+ * @type {Fault["kind"][]}
+ */
+export const EVICTING_FAULTS = ["kill", "long-pause", "split", "one-way-split", "majority-loss"];
+
+/** The default `actor.request_timeout`, and the documented allowance for noticing it late. */
+export const DEADLINE_MS = 2_000 + 1_000;
+export const FAILOVER_MS = 15_000;
+export const CONVERGENCE_MS = 30_000;
 
 /**
  * @template T, K
@@ -34,7 +47,8 @@ export function listPairs(items) {
 
 export class History {
   /** @param {RunRecord} record */
-  constructor({ requests, updates, faults, events }) {
+  constructor({ requests, updates, faults, statuses, events }) {
+    this.statuses = statuses;
     this.requests = requests;
     this.updates = updates;
     this.faults = faults;
@@ -84,11 +98,6 @@ export class History {
    * @param {number} timeMs
    */
   mayBeLost({ start }, timeMs) {
-    return this.hasFault(
-      ["kill", "long-pause", "split", "majority-loss"],
-      start.node,
-      start.timeMs,
-      timeMs,
-    );
+    return this.hasFault(EVICTING_FAULTS, start.node, start.timeMs, timeMs);
   }
 }

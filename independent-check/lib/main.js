@@ -1,4 +1,5 @@
 // Exit status: 0 if every promise held, 1 if not, 3 if the run did not complete.
+import { spawnSync } from "node:child_process";
 import { mkdirSync, mkdtempSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
@@ -6,27 +7,66 @@ import { parseArgs } from "node:util";
 import { Clients } from "./clients.js";
 import { Cluster } from "./cluster.js";
 import { groupBy } from "./history.js";
-import { checkRecord } from "./promises.js";
 import { readRecord, writeRecord } from "./record.js";
+import { SCHEDULES } from "./schedules.js";
+import { StatusPoller } from "./statuses.js";
+import { checkRecord } from "./verdicts.js";
 
 const MAX_PRINTED_VIOLATIONS = 3;
 
 /**
  * @param {string} directory
  * @param {number} basePort
+ * @param {string} scheduleName
  */
-async function recordRun(directory, basePort) {
+async function recordRun(directory, basePort, scheduleName) {
+  const schedule = SCHEDULES[scheduleName];
+  if (!schedule) {
+    throw new Error(
+      `schedule=${scheduleName} is unknown; expected one of ${Object.keys(SCHEDULES)}`,
+    );
+  }
   console.error(`output: ${directory}`);
-  const cluster = new Cluster(directory, basePort);
+  const cluster = new Cluster(directory, basePort, schedule);
   await cluster.start();
-  const clients = new Clients(cluster.gateways);
+  const clients = new Clients(cluster.gateways, () => cluster.activeFaultKind === "garbage");
+  const { statuses } = new StatusPoller(cluster.gateways, cluster.addresses);
   try {
     await cluster.runFaults();
   } finally {
     await clients.stop();
     const { requests, updates } = clients;
-    writeRecord(directory, { requests, updates, faults: cluster.faults }, cluster.addresses);
+    writeRecord(
+      directory,
+      { requests, updates, statuses, faults: cluster.faults, policy: schedule.policy },
+      cluster.addresses,
+    );
   }
+}
+
+/**
+ * Runs each schedule in a process of its own, and returns the highest exit status.
+ *
+ * @param {string} directory
+ * @param {string} basePort
+ */
+function runAllSchedules(directory, basePort) {
+  const exitStatuses = Object.keys(SCHEDULES).map((name) => {
+    console.log(`schedule: ${name}`);
+    const options = [
+      "--schedule",
+      name,
+      "--base-port",
+      basePort,
+      "--output",
+      join(directory, name),
+    ];
+    const { status } = spawnSync(process.execPath, [...process.argv.slice(1, 2), ...options], {
+      stdio: "inherit",
+    });
+    return status === 0 || status === 1 ? status : process.exit(3);
+  });
+  return Math.max(...exitStatuses);
 }
 
 /**
@@ -68,6 +108,7 @@ try {
   const { values } = parseArgs({
     options: {
       "base-port": { type: "string", default: "30000" },
+      schedule: { type: "string" },
       output: { type: "string" },
       check: { type: "string" },
     },
@@ -79,7 +120,10 @@ try {
     if (values.output) {
       mkdirSync(directory); // Fails if it exists: the logs of two runs must not mix.
     }
-    await recordRun(directory, Number(values["base-port"]));
+    if (values.schedule === undefined) {
+      process.exit(runAllSchedules(directory, values["base-port"]));
+    }
+    await recordRun(directory, Number(values["base-port"]), values.schedule);
   }
   process.exit(printVerdicts(directory) ? 0 : 1);
 } catch (error) {

@@ -13,6 +13,7 @@ import { join } from "node:path";
  * @property {number} [endedMs]
  * @property {string} [outcome] ok, refused, unknown, or disconnected if no answer arrived
  * @property {string} [reason]
+ * @property {string} [expectedReason] for which a bad request must be refused
  * @property {string} [token]
  * @property {{id?: number, count?: number, isSaved?: boolean}} [value]
  *
@@ -34,17 +35,32 @@ import { join } from "node:path";
  * @property {{id: number, count: number}} value
  *
  * @typedef {object} Fault
- * @property {"kill" | "short-pause" | "long-pause" | "split" | "drain" | "majority-loss"} kind
+ * @property {"kill" | "short-pause" | "long-pause" | "split" | "one-way-split" | "drain"
+ *   | "majority-loss" | "loss" | "broken-link" | "garbage" | "key-rotation" | "bundler-kill"
+ *   | "bundler-freeze"} kind
  * @property {number[]} nodes
  * @property {number} startMs
  * @property {number} endMs when the nodes were resumed, reconnected or started again
+ * @property {number} [readyMs] when all nodes were ready again
  * @property {number | null} [exitStatus] of a drained process
+ * @property {number[]} [bundleCounts] datagrams from each node's bundler, after the fault
  *
- * @typedef {{requests: Request[], updates: Update[], faults: Fault[]}} ClientRecord
+ * @typedef {object} Status one answer to `GET /v1/admin/status`
+ * @property {number} round shared by the queries that were sent together
+ * @property {number} node
+ * @property {number} sentMs
+ * @property {number} endedMs
+ * @property {number} pid
+ * @property {number} generation 0 until the process has joined
+ * @property {number} viewNumber
+ * @property {number} unauthenticatedCount
+ * @property {{node: number, generation: number, refutation: number, status: string}[]} members
+ *
+ * @typedef {{requests: Request[], updates: Update[], faults: Fault[], statuses: Status[], policy?: "available"}} ClientRecord
  * @typedef {ClientRecord & {events: ActorEvent[]}} RunRecord
  */
 
-const FORMAT_VERSION = 1;
+const FORMAT_VERSION = 2;
 
 export function getNowMs() {
   return Number(process.hrtime.bigint()) / 1e6;
@@ -68,8 +84,8 @@ export function readRecord(directory) {
   const { version, addresses, ...record } = JSON.parse(
     readFileSync(join(directory, "clients.json"), "utf8"),
   );
-  if (version !== FORMAT_VERSION) {
-    throw new Error(`clients.json has version=${version}; expected ${FORMAT_VERSION}`);
+  if (version !== 1 && version !== FORMAT_VERSION) {
+    throw new Error(`clients.json has version=${version}; expected 1 to ${FORMAT_VERSION}`);
   }
   const events = readdirSync(directory)
     .filter((name) => name.endsWith(".tsv"))
@@ -87,5 +103,5 @@ export function readRecord(directory) {
         detail,
       };
     });
-  return { ...record, events };
+  return { statuses: [], ...record, events };
 }

@@ -1,20 +1,14 @@
-// One generator per promise. Each yields its observations: whether the promise held, and the evidence.
-import { History, groupBy, listPairs } from "./history.js";
+// The promises about actors. Each generator yields its observations: whether the promise held, and
+// the evidence.
+import { CONVERGENCE_MS, DEADLINE_MS, FAILOVER_MS, groupBy, listPairs } from "./history.js";
 
-/**
- * @import { RunRecord } from "./record.js"
- * @typedef {(history: History) => Iterable<[boolean, ...unknown[]]>} Check
- */
+/** @import { Check } from "./history.js" */
 
-/** The default `actor.request_timeout`, and the documented allowance for noticing it late. */
-const DEADLINE_MS = 2_000 + 1_000;
-const FAILOVER_MS = 15_000;
-const CONVERGENCE_MS = 30_000;
 /** The time after SIGCONT in which a handler that had passed its lease check may still run. */
 const FROZEN_HANDLER_MS = 250;
 
 /** @type {Record<string, Check>} */
-export const CHECKS = {
+export const ACTOR_CHECKS = {
   *"at-most-once"({ handlingsById, requestsById }) {
     for (const [id, handlings] of handlingsById) {
       yield [
@@ -254,19 +248,3 @@ export const CHECKS = {
     }
   },
 };
-
-/**
- * Returns a verdict per promise. A promise without observations is `untested`, which is a failure.
- *
- * @param {RunRecord} record
- */
-export function checkRecord(record) {
-  const history = new History(record);
-  return Object.entries(CHECKS).map(([name, check]) => {
-    const observations = [...check(history)];
-    const violations = observations.filter(([isHeld]) => !isHeld).map((entry) => entry.slice(1));
-    const verdict =
-      violations.length > 0 ? "VIOLATED" : observations.length > 0 ? "held" : "untested";
-    return { name, verdict, observationCount: observations.length, violations };
-  });
-}

@@ -1,6 +1,5 @@
-import assert from "node:assert/strict";
-import { test } from "node:test";
-import { CHECKS, checkRecord } from "../lib/promises.js";
+import { ACTOR_CHECKS } from "../lib/actors.js";
+import { testChecks } from "./support.js";
 
 /** @import { ActorEvent, Request, RunRecord, Update } from "../lib/record.js" */
 
@@ -11,6 +10,7 @@ function createRecord() {
     requests: [],
     events: [],
     updates: [],
+    statuses: [],
     faults: [
       { kind: "kill", nodes: [0], startMs: 1_000, endMs: 2_000 },
       { kind: "drain", nodes: [1], startMs: 8_000, endMs: 8_500, exitStatus: 0 },
@@ -158,29 +158,4 @@ const CORRUPTIONS = [
   ["nodes-return", "a node that never serves again", (f) => (f.last.request.node = 2)],
 ];
 
-test("accepts the intact record", () => {
-  assert.deepEqual(
-    checkRecord(createRecord().record).filter(({ verdict }) => verdict !== "held"),
-    [],
-  );
-});
-
-test("reports every promise of an empty record as untested", () => {
-  const results = checkRecord({ requests: [], events: [], updates: [], faults: [] });
-  assert.ok(results.every(({ verdict }) => verdict === "untested"));
-});
-
-test("has a corruption for every promise", () => {
-  assert.deepEqual([...new Set(CORRUPTIONS.map(([name]) => name))], Object.keys(CHECKS));
-});
-
-for (const [promiseName, description, corruptRecord] of CORRUPTIONS) {
-  test(`${promiseName} rejects ${description}`, () => {
-    const fixture = createRecord();
-    corruptRecord(fixture);
-    assert.equal(
-      checkRecord(fixture.record).find(({ name }) => name === promiseName)?.verdict,
-      "VIOLATED",
-    );
-  });
-}
+testChecks(ACTOR_CHECKS, createRecord, CORRUPTIONS);

@@ -1,0 +1,62 @@
+import { AVAILABLE_CHECKS } from "./available.js";
+import { History } from "./history.js";
+import { MEMBERSHIP_CHECKS } from "./membership.js";
+import { ACTOR_CHECKS } from "./actors.js";
+import { BUNDLER_CHECKS, TOLERANCE_CHECKS } from "./tolerance.js";
+
+/**
+ * @import { Check } from "./history.js"
+ * @import { RunRecord } from "./record.js"
+ */
+
+/** The checks that assume neither one owner per name nor rising tokens and generations. */
+const POLICY_INDEPENDENT_NAMES = [
+  "at-most-once",
+  "refused-not-handled",
+  "reply-matches",
+  "sender-order",
+  "deadline",
+  "names-answer",
+  "nodes-return",
+  "crash-detected",
+  "no-false-verdict",
+  "members-agree",
+];
+
+/**
+ * Returns the checks that the record's schedule exercises.
+ *
+ * @param {RunRecord} record
+ */
+function selectChecks({ faults, policy }) {
+  const commonChecks = { ...ACTOR_CHECKS, ...MEMBERSHIP_CHECKS };
+  if (policy === "available") {
+    const entries = Object.entries(commonChecks).filter(([name]) =>
+      POLICY_INDEPENDENT_NAMES.includes(name),
+    );
+    return { ...Object.fromEntries(entries), ...AVAILABLE_CHECKS };
+  }
+  const kinds = new Set(faults.map(({ kind }) => kind));
+  return {
+    ...commonChecks,
+    ...(kinds.has("garbage") && TOLERANCE_CHECKS),
+    ...(kinds.has("bundler-kill") && BUNDLER_CHECKS),
+  };
+}
+
+/**
+ * Returns a verdict per promise. A promise without observations is `untested`, which is a failure.
+ *
+ * @param {RunRecord} record
+ * @param {Record<string, Check>} checks
+ */
+export function checkRecord(record, checks = selectChecks(record)) {
+  const history = new History(record);
+  return Object.entries(checks).map(([name, check]) => {
+    const observations = [...check(history)];
+    const violations = observations.filter(([isHeld]) => !isHeld).map((entry) => entry.slice(1));
+    const verdict =
+      violations.length > 0 ? "VIOLATED" : observations.length > 0 ? "held" : "untested";
+    return { name, verdict, observationCount: observations.length, violations };
+  });
+}

@@ -1,0 +1,44 @@
+import { AVAILABLE_CHECKS } from "../lib/available.js";
+import { testChecks } from "./support.js";
+
+/** @import { Request, RunRecord } from "../lib/record.js" */
+
+/** Node 3 is cut off from 1 s to 21 s, and its activation loses to that of node 0. */
+function createRecord() {
+  const start = {
+    timeMs: 0,
+    node: 3,
+    actor: "counter/0",
+    token: "1",
+    type: "start",
+    count: 0,
+    detail: "ON_DEMAND",
+  };
+  const stop = { ...start, timeMs: 22_000, type: "stop", detail: "LOST" };
+  /** @type {Request} */
+  const call = {
+    id: 1,
+    operation: "call",
+    actor: "counter/0",
+    node: 3,
+    connection: "http",
+    sentMs: 17_000,
+    endedMs: 17_005,
+    outcome: "ok",
+  };
+  /** @type {RunRecord} */
+  const record = {
+    requests: [{ ...call, sentMs: 2_000, endedMs: 2_005, outcome: "refused" }, call],
+    events: [start, { ...start, timeMs: 8_000, node: 0, token: "2" }, stop],
+    updates: [],
+    statuses: [],
+    faults: [{ kind: "split", nodes: [3], startMs: 1_000, endMs: 21_000 }],
+  };
+  return { record, call, stop };
+}
+
+testChecks(AVAILABLE_CHECKS, createRecord, [
+  ["both-sides-serve", "a refusal late in the split", (f) => (f.call.outcome = "refused")],
+  ["duplicates-stop", "a loser that is told late", (f) => (f.stop.timeMs = 51_001)],
+  ["duplicates-stop", "a loser that keeps running", (f) => f.record.events.pop()],
+]);
