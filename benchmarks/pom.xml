@@ -11,6 +11,7 @@
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId></dependency>
     <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-cluster-sharding-typed_2.13</artifactId><version>1.7.0</version></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><classifier>linux-x86_64</classifier></dependency>
