@@ -30,7 +30,9 @@ On 4 machines, where the network is no limit, the prototype gained nothing and r
 
 - Control datagrams never pass through it, so membership and leases do not depend on it.
 - A sender uses a hop only while that acknowledges pings, which ride on bundles. An idle path sends nothing.
-- The acknowledgement timeout is 400 ms. A shorter one would end an outage sooner, but a busy machine delays its bundler,
-  and falling back to direct sending then adds load at the worst moment. Other values were not measured.
+- The acknowledgement timeout was 400 ms at first, so that a busy machine would not fall back to direct sending at the
+  worst moment. But links count as stalled after 200 ms, and the independent check saw 24 refused calls and 10 dropped
+  tells after it killed or froze a bundler. The timeout is now 125 ms.
+- Nodes once answered pings too. A node whose data port was configured as the bundler's then swallowed every frame.
 - The flush delay of 2 ms gathers about four frames between two machines at 1,000 requests/s per node. It is the only
   value that was measured.

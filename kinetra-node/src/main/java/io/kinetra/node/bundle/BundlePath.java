@@ -6,10 +6,10 @@ import java.nio.ByteBuffer;
 
 /** The unsent bundle for one next hop, and whether that hop still answers. */
 final class BundlePath {
-  private static final long PING_INTERVAL_NANOS = 100_000_000;
+  private static final long PING_INTERVAL_NANOS = 25_000_000;
 
-  /** Outlasts the scheduling delays of a busy machine, which direct sending would load further. */
-  static final long ACK_TIMEOUT_NANOS = 400_000_000;
+  /** Short enough for a link to retransmit directly before it counts as stalled. */
+  static final long ACK_TIMEOUT_NANOS = 125_000_000;
 
   private final long nextHop;
   private final Transport transport;

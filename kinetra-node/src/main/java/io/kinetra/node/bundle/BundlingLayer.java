@@ -73,7 +73,8 @@ public final class BundlingLayer implements Transport {
 
   private boolean unpackBundle(Loop next, byte[] buffer, int offset, int length) {
     if (path != null) {
-      path.handleFlags(inputNanos, buffer[offset + Bundles.FLAGS_OFFSET]);
+      // A node answers no ping, so one whose port is configured as the bundler's is never used.
+      path.handleFlags(inputNanos, buffer[offset + Bundles.FLAGS_OFFSET] & Bundles.ACK);
     }
     return Bundles.readFrames(
         buffer,

@@ -93,6 +93,15 @@ class BundlingTest {
   }
 
   @Test
+  void sendsDirectlyIfTheBundlerPortBelongsToANode() {
+    int dataPort = Addresses.getPort(getNodeAddress(1, 0)) + 1;
+    startNode(getNodeAddress(1, 0), dataPort);
+    startNode(getNodeAddress(1, 1), dataPort);
+    exchangeDatagrams(20, 40);
+    assertThat(received).containsExactlyInAnyOrderElementsOf(sent);
+  }
+
+  @Test
   void sendsNothingWhileIdle() {
     crossHostCount = 0;
     runSteps(2 * TIMEOUT_STEP_COUNT);
