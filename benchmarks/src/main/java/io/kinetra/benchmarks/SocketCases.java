@@ -23,13 +23,18 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * The roofline: the CPU time to send and receive, or to encrypt and decrypt, one datagram. One
- * thread plays both ends, so the figures exclude wake-ups and all protocol work.
+ * thread plays both ends, so the figures exclude wake-ups and all protocol work. Only {@link
+ * PacedSockets} includes wake-ups.
  */
 final class SocketCases {
   private static final int BURST_COUNT = 40;
   private static final int SMALL_LENGTH = 200;
   private static final int BUFFER_SIZE = 4 << 20;
   private static final long DURATION_NANOS = 500_000_000;
+
+  // As in the sparse case: a request and a reply, 33 times a second for each of 60 nodes.
+  private static final int PACED_SOCKET_COUNT = 60;
+  private static final int PACED_DATAGRAM_RATE = 2 * 33 * PACED_SOCKET_COUNT;
 
   private enum Implementation {
     JDK,
@@ -42,9 +47,14 @@ final class SocketCases {
     void run() throws IOException;
   }
 
+  private interface SocketTask {
+    double measureMicros(long[] addresses, List<UdpSocket> sockets)
+        throws IOException, InterruptedException;
+  }
+
   private SocketCases() {}
 
-  static void measureDatagramCosts(Trial trial) throws IOException {
+  static void measureDatagramCosts(Trial trial) throws IOException, InterruptedException {
     for (Implementation implementation : Implementation.values()) {
       if (isAvailable(implementation)) {
         String name = implementation.name().toLowerCase(Locale.ROOT);
@@ -57,6 +67,17 @@ final class SocketCases {
             name + " socket, 200 B, alternating peers",
             measureSocket(implementation, 4, SMALL_LENGTH));
       }
+    }
+    if (isAvailable(Implementation.NATIVE)) {
+      report(
+          trial,
+          "native socket, 200 B, paced as in the sparse case",
+          measureOnSockets(
+              Implementation.NATIVE,
+              PACED_SOCKET_COUNT,
+              (addresses, sockets) ->
+                  new PacedSockets(addresses, PACED_DATAGRAM_RATE, SMALL_LENGTH)
+                      .measureMicrosPerDatagram(sockets)));
     }
     measureCiphers(trial, "jdk", () -> JdkGcmCipher::new);
     if (OpenSslGcm.isAvailable()) {
@@ -97,34 +118,45 @@ final class SocketCases {
     };
   }
 
-  private static double measureSocket(Implementation implementation, int peerCount, int length)
-      throws IOException {
+  private static double measureOnSockets(
+      Implementation implementation, int socketCount, SocketTask task)
+      throws IOException, InterruptedException {
     long[] addresses =
-        FreePorts.findNodePorts(peerCount + 1).stream()
+        FreePorts.findNodePorts(socketCount).stream()
             .mapToLong(port -> Addresses.parse("127.0.0.1:" + port))
             .toArray();
     List<UdpSocket> sockets = new ArrayList<>();
-    byte[] buffer = new byte[UdpSocket.BUFFER_LENGTH];
     try {
       for (long address : addresses) {
         sockets.add(openSocket(implementation, address));
       }
-      UdpSocket sender = sockets.get(peerCount);
-      return measureMicrosPerDatagram(
-          () -> {
-            for (int i = 0; i < BURST_COUNT; i++) {
-              sender.send(addresses[i % peerCount], buffer, 0, length);
-            }
-            sender.flush();
-            for (int peer = 0; peer < peerCount; peer++) {
-              receiveDatagrams(sockets.get(peer), sender, BURST_COUNT / peerCount, buffer);
-            }
-          });
+      return task.measureMicros(addresses, sockets);
     } finally {
       for (UdpSocket socket : sockets) {
         socket.close();
       }
     }
+  }
+
+  private static double measureSocket(Implementation implementation, int peerCount, int length)
+      throws IOException, InterruptedException {
+    byte[] buffer = new byte[UdpSocket.BUFFER_LENGTH];
+    return measureOnSockets(
+        implementation,
+        peerCount + 1,
+        (addresses, sockets) -> {
+          UdpSocket sender = sockets.get(peerCount);
+          return measureMicrosPerDatagram(
+              () -> {
+                for (int i = 0; i < BURST_COUNT; i++) {
+                  sender.send(addresses[i % peerCount], buffer, 0, length);
+                }
+                sender.flush();
+                for (int peer = 0; peer < peerCount; peer++) {
+                  receiveDatagrams(sockets.get(peer), sender, BURST_COUNT / peerCount, buffer);
+                }
+              });
+        });
   }
 
   private static void receiveDatagrams(UdpSocket socket, UdpSocket sender, int count, byte[] buffer)
