@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every message arrives once, intact and in order, whatever the network does. */
 class LinkDeliveryTest {
@@ -60,6 +61,27 @@ class LinkDeliveryTest {
       assertThat(node.links.getStatus().stalledLinkCount()).isZero();
       assertThat(node.links.getNextDeadlineNanos()).isEqualTo(Long.MAX_VALUE);
     }
+  }
+
+  @ParameterizedTest(name = "slot={0}")
+  @ValueSource(ints = {0, 1})
+  void previewsEachMessageOfABurstOnceBeforeItsDelivery(int slot) {
+    LinkNetwork network = new LinkNetwork(1, 2, Config.DEFAULT);
+    ArrayDeque<byte[]> previews = new ArrayDeque<>();
+    List<Integer> delivered = new ArrayList<>();
+    network.getNode(slot).previewHandler = previews::add;
+    network.getNode(slot).handler =
+        (senderSlot, message) -> {
+          assertThat(previews.poll()).isEqualTo(message);
+          delivered.add((int) message[0]);
+        };
+    for (int index = 0; index < 100; index++) {
+      network.getNode(0).sendMessage(slot, Arrays.copyOf(new byte[] {(byte) index}, 20));
+    }
+    network.runFor(SECOND);
+
+    assertThat(delivered).hasSize(100).isSorted();
+    assertThat(previews).isEmpty();
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Link layers on a seeded network with a virtual clock. Node i has slot i and address i + 1. */
@@ -108,6 +109,7 @@ final class LinkNetwork {
     final List<RejectReason> rejections = new ArrayList<>();
     final List<Long> stallTimes = new ArrayList<>();
     BiConsumer<Integer, byte[]> handler = (sender, message) -> messages.add(message);
+    Consumer<byte[]> previewHandler = message -> {};
     byte[] lastDatagram = new byte[0];
     int lastSenderRefutation;
     View view;
@@ -210,6 +212,11 @@ final class LinkNetwork {
     public void onMessage(int senderSlot, int senderRefutation, WireReader message) {
       lastSenderRefutation = senderRefutation;
       handler.accept(senderSlot, message.readRawBytes(message.getRemaining()));
+    }
+
+    @Override
+    public void previewMessage(WireReader message) {
+      previewHandler.accept(message.readRawBytes(message.getRemaining()));
     }
 
     @Override
