@@ -16,8 +16,9 @@ requests/s per node the loop woke for nearly every datagram.
   slower than the JDK's. Its io_uring transport has no receive offload and was the slowest for small datagrams (10 µs).
   The wrapper that was measured is `NettyUdpSocket` in the benchmarks; it was not tuned further.
 
-The data socket calls libc through JNA. The foreign function API would need JDK 22. The control socket stays on
-the JDK channel, since it carries a few datagrams a second.
+The data socket calls libc through JNA. The foreign function API would need JDK 22. The control socket stayed on
+the JDK channel, since it carries a few datagrams a second. Both choices were later revised, in `sparse-traffic.md` and
+`node-footprint.md`.
 
 Offload needs datagrams of equal length, which whole messages do not give, so the link pads those of a burst.
 
@@ -37,3 +38,4 @@ waits for each reply to about 1,000 calls a second, so `BatchPolicy` measures th
 The remaining 0.36 cores per node are about 4,000 iterations a second, so one iteration after a sleep costs tens of
 microseconds on this virtual machine. That is why 60 lightly loaded nodes reach only 14% of the datagram roofline. A
 2 ms interval would halve the wake-ups but put p99 near the 5 ms limit; it was not measured.
+`sparse-traffic.md` continues from here.

@@ -23,6 +23,19 @@ flags were chosen together and not measured one by one. C1 alone was ruled out b
 
 The readiness check ran every 50 ms for no gain, because each request checks readiness itself. It now runs every 250 ms.
 
+Later, three clusters of 14 idle benchmark nodes ran at the same time on JDK 25, on a busy machine. Shares of a core in three
+periods of 10 s:
+
+| Variant | Control loop | Process |
+|---|---|---|
+| Reference | 0.49, 0.44, 0.48% | 1.25, 1.21, 1.23% |
+| OpenSSL's cipher | 0.48, 0.44, 0.47% | 1.24, 1.10, 1.18% |
+| And the native socket for the control loop | 0.41, 0.37, 0.41% | 1.08, 1.01, 1.13% |
+
+A wake-up of the control loop costs 300 µs, because its code runs too rarely to be compiled or cached. The JDK's selector
+and channel were a seventh of that. The two changes cost 5 MB of resident memory. Sixty nodes of the reference used 1.83%,
+of which the compilers took 0.7%; they are what varies between runs.
+
 ## Class data sharing
 
 One node with a gateway, from start to ready, three runs each, alternating:

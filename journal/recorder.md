@@ -40,6 +40,21 @@ member, which extrapolates to 400 MB an hour at 1,200 nodes. That one node misse
 the variants together would not reach it. The ring was raised from 512 MiB to 1 GiB to keep two hours there.
 Gzip from the JDK was chosen over zstd so that an embedded node needs no native library.
 
+### Predicting votes and grants
+
+The variants above left the bytes as they were, and deflate only finds repeats. Nearly all of a vote and its grant is
+predictable without being a repeat: the voter's clock advances like the relay's, the grant echoes the vote and holds the
+entry's own time, and the deadline is the previous one. The writer thread now packs large blocks with those predictions.
+
+Decoding the messages would have tied the file format to the wire format. The model instead splits bytes into would-be varints
+and tries five predictions for each. Splitting from the first byte fails for half of all view ids, whose last byte then merges
+with the next number, so it begins where the payload differs from the peer's previous one.
+
+With 400 nodes on real sockets in one JVM, the relay wrote 29 MB an hour (98 MB without packing), and the median node
+1 MB. That is 10 bytes per vote and grant, and extrapolates to 87 MB at 1,200 nodes. About half of it is the two nanosecond times.
+Rounding the loop's clock would remove 2.5 bytes, but the lease's bounds assume exact readings. An attempt with 1,200 nodes in
+one JVM on eight busy cores did not form a cluster within four minutes, so it gave no figure.
+
 ## Throughput
 
 Replies per CPU-second with the recorder on, as a ratio to off, on three saturated nodes. Other work

@@ -27,8 +27,24 @@ Before any of these, with the machine busy, the figure was 327.
    10,000 gave 299, 441 and 371 (the last also without batching), so the benchmark uses 2,000.
 
 Each process spends about 5 s in the optimizing compiler. Lower inlining limits saved 1.5 to 3 s, but their effect on
-throughput was lost in the noise, so the defaults stay. Not tried: touching the actors of a whole datagram before
-handling its messages, so that their misses overlap.
+throughput was lost in the noise, so the defaults stay.
+
+## Overlapping the misses
+
+With uniform names, the name table, the activation, the actor and the pending request were about 35% of the time, one miss
+after another. The link layer now shows the listener all messages of a segment, or 32 of the loopback queue, before it
+delivers them, and `DataPrefetcher` loads what they need level by level. CPU microseconds per request, with both variants
+running at the same time on a busy machine, twice:
+
+| | Zipf | Uniform |
+|---|---|---|
+| Before | 1.51, 1.48; 1.41, 1.33 | 1.98, 2.42; 2.10, 1.95 |
+| After | 1.34, 1.55; 1.35, 1.29 | 1.71, 1.88; 1.64, 1.64 |
+| Gain | 4%, within the noise | 19% |
+
+What remains with Zipf names: prefetching 13%, the cipher 13%, the generator's own misses (its references and its reply
+checker) 13%, the miss on the caller's key 8%, and the kernel 6%. The caller's misses depend on each other and on application
+code, so the node cannot overlap them.
 
 ## A hot name
 
