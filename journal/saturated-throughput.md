@@ -44,7 +44,8 @@ running at the same time on a busy machine, twice:
 
 What remains with Zipf names: prefetching 13%, the cipher 13%, the generator's own misses (its references and its reply
 checker) 13%, the miss on the caller's key 8%, and the kernel 6%. The caller's misses depend on each other and on application
-code, so the node cannot overlap them.
+code, so the node cannot overlap them. Compact object headers and a young generation of 6 MB, each run beside the defaults,
+gave nothing measurable.
 
 ## A hot name
 

@@ -77,12 +77,25 @@ OpenSSL needs four calls per datagram, and I had underestimated JNA: about 0.15 
 and the socket now use the foreign function API, through reflection. With cold caches that gains only about 3% over JNA.
 
 This is a trade-off. OpenSSL wins 14% before or without C2, and its code is shared by all processes of a machine. Against fully
-compiled JDK code it loses up to 8% in the second table, and about 2% on a saturated node. It is the default because a node
+compiled JDK code it loses up to 8% in the second table, and about 4% on a saturated node. It is the default because a node
 with sparse traffic takes minutes to reach C2, and because deploys and failures, when CPU time is short, run on new processes.
 `node.native_cipher=false` selects the JDK's.
 
 One context per direction expands the sender's key for each datagram. A context per peer would save that, but it is over 1 KB
 of cold native memory for each of 1,200 peers, and a forged header could allocate one. It was not built.
+
+## Compiler options
+
+Process CPU microseconds per request in three periods of 15 s after the start, with four nodes at 1,000 requests/s each:
+
+| Options | 1st | 2nd | 3rd | Resident |
+|---|---|---|---|---|
+| Defaults | 153 | 89 | 71 | 165 MB |
+| `-XX:MaxInlineLevel=5 -XX:InlineSmallCode=1000` | 144 | 84 | 72 | 159 MB |
+| `-XX:TieredStopAtLevel=1` | 91 | 91 | 81 | 137 MB |
+
+Less inlining saves little and cost a saturated node 0 to 20%, so the defaults stay. With OpenSSL, C1 alone is the cheapest
+for about two minutes of sparse traffic, by extrapolation.
 
 ## The limit
 
