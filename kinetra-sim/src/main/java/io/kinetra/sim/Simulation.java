@@ -28,7 +28,7 @@ final class Simulation implements AutoCloseable {
   private static final long MIN_EPOCH_NANOS = 1_000_000;
 
   /** Bounds the memory that the trace of one epoch takes. */
-  private static final long TARGET_EPOCH_EVENT_COUNT = 200_000;
+  private static final long TARGET_EPOCH_EVENT_COUNT = 800_000;
 
   private static final long MIN_POLL_NANOS = 1_000_000;
   private static final long MAX_POLL_NANOS = 10_000_000;

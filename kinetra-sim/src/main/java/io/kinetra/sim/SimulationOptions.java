@@ -26,9 +26,9 @@ public record SimulationOptions(
   public static final SimulationOptions DEFAULT =
       new SimulationOptions(1, null, List.of(), line -> {});
 
-  /** Returns the threads that hash, check and store, which is a sixth of the work. */
+  /** Returns the threads that hash, check and store, which is up to a fifth of the work. */
   int getCheckerThreadCount() {
-    return threadCount == 1 ? 1 : Math.max(2, threadCount / 6);
+    return threadCount == 1 ? 1 : Math.max(2, threadCount * 2 / 9);
   }
 
   /** Returns the threads that run machines. Few threads leave enough idle time for the checkers. */

@@ -122,13 +122,24 @@ final class EventQueue {
 
   private int findFirstChild(int parent) {
     int first = parent * ARITY + 1;
-    int end = Math.min(first + ARITY, size);
-    for (int child = first + 1; child < end; child++) {
-      if (precedes(times[child], orders[child], first)) {
-        first = child;
-      }
+    if (first + ARITY <= size) {
+      int left = selectEarlier(first, first + 1);
+      int right = selectEarlier(first + 2, first + 3);
+      return selectEarlier(left, right);
+    }
+    for (int child = first + 1; child < size; child++) {
+      first = selectEarlier(first, child);
     }
     return first;
+  }
+
+  /** Branches only on equal times, which are rare; which time is earlier is unpredictable. */
+  private int selectEarlier(int left, int right) {
+    long difference = times[right] - times[left];
+    if (difference == 0) {
+      return orders[right] < orders[left] ? right : left;
+    }
+    return left + ((right - left) & (int) (difference >> (Long.SIZE - 1)));
   }
 
   private boolean precedes(long time, long order, int index) {
