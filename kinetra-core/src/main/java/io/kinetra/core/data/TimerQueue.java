@@ -2,7 +2,6 @@ package io.kinetra.core.data;
 
 import io.kinetra.api.Cancellable;
 import java.util.ArrayDeque;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +12,8 @@ public final class TimerQueue {
   private static final int MIN_PURGE_COUNT = 64;
   private static final long NEAR_HORIZON_NANOS = 4_000_000_000L;
 
-  private final PriorityQueue<Timer> nearTimers = new PriorityQueue<>();
-  private final PriorityQueue<Timer> distantTimers = new PriorityQueue<>();
+  private final TimerHeap<Timer> nearTimers = new TimerHeap<>();
+  private final TimerHeap<Timer> distantTimers = new TimerHeap<>();
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
 
   /** Every near timer is due before this time, and no distant one is. */
@@ -25,12 +24,10 @@ public final class TimerQueue {
   private int cancelledCount;
 
   private final class Timer implements Cancellable, Comparable<Timer> {
-    private final long deadlineNanos;
     private final long sequence = nextSequence++;
     private @Nullable Runnable task;
 
-    Timer(long deadlineNanos, Runnable task) {
-      this.deadlineNanos = deadlineNanos;
+    Timer(Runnable task) {
       this.task = task;
     }
 
@@ -39,7 +36,7 @@ public final class TimerQueue {
       if (task != null) {
         task = null;
         if (++cancelledCount
-            > Math.max(MIN_PURGE_COUNT, (nearTimers.size() + distantTimers.size()) / 2)) {
+            > Math.max(MIN_PURGE_COUNT, (nearTimers.getSize() + distantTimers.getSize()) / 2)) {
           nearTimers.removeIf(timer -> timer.task == null);
           distantTimers.removeIf(timer -> timer.task == null);
           cancelledCount = 0;
@@ -49,14 +46,13 @@ public final class TimerQueue {
 
     @Override
     public int compareTo(Timer other) {
-      int order = Long.compare(deadlineNanos, other.deadlineNanos);
-      return order != 0 ? order : Long.compare(sequence, other.sequence);
+      return Long.compare(sequence, other.sequence);
     }
   }
 
   public Cancellable scheduleAt(long deadlineNanos, Runnable task) {
-    Timer timer = new Timer(deadlineNanos, task);
-    (deadlineNanos < horizonNanos ? nearTimers : distantTimers).add(timer);
+    Timer timer = new Timer(task);
+    (deadlineNanos < horizonNanos ? nearTimers : distantTimers).add(deadlineNanos, timer);
     nextDeadlineNanos = Math.min(nextDeadlineNanos, deadlineNanos);
     return timer;
   }
@@ -78,10 +74,9 @@ public final class TimerQueue {
       return;
     }
     advanceHorizon(nowNanos);
-    for (Timer timer = nearTimers.peek();
-        timer != null && timer.deadlineNanos <= nowNanos && timer.sequence < sequenceLimit;
-        timer = nearTimers.peek()) {
-      nearTimers.remove();
+    while (nearTimers.getFirstDeadlineNanos() <= nowNanos
+        && nearTimers.getFirst().sequence < sequenceLimit) {
+      Timer timer = nearTimers.removeFirst();
       Runnable task = timer.task;
       timer.task = null;
       if (task == null) {
@@ -90,8 +85,8 @@ public final class TimerQueue {
         task.run();
       }
     }
-    Timer next = (nearTimers.isEmpty() ? distantTimers : nearTimers).peek();
-    nextDeadlineNanos = next == null ? Long.MAX_VALUE : next.deadlineNanos;
+    nextDeadlineNanos =
+        (nearTimers.getSize() == 0 ? distantTimers : nearTimers).getFirstDeadlineNanos();
   }
 
   public long getNextDeadlineNanos(long nowNanos) {
@@ -102,16 +97,16 @@ public final class TimerQueue {
    * Reads the first timer and its task if they are due at {@code timeNanos}; returns a checksum.
    */
   public int prefetchDueTimer(long timeNanos) {
-    Timer timer = timeNanos < nextDeadlineNanos ? null : nearTimers.peek();
-    Object task = timer == null ? null : timer.task;
+    boolean isDue = timeNanos >= nextDeadlineNanos && nearTimers.getSize() > 0;
+    Object task = isDue ? nearTimers.getFirst().task : null;
     return task != null && task.getClass() == Object.class ? 1 : 0;
   }
 
   private void advanceHorizon(long nowNanos) {
     if (horizonNanos - nowNanos < NEAR_HORIZON_NANOS / 2) {
       horizonNanos = nowNanos + NEAR_HORIZON_NANOS;
-      while (!distantTimers.isEmpty() && distantTimers.element().deadlineNanos < horizonNanos) {
-        nearTimers.add(distantTimers.remove());
+      while (distantTimers.getFirstDeadlineNanos() < horizonNanos) {
+        nearTimers.add(distantTimers.getFirstDeadlineNanos(), distantTimers.removeFirst());
       }
     }
   }
