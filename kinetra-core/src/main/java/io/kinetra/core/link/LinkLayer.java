@@ -196,6 +196,10 @@ public final class LinkLayer implements Loop {
     return table.counters.toStatus();
   }
 
+  OutgoingStreams getOutgoing() {
+    return outgoing;
+  }
+
   LinkTable getTable() {
     return table;
   }

@@ -9,14 +9,16 @@ import org.jspecify.annotations.Nullable;
 public final class LinkPrefetcher {
   private final DatagramHeader datagramHeader = new DatagramHeader();
   private final StreamHeader streamHeader = new StreamHeader();
-  private final LinkTable[] tables;
+  private final LinkLayer[] layers;
+  private final @Nullable SendQueue[] queues;
   private final int[] slots;
   private final @Nullable Link[] links;
   private int count;
 
   /** Creates an empty batch, which ignores links beyond {@code capacity}. */
   public LinkPrefetcher(int capacity) {
-    tables = new LinkTable[capacity];
+    layers = new LinkLayer[capacity];
+    queues = new SendQueue[capacity];
     slots = new int[capacity];
     links = new Link[capacity];
   }
@@ -24,7 +26,7 @@ public final class LinkPrefetcher {
   /** Adds the link to {@code slot}, which may be out of range. */
   public void addLink(LinkLayer layer, int slot) {
     if (count < slots.length && slot >= 0 && slot < layer.getTable().getSlotCount()) {
-      tables[count] = layer.getTable();
+      layers[count] = layer;
       slots[count++] = slot;
     }
   }
@@ -58,43 +60,37 @@ public final class LinkPrefetcher {
   public int prefetchAll() {
     int checksum = 0;
     for (int i = 0; i < count; i++) {
-      links[i] = tables[i].findLink(slots[i]);
-      checksum += tables[i].prefetchTimers(slots[i]);
+      LinkTable table = layers[i].getTable();
+      links[i] = table.findLink(slots[i]);
+      queues[i] = layers[i].getOutgoing().findSpareQueue();
+      checksum += table.prefetchTimers(slots[i]);
     }
-    int linkCount = 0;
     for (int i = 0; i < count; i++) {
       Link link = links[i];
-      if (link != null) {
-        links[linkCount++] = link;
-        checksum += link.slot + link.echoOffsetTicks + (link.partialMessage == null ? 0 : 1);
-      }
+      checksum += link == null ? 0 : link.prefetchFields();
     }
-    checksum += prefetchParts(linkCount) + prefetchQueueContents(linkCount);
+    for (int i = 0; i < count; i++) {
+      checksum += prefetchParts(i);
+    }
+    for (int i = 0; i < count; i++) {
+      SendQueue queue = queues[i];
+      checksum += queue == null ? 0 : queue.prefetchArrays();
+    }
     Arrays.fill(links, 0, count, null);
+    Arrays.fill(queues, 0, count, null);
     count = 0;
     return checksum;
   }
 
-  private int prefetchParts(int linkCount) {
-    int checksum = 0;
-    for (int i = 0; i < linkCount; i++) {
-      Link link = links[i];
-      if (link != null) {
-        SendQueue queue = link.queue;
-        checksum += link.path.prefetchFields() + link.budget.prefetchFields();
-        checksum += queue == null ? 0 : queue.prefetchFields();
-      }
+  /** A link without a queue takes the spare one when it next sends. */
+  private int prefetchParts(int index) {
+    Link link = links[index];
+    if (link == null) {
+      return 0;
     }
-    return checksum;
-  }
-
-  private int prefetchQueueContents(int linkCount) {
-    int checksum = 0;
-    for (int i = 0; i < linkCount; i++) {
-      Link link = links[i];
-      SendQueue queue = link == null ? null : link.queue;
-      checksum += queue == null ? 0 : queue.prefetchArrays();
-    }
-    return checksum;
+    SendQueue queue = link.queue == null ? queues[index] : link.queue;
+    queues[index] = queue;
+    int checksum = link.path.prefetchFields() + link.budget.prefetchFields();
+    return queue == null ? checksum : checksum + queue.prefetchFields();
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queues the messages of all links, applies acks, detects losses and runs retransmission timers.
@@ -41,6 +42,11 @@ final class OutgoingStreams {
     }
     table.counters.queuedBytes += queue.append(buffer, offset, length);
     table.scheduleFlush(link);
+  }
+
+  /** Returns the queue that the next link without one will get, unless it has to be created. */
+  @Nullable SendQueue findSpareQueue() {
+    return spareQueues.peek();
   }
 
   /** Adds every link that holds data to {@code fence}, and asks for its acks without delay. */

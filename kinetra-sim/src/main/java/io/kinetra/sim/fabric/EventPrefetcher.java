@@ -63,6 +63,7 @@ final class EventPrefetcher implements Prefetcher {
       return 0;
     }
     int sum = driver.getObjectGraph().prefetchObjects(datagram.getScheduledNanos());
+    sum += datagram.destination.prefetchConditions();
     if (driver.getLoop() instanceof DataLoop loop) {
       long source = FabricAddresses.getAddress(datagram.sourceNode);
       data.addDatagram(loop, source, datagram.bytes, 0, datagram.bytes.length);

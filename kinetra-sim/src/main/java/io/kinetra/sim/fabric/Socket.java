@@ -50,6 +50,11 @@ final class Socket {
     return boundLoop;
   }
 
+  /** Reads the fault state that a datagram to or from this socket needs; returns a checksum. */
+  int prefetchConditions() {
+    return conditions == null ? 0 : (int) conditions.getDelayNanos();
+  }
+
   void bind(@Nullable LoopDriver<?> loop) {
     boundLoop = loop;
   }
