@@ -21,6 +21,7 @@ final class ParallelScheduler extends Scheduler {
 
   private static final int YIELD_COUNT_BEFORE_SLEEP = 20;
   private static final long SLEEP_NANOS = 100_000;
+  private static final long INACTIVE_SLEEP_NANOS = 1_000_000;
 
   private final long lookaheadNanos;
   private final long stepNanos;
@@ -28,6 +29,10 @@ final class ParallelScheduler extends Scheduler {
   private final Exchange exchange;
   private final Outbox[] outboxes;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final WorkerCountTuner tuner;
+  private long lastRunWallNanos = System.nanoTime();
+  private long lastRunEventCount;
+  private volatile int activeWorkerCount = 1;
   private volatile long endNanos;
   private volatile boolean isClosed;
 
@@ -35,6 +40,7 @@ final class ParallelScheduler extends Scheduler {
     super(partitionCount, lookaheadNanos);
     this.lookaheadNanos = lookaheadNanos;
     this.workerCount = workerCount;
+    tuner = new WorkerCountTuner(workerCount);
     // Publishing the clock between short steps lets the others go on while this partition is busy.
     stepNanos = Math.max(1, lookaheadNanos / 2);
     exchange = new Exchange(partitionCount);
@@ -56,8 +62,10 @@ final class ParallelScheduler extends Scheduler {
 
   @Override
   void fireEvents(long timeNanos) {
+    activeWorkerCount = tuner.getWorkerCount();
     endNanos = timeNanos;
     runWorker(0);
+    measureRun();
     Throwable cause = failure.get();
     if (cause instanceof RuntimeException exception) {
       throw exception;
@@ -70,6 +78,15 @@ final class ParallelScheduler extends Scheduler {
   @Override
   public void close() {
     isClosed = true;
+  }
+
+  /** The time since the last run counts too, because the caller may have waited for a core. */
+  private void measureRun() {
+    long wallNanos = System.nanoTime();
+    long eventCount = getEventCount();
+    tuner.addRun(wallNanos - lastRunWallNanos, eventCount - lastRunEventCount);
+    lastRunWallNanos = wallNanos;
+    lastRunEventCount = eventCount;
   }
 
   private void runWorker(int index) {
@@ -131,13 +148,14 @@ final class ParallelScheduler extends Scheduler {
   /** One thread's loop over its range of partitions. */
   private final class Worker {
     private final boolean isCaller;
-    private final int firstIndex;
-    private final int endIndex;
+    private final int workerIndex;
+    private int rangeCount;
+    private int firstIndex;
+    private int endIndex;
 
     Worker(int index) {
       isCaller = index == 0;
-      firstIndex = index * partitions.length / workerCount;
-      endIndex = (index + 1) * partitions.length / workerCount;
+      workerIndex = index;
     }
 
     /** The caller returns when the run is complete; the others stay for the next run. */
@@ -145,6 +163,10 @@ final class ParallelScheduler extends Scheduler {
       int idleCount = 0;
       while (!isClosed) {
         long runEndNanos = endNanos;
+        if (!trySelectRange()) {
+          LockSupport.parkNanos(INACTIVE_SLEEP_NANOS);
+          continue;
+        }
         long earliestNanos = exchange.findEarliestClock();
         if (isCaller && earliestNanos >= runEndNanos) {
           return;
@@ -155,6 +177,17 @@ final class ParallelScheduler extends Scheduler {
           backOff(++idleCount);
         }
       }
+    }
+
+    /** Returns false if this thread is not among the active ones. */
+    private boolean trySelectRange() {
+      int count = activeWorkerCount;
+      if (count != rangeCount) {
+        rangeCount = count;
+        firstIndex = workerIndex * partitions.length / count;
+        endIndex = (workerIndex + 1) * partitions.length / count;
+      }
+      return workerIndex < count;
     }
 
     private boolean tryAdvance(long startNanos, long runEndNanos) {
