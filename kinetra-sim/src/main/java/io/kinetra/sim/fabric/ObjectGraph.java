@@ -1,5 +1,6 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.core.DataPrefetcher;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -65,12 +66,17 @@ final class ObjectGraph {
     for (int index = 0; index < objects.size() && objects.size() < MAX_OBJECT_COUNT; index++) {
       for (Field field : FIELDS.get(objects.get(index).getClass())) {
         Object value = readField(field, objects.get(index));
-        if (value != null && !(value instanceof Enum<?>) && !containsInstance(objects, value)) {
+        if (value != null && isUsedByPasses(value) && !containsInstance(objects, value)) {
           objects.add(value);
         }
       }
     }
     return objects.toArray();
+  }
+
+  /** Constants are cached anyway, and a loop's own prefetcher serves dense traffic only. */
+  private static boolean isUsedByPasses(Object object) {
+    return !(object instanceof Enum<?> || object instanceof DataPrefetcher);
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal objects occupy different cache lines.
