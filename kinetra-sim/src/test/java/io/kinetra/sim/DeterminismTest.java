@@ -63,6 +63,28 @@ class DeterminismTest {
     assertThat(report.traceDigest()).isEqualTo(EXPECTED.traceDigest());
   }
 
+  /** From 200 nodes on events are prefetched, at moments that depend on the threads' timing. */
+  @Test
+  void prefetchingLeavesTheDigestIndependentOfTheThreadCount() {
+    Scenario scenario =
+        ScenarioReader.readText(
+            """
+        duration: 8s
+        cluster: {nodes: 200, machines: 8}
+        workload: {actors: 4000, lifetime: 20s, rate: 40, lookup_rate: 4, zipf: 0.9}
+        faults:
+          - {at: 0s, for: 4s, type: corrupt, rate: 0.02}
+          - {at: 1s, type: pause, nodes: [7], length: 1s}
+          - {at: 1s, type: crash, nodes: {machines: [2]}, restart_after: 1s}
+        """);
+    Report expected = ScenarioRunner.run(scenario, SimulationOptions.DEFAULT);
+    Report actual = ScenarioRunner.run(scenario, SimulationOptions.DEFAULT.withThreadCount(3));
+
+    assertThat(expected.violations()).isEmpty();
+    assertThat(expected.messageCount()).isGreaterThan(40_000);
+    assertThat(actual.traceDigest()).isEqualTo(expected.traceDigest());
+  }
+
   @Test
   void storedTracesHaveEqualBytes(@TempDir Path first, @TempDir Path second) throws IOException {
     ScenarioRunner.run(SCENARIO, SimulationOptions.DEFAULT.withOutputDirectory(first));
