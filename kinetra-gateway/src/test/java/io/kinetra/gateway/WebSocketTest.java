@@ -84,6 +84,15 @@ class WebSocketTest {
   }
 
   @Test
+  void tellsAClientWithoutAHelloThatItsNodeStops() throws Exception {
+    TestWebSocket client = gateway.openWebSocket();
+
+    nodes.get(1).drain().join();
+
+    assertThat(client.takeMessage("close").path("code").asInt()).isEqualTo(4503);
+  }
+
+  @Test
   void deliversAPendingReplyBeforeItsNodeStops() throws Exception {
     TestWebSocket client = gateway.openWebSocket("'player':'ann'");
     client.request(WATCH);

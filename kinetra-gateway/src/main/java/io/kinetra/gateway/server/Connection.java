@@ -82,8 +82,11 @@ abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
     }
   }
 
-  /** Runs when the node stops being ready, and when the gateway closes. */
+  /** Runs repeatedly while the node is not ready. */
   void handleNodeUnavailable() {}
+
+  /** Runs once before the gateway closes this connection. */
+  void handleGatewayClose() {}
 
   final void closeChannel() {
     var unused = channel.close();

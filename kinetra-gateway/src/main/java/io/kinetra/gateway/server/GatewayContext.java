@@ -40,6 +40,8 @@ final class GatewayContext {
   final long requestTimeoutNanos;
   final long idleTimeoutNanos;
 
+  volatile boolean isClosing;
+
   private final RateLimiter playerLimiter;
   private final RateLimiter serviceLimiter;
 

@@ -37,9 +37,6 @@ public final class GatewayServer {
   private static final int MAX_WRITES_PER_FLUSH = 256;
   private static final long READINESS_CHECK_MILLIS = 250;
 
-  /** Connections past the limit that stay open just long enough to be told so. */
-  private static final int MAX_REFUSED_CONNECTION_COUNT = 256;
-
   /** Small buffers keep old updates from queuing for a slow client, which should get the latest. */
   private static final int SEND_BUFFER_SIZE = 64 << 10;
 
@@ -52,6 +49,7 @@ public final class GatewayServer {
   private final GatewayContext gateway;
 
   private volatile @Nullable SslContext sslContext;
+  private volatile @Nullable Channel listener;
 
   /** Binds {@code address} and starts to serve. */
   public GatewayServer(
@@ -83,16 +81,19 @@ public final class GatewayServer {
   }
 
   private void bindPort(long address) throws IOException {
+    ConnectionLimit limit = new ConnectionLimit(gateway.maxConnectionCount);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(ioGroup)
             .channel(IoThreadGroup.getServerChannelType())
+            .handler(limit)
             .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_SIZE)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    limit.releaseOnClose(channel);
                     acceptConnection(channel);
                   }
                 })
@@ -103,10 +104,11 @@ public final class GatewayServer {
       throw new IOException(
           "cannot bind TCP " + Addresses.format(address) + ": " + binding.cause().getMessage());
     }
+    listener = binding.channel();
   }
 
   private void acceptConnection(Channel channel) {
-    if (gateway.connections.size() >= gateway.maxConnectionCount + MAX_REFUSED_CONNECTION_COUNT) {
+    if (ConnectionLimit.isOverRefusalLimit(channel)) {
       var unused = channel.close();
       return;
     }
@@ -153,14 +155,36 @@ public final class GatewayServer {
         connection -> connection.ioThread.execute(() -> action.accept(connection)));
   }
 
-  /** Sends the results that have arrived, then closes every connection and the port. */
+  /** Closes the port, sends the results that have arrived, then closes every connection. */
   public void close() {
-    forEachConnection(Connection::handleNodeUnavailable);
-    // Shutting down closes channels at once, so each thread first runs its tasks and their flushes.
-    for (int pass = 0; pass < 2 && !ioGroup.isShuttingDown(); pass++) {
-      ioGroup.forEach(thread -> thread.submit(() -> {}).awaitUninterruptibly(1, TimeUnit.SECONDS));
+    if (listener != null && !gateway.isClosing) {
+      gateway.isClosing = true;
+      listener.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
+      waitForQueuedTasks(); // No WebSocket opens after this.
+      forEachConnection(Connection::handleGatewayClose);
+      // Shutting down closes channels at once, so the threads first run these tasks' flushes.
+      waitForQueuedTasks();
+      waitForQueuedTasks();
+      waitForCloseHandshakes();
     }
     ioGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
     workers.shutdownNow();
+  }
+
+  private void waitForQueuedTasks() {
+    ioGroup.forEach(thread -> thread.submit(() -> {}).awaitUninterruptibly(1, TimeUnit.SECONDS));
+  }
+
+  /** Closing a socket with unread input resets it, which would discard the close frame. */
+  private void waitForCloseHandshakes() {
+    long deadlineNanos = System.nanoTime() + WebSocketConnection.CLOSE_TIMEOUT_NANOS;
+    for (Connection<?> connection : gateway.connections) {
+      if (connection instanceof WebSocketConnection) {
+        connection
+            .channel
+            .closeFuture()
+            .awaitUninterruptibly(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      }
+    }
   }
 }

@@ -39,7 +39,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
   HttpConnection(GatewayContext gateway, Channel channel) {
     super(FullHttpRequest.class, gateway, channel);
     api = new HttpApi(gateway, calls, ioThread);
-    isOverLimit = gateway.connections.size() >= gateway.maxConnectionCount;
+    isOverLimit = ConnectionLimit.isOverLimit(channel);
   }
 
   /** Returns the handler that precedes this one, and answers an oversized body in JSON. */
@@ -146,6 +146,9 @@ final class HttpConnection extends Connection<FullHttpRequest> {
   }
 
   private void upgradeToWebSocket(FullHttpRequest request) {
+    if (gateway.isClosing) {
+      throw new RefusedException(Reason.UNAVAILABLE, "this gateway is closing; try another one");
+    }
     WebSocketDecoderConfig config =
         WebSocketDecoderConfig.newBuilder()
             .maxFramePayloadLength(gateway.maxRequestSize)

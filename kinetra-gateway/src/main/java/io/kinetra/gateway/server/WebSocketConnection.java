@@ -34,7 +34,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
   /** A refusal closes a WebSocket with this number plus the refusal's HTTP status. */
   private static final int CLOSE_CODE_BASE = 4_000;
 
-  private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A client that ignores this many refusals for its rate within a second is disconnected. */
   private static final int MAX_RATE_REFUSAL_COUNT = 1_000;
@@ -264,7 +264,13 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
   @Override
   void handleNodeUnavailable() {
     // A connection without a hello stays open, so that its hello gets an explicit refusal.
-    isLeaving = caller != null;
+    isLeaving |= caller != null;
+    closeIfLeaving();
+  }
+
+  @Override
+  void handleGatewayClose() {
+    isLeaving = true;
     closeIfLeaving();
   }
 
