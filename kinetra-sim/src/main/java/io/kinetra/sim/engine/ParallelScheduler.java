@@ -215,7 +215,7 @@ final class ParallelScheduler extends Scheduler {
         }
         for (int index = firstIndex; index < endIndex; index++) {
           if (spinCount == 0 || exchange.hasInboxEvents(index)) {
-            prefetchEvents(index, horizonNanos + lookaheadNanos);
+            prefetchEvents(index, horizonNanos + 2 * lookaheadNanos);
           }
         }
         Thread.onSpinWait();

@@ -16,22 +16,27 @@ public final class Partition {
   /** Enough events to overlap their cache misses, and few enough to stay in the nearest caches. */
   private static final int PREFETCH_BATCH_SIZE = 48;
 
+  /** With fewer events a step is faster without prefetching, which is then left to idle time. */
+  private static final int MIN_DENSE_STEP_EVENT_COUNT = 8;
+
   final EventQueue queue = new EventQueue();
   private final Outlet outlet;
   private final long lookaheadNanos;
   private long nowNanos;
   private long eventCount;
   private @Nullable Prefetcher prefetcher;
+  private boolean wasLastStepDense;
 
   /** The events before this time have been prefetched, unless they were added later. */
   private long prefetchedUntilNanos;
 
-  /** The interval that holds about {@link #PREFETCH_BATCH_SIZE} events, or else the lookahead. */
-  private long prefetchSpanNanos = 1;
+  /** The interval that holds about {@link #PREFETCH_BATCH_SIZE} events, up to three lookaheads. */
+  private long prefetchSpanNanos;
 
   Partition(Outlet outlet, long lookaheadNanos) {
     this.outlet = outlet;
     this.lookaheadNanos = lookaheadNanos;
+    prefetchSpanNanos = lookaheadNanos;
   }
 
   public long getNowNanos() {
@@ -71,7 +76,7 @@ public final class Partition {
     prefetcher = newPrefetcher;
   }
 
-  /** Queues an event from {@link #send}; {@link #prefetchLateEvents} must follow. */
+  /** Queues an event from {@link #send}; one of the next two methods must follow. */
   void receive(Event event) {
     queue.put(event, event.timeNanos);
     if (prefetcher != null && event.timeNanos < prefetchedUntilNanos) {
@@ -79,10 +84,14 @@ public final class Partition {
     }
   }
 
-  /** Prefetches the received events that precede others which have been prefetched. */
+  /**
+   * Before a step, prefetches the received events that precede others which have been prefetched.
+   */
   void prefetchLateEvents() {
-    if (prefetcher != null) {
+    if (prefetcher != null && wasLastStepDense) {
       prefetcher.prefetchAll();
+    } else if (prefetcher != null) {
+      prefetcher.clear();
     }
   }
 
@@ -93,14 +102,16 @@ public final class Partition {
         && firstNanos < limitNanos
         && prefetchedUntilNanos < Math.min(limitNanos, firstNanos + prefetchSpanNanos)) {
       prefetchNextBatch(prefetcher, limitNanos);
+    } else if (prefetcher != null) {
+      prefetcher.prefetchAll();
     }
-    prefetchLateEvents();
   }
 
   /** Fires the events before {@code limitNanos}. */
   void runUntil(long limitNanos) {
+    long startEventCount = eventCount;
     while (queue.getFirstNanos() < limitNanos) {
-      if (prefetcher != null && queue.getFirstNanos() >= prefetchedUntilNanos) {
+      if (prefetcher != null && wasLastStepDense && queue.getFirstNanos() >= prefetchedUntilNanos) {
         prefetchNextBatch(prefetcher, limitNanos);
       }
       Event event = queue.removeFirst();
@@ -108,6 +119,7 @@ public final class Partition {
       eventCount++;
       event.fire(nowNanos);
     }
+    wasLastStepDense = eventCount - startEventCount >= MIN_DENSE_STEP_EVENT_COUNT;
   }
 
   void advanceClock(long timeNanos) {
@@ -125,6 +137,6 @@ public final class Partition {
     prefetchedUntilNanos = endNanos;
     long changeNanos =
         count > PREFETCH_BATCH_SIZE ? -prefetchSpanNanos / 8 : prefetchSpanNanos / 8 + 1;
-    prefetchSpanNanos = Math.min(2 * lookaheadNanos, prefetchSpanNanos + changeNanos);
+    prefetchSpanNanos = Math.min(3 * lookaheadNanos, prefetchSpanNanos + changeNanos);
   }
 }

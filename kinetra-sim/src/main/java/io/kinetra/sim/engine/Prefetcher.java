@@ -7,4 +7,7 @@ public interface Prefetcher {
 
   /** Loads and empties the batch. */
   void prefetchAll();
+
+  /** Empties the batch without loading it. */
+  void clear();
 }

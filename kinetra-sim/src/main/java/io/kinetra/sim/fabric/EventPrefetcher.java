@@ -52,9 +52,14 @@ final class EventPrefetcher implements Prefetcher {
         sum += addPass(driver);
       }
     }
+    checksum += sum + data.prefetchAll();
+    clear();
+  }
+
+  @Override
+  public void clear() {
     Arrays.fill(events, 0, count, null);
     count = 0;
-    checksum += sum + data.prefetchAll();
   }
 
   private int addDelivery(Datagram datagram) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulerTest {
   private static final int PARTITION_COUNT = 7;
-  private static final int TOKEN_COUNT = 50;
+  private static final int DENSE_TOKEN_COUNT = 1_000;
   private static final long LOOKAHEAD_NANOS = 10;
   private static final long END_NANOS = 5_000;
 
@@ -27,8 +27,12 @@ class SchedulerTest {
     boolean isRecordingTimes;
 
     TokenModel(Scheduler scheduler) {
+      this(scheduler, 50);
+    }
+
+    TokenModel(Scheduler scheduler, int tokenCount) {
       this.scheduler = scheduler;
-      for (int token = 0; token < TOKEN_COUNT; token++) {
+      for (int token = 0; token < tokenCount; token++) {
         send(token % PARTITION_COUNT, 0, token);
       }
     }
@@ -77,7 +81,7 @@ class SchedulerTest {
 
   @ParameterizedTest(name = "threadCount={0}")
   @ValueSource(ints = {1, 3, 7})
-  void prefetcherSeesEachPendingEventOnceAndOnlyDuringARun(int threadCount) {
+  void prefetcherSeesDenseEventsOnceAndOnlyDuringARun(int threadCount) {
     try (Scheduler scheduler =
         Scheduler.createParallel(PARTITION_COUNT, LOOKAHEAD_NANOS, threadCount)) {
       AtomicBoolean isRunning = new AtomicBoolean();
@@ -97,16 +101,20 @@ class SchedulerTest {
                   public void prefetchAll() {
                     assertThat(isRunning).isTrue();
                   }
+
+                  @Override
+                  public void clear() {}
                 });
       }
-      new TokenModel(scheduler);
-      for (long timeNanos = 0; timeNanos < END_NANOS; timeNanos += 33) {
+      new TokenModel(scheduler, DENSE_TOKEN_COUNT);
+      for (long timeNanos = 0; timeNanos < END_NANOS; timeNanos += 330) {
         isRunning.set(true);
         scheduler.runUntil(timeNanos);
         isRunning.set(false);
       }
+      // The first steps precede the detection of dense traffic, and the last events stay pending.
       assertThat(prefetchedCount.get() - scheduler.getEventCount())
-          .isBetween(0L, (long) TOKEN_COUNT);
+          .isBetween(-2L * DENSE_TOKEN_COUNT, (long) DENSE_TOKEN_COUNT);
     }
   }
 
