@@ -1,8 +1,9 @@
 # Simulator speed
 
 The targets were `incident-hour.yaml` in 3 minutes, and 20 million handler invocations per wall second in
-`full-load.yaml` on 32 cores. The second is missed by a factor of ten, and the first probably by a third. Figures marked
-"busy" were taken while other work oversubscribed the machine, and only show orders of magnitude.
+`full-load.yaml` on 32 cores. The first version missed the second by a factor of ten, and the first probably by a third;
+[simulator-prefetching.md](simulator-prefetching.md) continues from there. Figures marked "busy" were taken while other
+work oversubscribed the machine, and only show orders of magnitude.
 
 ## Where the time goes
 
@@ -21,7 +22,7 @@ A chain of dependent random reads shows why (busy):
 **Roofline of the full load.** 20 million invocations on 32 cores leave 1.6 µs each, which is four to six misses. A pair of
 nodes exchanges 33 messages a second, so each request visits links, an activation and a pending entry that were last
 used tens of milliseconds before; the profile suggests about 50 misses. The target would need the core to overlap its
-misses across a batch, or a model instead of the real code. Neither was tried.
+misses across a batch, or a model instead of the real code. The first was tried later.
 
 **Roofline of the hour.** The hour has 7.2 million windows of 500 µs with about 47 events each. Timing each partition in
 each window on one thread gave 8,486 ms of work and 1,087 ms for the slowest partitions, so a window holds only 7.8 times
@@ -71,8 +72,3 @@ the defaults stayed. 7 million events a second are 2.1 million invocations.
 A generated schedule of 3 to 50 nodes takes about 0.1 s of CPU (busy): 21% in hashing and checking, and 14% in
 installing views, which scans 16,384 shards on every node. `headroom.yaml` passed with 11 GB of live heap. Its profile
 showed that listing the dead members scanned the whole table on every change, 9% of all CPU time, which is now incremental.
-
-## Not tried
-
-Deadlines in an array beside the data loop's timer heap (6% of the hour's event time, and its longest events); prefetching
-the state of the next events while a thread waits; shrinking the thread count when threads are descheduled.
