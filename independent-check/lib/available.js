@@ -3,6 +3,16 @@ import { CONVERGENCE_MS, FAILOVER_MS } from "./history.js";
 
 /** @import { Check } from "./history.js" */
 
+/**
+ * An actor with checkpoints stops as `FINISHED` when the store has seen a higher token.
+ *
+ * @param {string} actor
+ * @param {string} stopReason
+ */
+function isLoss(actor, stopReason) {
+  return stopReason === "LOST" || (stopReason === "FINISHED" && actor.startsWith("ledger/"));
+}
+
 /** @type {Record<string, Check>} */
 export const AVAILABLE_CHECKS = {
   *"both-sides-serve"({ faults, requests }) {
@@ -29,8 +39,8 @@ export const AVAILABLE_CHECKS = {
             history.hasFault(["kill"], earlier.start.node, earlier.start.timeMs, overlapMs);
           if (!hasEnded) {
             const isLoserTold = [...earlier.events, ...later.events].some(
-              ({ type, detail, timeMs }) =>
-                type === "stop" && detail === "LOST" && timeMs <= deadlineMs,
+              ({ type, actor, detail, timeMs }) =>
+                type === "stop" && isLoss(actor, detail) && timeMs <= deadlineMs,
             );
             yield [isLoserTold, earlier.start, later.start];
           }

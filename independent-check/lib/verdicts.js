@@ -16,6 +16,7 @@ const POLICY_INDEPENDENT_NAMES = [
   "reply-matches",
   "sender-order",
   "deadline",
+  "checkpoints-kept",
   "names-answer",
   "nodes-return",
   "crash-detected",

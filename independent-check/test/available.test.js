@@ -40,5 +40,6 @@ function createRecord() {
 testChecks(AVAILABLE_CHECKS, createRecord, [
   ["both-sides-serve", "a refusal late in the split", (f) => (f.call.outcome = "refused")],
   ["duplicates-stop", "a loser that is told late", (f) => (f.stop.timeMs = 51_001)],
+  ["duplicates-stop", "a counter that is not told why", (f) => (f.stop.detail = "FINISHED")],
   ["duplicates-stop", "a loser that keeps running", (f) => f.record.events.pop()],
 ]);
