@@ -103,6 +103,12 @@ final class RouteTable {
     return target;
   }
 
+  /** Returns whether the next message for {@code key} would go to {@code slot}. */
+  boolean isRoutedTo(ActorKey key, int slot) {
+    int cached = cache.findSlot(key, nextId);
+    return slot == (cached >= 0 ? cached : defaults.selectSlot(ShardTable.getShard(key)));
+  }
+
   /** Notes that all that was sent to {@code slot} before {@code flushId} is handled or bounced. */
   void handleFlushed(ActorKey key, int slot, long flushId) {
     int shard = ShardTable.getShard(key);

@@ -13,6 +13,7 @@ import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends this node's messages to names, or refuses them. */
@@ -96,7 +97,11 @@ public final class Router {
   /** Routes around a peer that has stopped acknowledging. */
   public void handleStall(int slot) {
     detours.abandonFlushes(candidate -> candidate == slot);
-    retryLookups(candidate -> candidate == slot);
+    // A stalled link admits no new request, so a lookup without another route keeps waiting there.
+    retryLookups(
+        lookup ->
+            lookup.slot == slot
+                && (plane.isMarkedDead(slot) || !routes.isRoutedTo(lookup.target.key(), slot)));
   }
 
   /** Ends what waited for the members that {@code previous} had and the current view lacks. */
@@ -104,7 +109,7 @@ public final class Router {
     IntPredicate isRemoved = slot -> !plane.getShards().hasSameMember(slot, previous);
     routes.handleView(previous);
     detours.abandonFlushes(isRemoved);
-    retryLookups(isRemoved);
+    retryLookups(lookup -> isRemoved.test(lookup.slot));
     requests
         .findAll(request -> request.slot >= 0 && isRemoved.test(request.slot))
         .forEach(
@@ -154,13 +159,13 @@ public final class Router {
   }
 
   /** A lookup has no effect, so unlike other requests it can be repeated on another route. */
-  private void retryLookups(IntPredicate slotFilter) {
+  private void retryLookups(Predicate<Request<?>> filter) {
     for (Request<?> request :
         requests.findAll(
             candidate ->
                 candidate.type == MessageType.LOOKUP
                     && candidate.slot >= 0
-                    && slotFilter.test(candidate.slot))) {
+                    && filter.test(candidate))) {
       requests.remove(request);
       request.slot = Request.NOT_IN_FLIGHT;
       submitRequest(request, NO_PAYLOAD, true);
