@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.control.ConsensusMessages.Decision;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.view.View;
 import io.kinetra.core.view.ViewRef;
@@ -11,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a process knows about its cluster, across its generations. Part of it is stored as the hint,
@@ -32,6 +34,7 @@ final class ClusterMemory {
   private int highestViewNumber;
   private int previousGeneration;
   private int evictionViewNumber;
+  private @Nullable Decision removalDecision;
 
   ClusterMemory(NodeIdentity identity, byte[] hint) {
     selfAddress = identity.address();
@@ -118,6 +121,17 @@ final class ClusterMemory {
     if (generation == previousGeneration && generation != 0) {
       evictionViewNumber = Math.max(evictionViewNumber, viewNumber);
     }
+  }
+
+  void setRemovalDecision(Decision decision) {
+    removalDecision = decision;
+  }
+
+  /** Returns the decision that last removed this process if it follows {@code parent}, or null. */
+  @Nullable Decision findRemovalDecision(ViewRef parent) {
+    return removalDecision != null && removalDecision.parent().equals(parent)
+        ? removalDecision
+        : null;
   }
 
   byte[] encodeHint() {

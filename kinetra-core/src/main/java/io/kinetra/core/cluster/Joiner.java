@@ -1,5 +1,6 @@
 package io.kinetra.core.cluster;
 
+import io.kinetra.core.control.ConsensusMessages.Decision;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.JoinMessages.JoinRequest;
@@ -132,6 +133,11 @@ final class Joiner {
   }
 
   void handleNotice(long nowNanos, long source, ViewNotice notice) {
+    // A proposer that had to complete its own eviction may be the only node that knows the result.
+    Decision removal = memory.findRemovalDecision(notice.view());
+    if (removal != null) {
+      context.send(source, removal);
+    }
     if (isConfinedToContact(nowNanos) && source != contact) {
       return;
     }

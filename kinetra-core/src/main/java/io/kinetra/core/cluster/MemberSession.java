@@ -377,6 +377,7 @@ final class MemberSession {
       if (!context.config().isAvailable()
           || delta.leftSlots().contains(selfSlot)
           || Quorums.remainsQuorum(previous, delta.evictedSlots())) {
+        memory.setRemovalDecision(learner.createCompleteDecision(delta));
         end(view.getNumber());
       }
       return;

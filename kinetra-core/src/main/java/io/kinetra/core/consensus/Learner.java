@@ -85,6 +85,11 @@ public final class Learner {
     announcement.poll(nowNanos);
   }
 
+  /** Returns the complete decision that {@code delta} follows the current view. */
+  public Decision createCompleteDecision(ViewDelta delta) {
+    return createDecision(history.getView().getRef(), delta, /* isRequested= */ true);
+  }
+
   public boolean isAnnouncing() {
     return !announcement.isAcknowledged();
   }
