@@ -38,3 +38,10 @@ Three of 100,035 generated schedules left nodes in an old view for good. The mem
 newer, smaller view, which did not outrank the old one because that still counted unreachable members. The stranded nodes
 never formed a side of their own either, probably because the others answer their pings and so are never marked dead. Size
 now decides only for the first 8 s without a quorum (`available-stranded-node.yaml`, `available-stranded-half.yaml`).
+
+## Nodes that resume
+
+A leader that resumed after 52 s found the last accept of its ballot in its socket, and decided a view without two healthy nodes. Another resumed
+with a view of two, whose second member had long joined the other side, and won the tie. After a pause longer than an eviction, a node now drops its leader
+state and claims no quorum until it has had time to evict. Separately, a leaver ignored its own leave because a side without a quorum had decided it,
+and then evicted the survivor.

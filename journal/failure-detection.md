@@ -72,3 +72,29 @@ change was not measured by itself.
   point would have been simpler, but those would be false deaths. `NonMemberProbing` keeps the table current instead.
 - Pings from senders outside the view were first dropped. Under the `available` policy, a node whose view contained a member that did not
   have it in its own then marked that live member dead. Such pings are now answered.
+
+## Delays above the probe timeout
+
+Seeds 39, 105 and 187 of `scenarios/search/fleet.yaml` did not finish. Each delays every link by 1 to 7 s. To a prober that looks
+like a split, so each of 1,000 nodes swept all others. The late acks then ended or refuted every probe, and each returning
+member made the node recheck its other verdicts, for as long as the delay lasted. A heap histogram of seed 39 showed 4.6 million live
+datagrams. No queue was unbounded, except that the recontact list could hold a slot many times. The loss score did not apply,
+because the first ping was answered.
+
+Datagrams per node and second in `TestNetwork`, 150 nodes, 80 to 100 s after the delay began:
+
+| One-way delay | Before | With `LagDetector` |
+|---|---|---|
+| 1.2 s | about 1,290 | about 76 |
+| 2.4 s | about 1,400 | about 76 |
+| 7 s | 1,070 to 1,610 | about 76 |
+
+The limits on notices and on a sweep's early indirect pings came in the same change, and were not measured by themselves. The first sweep
+remains, since nothing tells a delay from a split before the first late ack.
+
+- The first rule was "late acks, and no timely one for 1.7 s". 2 of 100,000 schedules broke P2: the observer's few remaining peers
+  were slow, so it never gave a verdict on a crashed one. Lag now needs 32 late members, which small clusters never have. A large cluster
+  in which nearly every member is that slow still gets no verdicts.
+- With a round trip of 14 s the acks come in waves, and the lag expired between them (197 datagrams per node and second after 50 s). Any
+  datagram now prolongs it for one round trip.
+- Holding the lag until a timely ack arrives was rejected: a node that is then cut off would never mark anybody.

@@ -47,7 +47,11 @@ most of the rest data traffic. The load is now half of that; the hot workload be
 | Actors | Messages that waited for a migrating actor overtook earlier ones (S3) |
 | Views | Two survivors that were a quorum took each other for strangers, and waited for a recovery (S2) |
 | Routing | With a route cache of 2 entries, a call in a healthy cluster was refused (P5) |
-| Fabric | A queue's backlog, and CPU time already charged, outlasted the `bandwidth` or `slow` fault |
+| Fabric | A queue's backlog, and CPU time already charged, outlasted the `bandwidth` or `slow` fault; so did the exit of a leaver, which was scheduled at the end of a slowed pass |
+| Views | A survey missed a quorum; a slow joiner was marked dead; crash loops kept their shards; resumed nodes evicted healthy ones ([view-consensus.md](view-consensus.md), [available-policy.md](available-policy.md)) |
+| Routing | A lookup was resubmitted to the link that had just stalled, which refused it; four losses in a row at 3% were enough (P5) |
+| Detector | Delays above 2 s caused a lasting storm of probes at 1,000 nodes, and its first fix broke P2 ([failure-detection.md](failure-detection.md)) |
+| Checkers | A recovery counted as an eviction although only a crashed process had known the view in which the survivors were a majority |
 | Checkers | A minority's own view under `available` counted as an eviction; a node that was not a member counted as an observer; generations were compared across forked views |
 
 The reduced scenarios are in `scenarios/regressions/`.
@@ -65,3 +69,10 @@ Three patches survived their first 300 seeds, which was the useful part:
 - **No sweep** and **an uncapped suspicion** showed a hole in the generator. On a side with a quorum the eviction hides a slow
   detector, and few splits lasted beyond 15 s with a crash inside the small side. That pair of faults is now generated,
   and they are found at seeds 175 and 19. The hot workload moved `overtaking-after-bounce` from seed 224 to 32.
+
+## A revived member
+
+`known-failures/stale-refutation-revives-crashed-node.yaml` still fails P2. The observer marks the node dead 2 s after its crash. 16 s later, nodes that were
+paused or cut off gossip a refutation that the node had made before the crash. The observer marks that incarnation alive, and dead again after 5 s.
+The checker counts from the crash to the last verdict. The fix in the product is to revive a dead member only on the observer's own probe. It was not built, because it adds a probe
+per dead member to each heal without an eviction, and needs a search of its own.

@@ -62,8 +62,7 @@ therefore doubles: 1,000 nodes form in 0.9 s, and in 3.4 s at 5% loss.
 | Limit joins by 8 KiB, not by send rate / members | `headroom.yaml` forms 5,000 nodes in 5.5 s instead of 19.4 s |
 | Joiners repeat after 90 ms, and a crowd's batch waits 300 ms | A heal at 5% loss takes 1 view, not 2 to 4 (2.4 s instead of 5.5 s at 1,000 nodes) |
 
-The heal is still a burst: the worst one-second probe p99 in `heal-storm.yaml` stayed far above twice its idle value after the tree,
-with registry transfers as the larger part of the bytes.
+The heal was still a burst after the tree; see [heal-pacing.md](heal-pacing.md).
 
 A joiner first had no history. When it was the only survivor ahead of a lagging member, the two were a quorum that could not form.
 Forwarding the request to an older member did not help when those were dead, so a snapshot now ends with the latest deltas.
@@ -87,3 +86,35 @@ so it now only goes silent.
 Two more came from the schedule search. A lagging member that the only node ahead had marked dead could neither refute nor catch up, so a
 catch-up request now carries no incarnation. And a recovery sealed a cluster whose joiners were still pulling their view, so a welcomed
 joiner now holds it back.
+
+A recovery also ended a working cluster. Its survey took 2.4 s across the end of a split. The early replies came from a minority, and
+the late ones from members that had been evicted in between, so the sum showed no quorum although one had always existed. Two
+consecutive surveys must now agree, as in a double collect. Keeping a sealed leaver alive, the first guess, would only have shortened the outage.
+
+## A proposer that evicts itself
+
+A leader had to complete an accepted proposal that evicted the leader itself. Its one announcement did not arrive before its membership ended, and the
+other acceptor waited 12 s for a quorum. A removed node now keeps that decision, and sends it to any member whose notice shows the parent view.
+
+## Joiners that are slow to arrive
+
+Two schedules marked a joiner dead. Its welcomer had paused, or was stranded in an old view, and the joiner tried other nodes only every
+400 ms while it answered no ping. It now answers from its welcome on, ignores stranded members, and downloads from whoever pings it.
+
+## Crash loops
+
+Two addresses that restarted every 1.2 s and lived for 50 ms stayed primary and backup of one name for 16 s. Each view replaced the dead process
+with another dead one, before an eviction could move the shards.
+
+| Option | Result |
+|---|---|
+| Delay the third admission of an address within 20 s | Fixed the schedule, but failed three tests in which quick, healthy restarts must rejoin within 2 to 5 s |
+| Count only generations that never completed a view | Not built: a process that lives for 200 ms completes its view and is still down most of the time |
+| **Add up the time for which the address was a silent member** | Chosen. A quick restart adds about 0.1 s, and a loop reaches the limit in its second to fourth cycle |
+
+## A cut leader that counted a quorum
+
+`evictsNoHealthyNodeAfterTheLeaderWasCutOff` failed after an unrelated change of timing, and its schedule failed for 3 of 800 other seeds. On a
+side of 27 of 60, the leader counted 30 to 33 answering members. Paused helpers were forwarding replies from before the cut. It therefore did not
+restart its counts at the heal, and evicted a member that had paused in between. The restart now applies from under two thirds: 0 of 1,600 seeds
+fail. A timestamp in each poll would remove the stale replies themselves, but changes the wire format.
