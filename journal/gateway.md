@@ -51,6 +51,29 @@ of 4 to 8 ms every 260 ms, which is 2.3% of the time and so inside the 99th perc
 The docs recommend the last one and the benchmark uses it. ZGC is better at p99.9. The lateness at the client includes
 the load generator's own pauses and scheduling, and was not broken down.
 
+### The pause was long because of tenuring
+
+With 320 MB the 99th percentile still varied between 6 and 19 ms at the client. A collection came every 1.9 s and took
+20 ms, which is 1% of the time. The serial collector copied the state of all 2,400 connections 15 times before it
+promoted them, and that took the whole benchmark. `-XX:MaxTenuringThreshold=1` makes the pause 4 ms. So the benchmark had
+measured the first half minute of a connection, which is also what a node sees after a restart or under steady turnover.
+
+Two smaller changes were measured together. The gateway checked all connections' deadlines and tokens at one instant
+each second, and now does so in 50 groups. The load generator built a JSON tree of each update and collected every
+3.5 s; it now reads only the fields that it checks, and collects every 10 s.
+
+Eight cores of a busy machine, JDK 25, p99 in ms:
+
+| | In the actor | At the client |
+|---|---|---|
+| Before, three runs | 1.6 / 5.7 / 4.6 | 10.0 / 26.1 / 14.4 |
+| Only the two smaller changes | 5.2 | 17.2 |
+| Only the tenuring threshold | 0.68 | 2.6 |
+| All, at load averages of 108, 57, 32 and 26 | 2.3 / 0.60 / 0.13 / 0.14 | 11.5 / 2.7 / 0.50 / 0.76 |
+
+Wrong guesses: the median at the client was 0.2 to 0.3 ms throughout, so neither the flushes nor ticks that coincide were
+the cause. ZGC in the load generator made it fall 7 s behind.
+
 Not tried: framing an update once for all subscribers (Netty's encoder is 6% of the profile), and io_uring, which would
 save system call entries but not the TCP work inside them.
 
@@ -59,4 +82,7 @@ save system call entries but not the TCP work inside them.
 - The JWT library throws `NullPointerException` for a token whose header is the JSON value `null`, which became status 500.
 - A call that crossed the close of a draining gateway was reported as `unknown`. The gateway answers everything that it
   accepted before it closes with 4503, so the client now reports such a call as refused.
+- A WebSocket without a hello was dropped without a close frame when its gateway stopped. The gateway now closes its
+  port first, sends 4503 to every WebSocket, and waits for the answers.
+- The connection limit was checked on each I/O thread, so two connections could take the last permit. The accepting thread now counts.
 - The periodic readiness check could close a WebSocket before its hello arrived, so the hello got no refusal.

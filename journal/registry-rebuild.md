@@ -30,6 +30,7 @@ acknowledgements are enough for the pushes; the registry has none of its own.
 
 Chosen: the second. Its cost: a join also waits for the barrier, so one paused member delays *new* names in the moved
 shards by the length of its pause. Existing names keep answering, because a redirect needs no proof.
+[A later change](rolling-restart.md) removed that wait wherever the former primary is alive.
 
 ## Details that took thought
 

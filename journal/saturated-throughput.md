@@ -54,4 +54,4 @@ that name's work. Limiting the age of the queue for a dominant name raised this 
 after each marker the link admitted 25 ms of arrivals, which is far more than 25 ms of work. The limit now also follows
 the measured drain rate. On a busy machine that gave a p99 of 266 ms in the first 3 s, while the compilers adapt, and
 39 ms with every request answered in the next 3 s. The first version refused a name that had a link to itself, which the operations benchmark
-caught.
+caught. Two later runs gave 38 and 130 ms in the first 3 s, with no change to this limit.
