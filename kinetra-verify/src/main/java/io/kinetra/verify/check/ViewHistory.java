@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.core.view.Quorums;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RunManifest;
@@ -135,19 +136,26 @@ final class ViewHistory {
 
   /**
    * Returns whether every process that had the latest view has been replaced, and the others are no
-   * majority of the newest view that they know. They can then never learn the latest one.
+   * quorum of the newest view that they know. They can then never learn the latest one.
    */
   private boolean isQuorumLost() {
     Entry known =
         Arrays.stream(installed).max(Comparator.comparingInt(Entry::number)).orElse(empty);
+    int oldestGeneration =
+        Arrays.stream(known.generations()).filter(generation -> generation != 0).min().orElse(0);
     int memberCount = 0;
     int survivorCount = 0;
+    boolean mayIncludeOldest = false;
     for (int node = 0; node < installed.length; node++) {
       int generation = known.generations()[node];
       memberCount += generation == 0 ? 0 : 1;
-      survivorCount += generation != 0 && installed[node].generations()[node] == generation ? 1 : 0;
+      if (generation != 0 && installed[node].generations()[node] == generation) {
+        survivorCount++;
+        mayIncludeOldest |= generation == oldestGeneration;
+      }
     }
-    return known.number() < latest.number() && 2 * survivorCount <= memberCount;
+    return known.number() < latest.number()
+        && !Quorums.isQuorum(survivorCount, mayIncludeOldest, memberCount);
   }
 
   private int[] applyChange(@Nullable Entry previous, Records.ViewChange change) {

@@ -44,6 +44,13 @@ class FalseDeathCheckerTest {
     restart(9, 0).recover(20, 0).assertRejected(22, "S2", "node=1 generation=1 was evicted");
   }
 
+  @Test
+  void rejectsARecoveryWhenTheSurvivorsAreHalfOfTheirViewWithItsOldestGeneration() {
+    restart(3, 4).evictLastNode(4);
+    restart(7, 3).changeView(8, List.of(0, 1, 2), List.of(2));
+    restart(9, 2).recover(20, 2).assertRejected(22, "S2", "node=0 generation=1 was evicted");
+  }
+
   private ScriptedHistory removeTwoNodesAndRestartTheProposer(List<Integer> observers) {
     restart(7, 3);
     restart(7, 4).changeView(8, List.of(0, 1, 2), observers);
