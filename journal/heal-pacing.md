@@ -35,3 +35,16 @@ take about half of each link. Bounced requests still use up to 250 MB/s of the 5
 
 - Gossip looked guilty at 36 MB/s. It is under 1 MB/s per machine and smooth.
 - The transfers' rate was not the problem; their common start was.
+
+## The naive twin
+
+Its heal floods the links with 470 MB/s of gossip for 0.75 s, with 170,000 drops and a probe p99 of 43 ms, but that is too short for many verdicts.
+No setting that was tried gives false deaths mainly at the heal (one run each):
+
+| Retry, probe and verdict timeouts; helpers | False deaths |
+|---|---|
+| 125, 250, 625 ms; 3 | 0 |
+| 125, 250, 625 ms; 0 (chosen) | 5, in the flood at the start of the split |
+| 50, 100, 250 ms; 1 | 57 from the split on; in another run 233 from the cold start on, with at least 5 members marked at the heal |
+| 50, 100, 250 ms; 0, and 125, 125, 500 ms; 1 | About 1,800 and 1,900, in a cascade that begins at the cold start |
+| Six variants without sweeps, with 100,000 actors | 0 or 1 |
