@@ -46,6 +46,11 @@ final class LoadShedder {
     }
   }
 
+  /** Reads the first and the last field; see {@link LinkPrefetcher}. */
+  int prefetchFields() {
+    return baseRttTicks + refusalCredit;
+  }
+
   boolean tryAdmit(long nowNanos) {
     if (score <= TOLERATED_SCORE) {
       return true;
