@@ -69,6 +69,7 @@ So the target cannot be met with the real code and a checked trace; 10 million i
 | Steps of a whole or a quarter lookahead | The same medians as half steps on 14 threads: 21 to 22 times real time |
 | Helping other threads after 30 or 150 spins instead of 1,000 | 40% and 11% slower; 3,000 or 10,000 spins change nothing |
 | JDK 25 with compact headers | Not resolved |
+| Blaming the take-over's seniority limit when the full load fell from 1.2 to 0.85 million a second | The limit had no effect. Members of a caller's first view counted as old, so after a cold start a tenth of the requests went to a backup and bounced. Fixed in `DefaultRoutes` |
 
 The guess that the hour was bound by cache misses was mostly wrong once it ran on many threads: prefetching gives it 10 to
 15%. No event could be removed, since each is a datagram or a timer of the real protocol.

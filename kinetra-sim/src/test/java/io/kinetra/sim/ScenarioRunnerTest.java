@@ -42,6 +42,20 @@ class ScenarioRunnerTest {
     return drops;
   }
 
+  /** A round trip takes 1.0 to 1.4 ms of virtual time, and a redirect by a backup adds another. */
+  @Test
+  void requestsTakeOneRoundTripAfterAColdStart() {
+    Report report =
+        run(
+            """
+            duration: 1s
+            cluster: {nodes: 100, machines: 10}
+            workload: {actors: 5000, rate: 100}
+            """);
+
+    assertThat(report.latency().p99()).isBetween(1.0, 2.0);
+  }
+
   @Test
   void narrowLinksOverflowBothQueuesButNotWithinAMachine(@TempDir Path directory)
       throws IOException {

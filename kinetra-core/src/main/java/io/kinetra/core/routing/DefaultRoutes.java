@@ -29,6 +29,9 @@ final class DefaultRoutes {
   /** For each slot, when this node saw a new process admitted to it, or {@link #LONG_AGO}. */
   private long[] admissionNanos = new long[0];
 
+  /** The members of this node's first view may have joined just before this time. */
+  private long ownAdmissionNanos;
+
   private long lastTakeOverEndNanos = LONG_AGO;
 
   DefaultRoutes(DataPlane plane) {
@@ -38,6 +41,7 @@ final class DefaultRoutes {
   /** Notes the joiners. One that replaces an evicted member may be a process with its actors. */
   void handleView(ShardTable previous) {
     View before = previous.getView();
+    ownAdmissionNanos = before.getMemberCount() == 0 ? plane.getNowNanos() : ownAdmissionNanos;
     admissionNanos = Arrays.copyOf(admissionNanos, plane.getView().getSlotCount());
     for (int slot = 0; slot < admissionNanos.length; slot++) {
       if (!plane.getShards().hasSameMember(slot, previous)) {
@@ -72,7 +76,8 @@ final class DefaultRoutes {
         isUnresponsive
             || (isJoining(primary) && !isJoining(backup))
             || (isTakingOver
-                && admissionNanos[primary] - admissionNanos[backup] >= MIN_SENIORITY_NANOS);
+                && admissionNanos[primary] - Math.max(admissionNanos[backup], ownAdmissionNanos)
+                    >= MIN_SENIORITY_NANOS);
     return isBackupBetter ? backup : primary;
   }
 
