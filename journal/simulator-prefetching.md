@@ -11,8 +11,9 @@ changes to prefetching, the scheduler, sharing and the timer heap.
 |---|---|---|---|
 | 62730a2 | 9 | 415 s; a stray benchmark slowed its last sixth, so about 360 s | 9 to 14 times real time |
 | f1f6cf1 | 8 | 252 s | 15 to 19 times |
+| b215f5c | 32, on all 32 cores, with other work of about 8 cores at the start | 163 s, with 15.4 GB resident | 22 to 28 times, and 32 in the last seconds |
 
-**The fall to 4.5 times at 566 s is not in the scenario.** Neither run slowed down there, and neither had a full
+**The fall to 4.5 times at 566 s is not in the scenario.** No run slowed down there, and the first had no full
 collection. It reappeared at any virtual time when 25 threads shared 32 cores with other work: 5 to 7 times real time,
 against 21 times on 14 threads in the same run. The earlier run was probably disturbed in this way; it has no log to prove it.
 
@@ -22,7 +23,7 @@ against 21 times on 14 threads in the same run. The earlier run was probably dis
 | Loss and pauses begin, 300 s | 2 s | Deoptimization: the compiler takes 10% of the samples instead of 0 to 1% |
 | First eviction and rejoin, 720 to 780 s | 5 s | The same, with 11% of the samples in profiling code, whose counters all threads share |
 | Delay, split and heal, 1,200 to 1,620 s | About 8 s in the first run | Real work (1.7 million suspensions) and more deoptimization |
-| Later faults | Not visible | |
+| Later faults | Not visible on 8 threads. On 32, the deaf machine at 3,120 s cost about 4 s | Not profiled |
 | Young collections | 2 to 3% throughout | |
 
 ## Hardware limits
@@ -33,7 +34,7 @@ thread built.
 
 **The hour.** With prefetching a pass takes 1.2 to 1.6 µs. A window has 47 events, so the busiest of 25 threads has five or
 six, and the exchange of clocks and datagrams adds about 3 µs. That is 12 to 14 µs for each of 7.2 million windows, or 85
-to 100 s. 60 s would need passes twice as fast, or a longer `network.latency`.
+to 100 s. The measured window on 32 shared cores is 16 to 22 µs. 60 s would need passes twice as fast, or a longer `network.latency`.
 
 **The full load.** A request is 3.3 events. It now takes about 7 µs of CPU: 42% in the nodes' code and the trace writer
 with their state already cached, 22% prefetching, 18% checking and hashing, 7% in the event queue, and the rest in the
