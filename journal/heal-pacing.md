@@ -31,10 +31,20 @@ type, the busiest machine, the queue drops and the slow probes of each step.
 The rows use slightly different lengths of the split, which moves the windows. The worst window is now the start of the split, where the sweeps
 take about half of each link. Bounced requests still use up to 250 MB/s of the 500 MB/s for 1.5 s after the heal, evenly enough to delay no probe.
 
+The shortened scenario was misleading: a split of 90 s leaves far more history to hand over and far more duplicates to deny. A mass move now gets
+half of `registry.transfer_rate`. The whole split of `heal-storm.yaml`, seed 1, the second pair with `--set duration=116s`:
+
+| Rate | Policy | Worst window | Agreement after the heal | Failover |
+|---|---|---|---|---|
+| Full | `exclusive` | 7.2 ms | 5.5 s | 7.9 s |
+| Full | `available` | 42.8 ms | 6.1 s | 6.2 s |
+| Half | `exclusive` | 2.69 ms | 7.5 s | 7.7 s |
+| Half | `available` | 2.69 ms | 8.4 s | 8.4 s |
+
 ## Wrong guesses
 
 - Gossip looked guilty at 36 MB/s. It is under 1 MB/s per machine and smooth.
-- The transfers' rate was not the problem; their common start was.
+- After the short splits, the transfers' rate seemed not to matter, only their common start. Both do.
 
 ## The naive twin
 

@@ -25,8 +25,11 @@ public final class TransferQueue {
   /** The number of moved shards from which every member counts as a sender, as after a split. */
   private static final int MASS_MOVE_COUNT = ShardTable.SHARD_COUNT / 4;
 
+  /** A mass move gets half the rate, because denials, bounces and snapshots share its links. */
+  private static final int MASS_MOVE_WEIGHT = 2;
+
   /** The senders of a mass move start within the time that this takes at the paced rate. */
-  private static final long START_SPREAD_BYTES = 24 * 1024;
+  private static final long START_SPREAD_BYTES = 12 * 1024;
 
   private final DataPlane plane;
   private final DataOutput output;
@@ -68,7 +71,7 @@ public final class TransferQueue {
     boolean isMassMove = movedCount == MASS_MOVE_COUNT;
     senderCount =
         isMassMove
-            ? memberCount
+            ? MASS_MOVE_WEIGHT * memberCount
             : Math.min(memberCount, (queue.isEmpty() ? 1 : senderCount) + movedCount);
     if (isMassMove && previous.getView().getMemberCount() > 0) {
       staggerStart();
