@@ -43,6 +43,18 @@ final class EntryMerger {
     }
   }
 
+  /**
+   * Merges an entry of gossip or anti-entropy. Such an entry may be older than a crash, so for a
+   * member that is dead it only starts a probe, whose ack then shows the refutation.
+   */
+  void mergeReport(long nowNanos, Entry entry, int senderSlot, boolean isNews) {
+    if (!table.contains(entry) || !table.isDead(entry.slot())) {
+      merge(nowNanos, entry, senderSlot, isNews);
+    } else if (entry.refutation() > table.getRefutation(entry.slot())) {
+      prober.scheduleRecontact(entry.slot());
+    }
+  }
+
   /** Moves {@code slot} to {@code refutation}, which must be higher than the known one. */
   void markAlive(long nowNanos, int slot, int refutation, MemberCause cause, int reporterSlot) {
     MemberStatus previousStatus = table.getStatus(slot);

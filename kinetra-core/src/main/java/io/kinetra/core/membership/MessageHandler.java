@@ -63,7 +63,7 @@ final class MessageHandler {
           handleIndirectAck(nowNanos, slot, Envelope.read(reader), Entry.read(reader));
       case GOSSIP, SYNC_REPLY -> {
         for (Entry entry : Entry.readAll(reader)) {
-          merger.merge(nowNanos, entry, slot, type == MessageType.GOSSIP);
+          merger.mergeReport(nowNanos, entry, slot, type == MessageType.GOSSIP);
         }
       }
       case SYNC_REQUEST -> antiEntropy.handleRequest(nowNanos, slot, reader);
