@@ -74,9 +74,8 @@ Three patches survived their first 300 seeds, which was the useful part:
 
 `stale-refutation-revives-crashed-node.yaml` failed P2. The observer marks the node dead 2 s after its crash. 16 s later, nodes that were
 paused or cut off gossip a refutation that the node had made before the crash. The observer marks that incarnation alive, and dead again after 5 s.
-The checker counts from the crash to the last verdict. The fix in the product is to revive a dead member only on the observer's own probe. It was not built, because it adds a probe
-per dead member to each heal without an eviction, and needs a search of its own.
+The checker counts from the crash to the last verdict. A node now revives a dead member only on its own probe.
 
-That is how it was fixed. It has a price: after a heal, each node probes every dead member itself. In `heal-storm.yaml`
+That has a price: after a heal, each node probes every dead member itself. In `heal-storm.yaml`
 (seed 1, 116 s) convergence stayed at 7.4 s, but the probe p99 of the worst 5 s rose from 2.7 to 5.6 ms, and to 14 ms under
 `available`.
