@@ -79,3 +79,18 @@ The checker counts from the crash to the last verdict. A node now revives a dead
 That has a price: after a heal, each node probes every dead member itself. In `heal-storm.yaml`
 (seed 1, 116 s) convergence stayed at 7.4 s, but the probe p99 of the worst 5 s rose from 2.7 to 5.6 ms, and to 14 ms under
 `available`.
+
+## Members that a sweep missed
+
+Two of 300 schedules on 1,000 nodes failed P2 (seeds 179 and 263), both when members crashed during the sweep that a large split
+had started. A sweep visits each member once, so it missed those that it had visited just before their crash, and a later
+pass dies out among members that are already dead. Stale gossip also cancelled probes that had gone unanswered for 2 s.
+
+| Change | Seed 179 | Seed 263 |
+|---|---|---|
+| Before | 20.2 s | 15.9 s |
+| Probe again after such gossip, and repeat a pass that itself found a quarter of the members silent | 15.4 s | 12.3 s |
+| Count the silences of all probes, also those that gossip started, and repeat after 2.5 s, not 5 (chosen) | 13.4 s | 6.8 s |
+
+A threshold of 32 members, instead of a quarter, was rejected on paper: that many are paused at any time in `cascade.yaml`, so
+each full pass would cause the next.

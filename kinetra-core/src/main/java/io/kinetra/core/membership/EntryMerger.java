@@ -48,10 +48,19 @@ final class EntryMerger {
    * member that is dead it only starts a probe, whose ack then shows the refutation.
    */
   void mergeReport(long nowNanos, Entry entry, int senderSlot, boolean isNews) {
-    if (!table.contains(entry) || !table.isDead(entry.slot())) {
+    if (!table.contains(entry)) {
+      return;
+    }
+    int slot = entry.slot();
+    if (!table.isDead(slot)) {
+      Probe probe = prober.findProbe(slot);
       merge(nowNanos, entry, senderSlot, isNews);
-    } else if (entry.refutation() > table.getRefutation(entry.slot())) {
-      prober.scheduleRecontact(entry.slot());
+      if (probe != null && probe.isTimedOut) {
+        // A refutation cancels the probe, but this node's own evidence is newer.
+        prober.startProbe(slot, Trigger.REPORT);
+      }
+    } else if (entry.refutation() > table.getRefutation(slot)) {
+      prober.scheduleRecontact(slot);
     }
   }
 

@@ -224,7 +224,7 @@ final class Prober {
   }
 
   private void startSweepProbes() {
-    for (int count = sweep.getBatchSize(); count > 0; count--) {
+    for (int count = sweep.startTick(table.getMemberCount()); count > 0; count--) {
       int slot = table.getSlotAfterSelf(sweep.takeDistance());
       if (table.isPeer(slot) && table.isAlive(slot)) {
         startProbe(slot, Trigger.SWEEP).sweepPass = sweep.getPass();
@@ -268,6 +268,9 @@ final class Prober {
   private void escalate(long nowNanos, Probe probe) {
     if (!probe.isOverdue && probe.age >= timeline.getOverdueAge(health.getScore())) {
       probe.isOverdue = true;
+      if (!table.isDead(probe.slot)) {
+        sweep.countSilence(tick, table.getMemberCount());
+      }
       if (probe.trigger != Trigger.REPORT) {
         sweep.recordSilence(probe, table.getMemberCount());
       }
