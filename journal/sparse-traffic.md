@@ -63,6 +63,27 @@ latency at 40,000 requests/s is unchanged.
 **The loop's body** was interpreted for its first 60,000 iterations, which is over a minute here. It is a method now. That
 went in with the threshold and was not measured apart.
 
+## Sixty nodes, before and after
+
+`benchmarks/run sparse --systems kinetra` ran on 62730a2 and e5aab25 alternately, three times each, with Temurin 25.0.3 and
+OpenSSL 3.0.19 on a virtual machine with 32 AMD EPYC cores and no other work. The 26 commits between them include the new batch
+policy, OpenSSL, the native control socket and prefetching, so this is their joint effect. Runs are in order, with the median in
+bold. A difference counts only if the median after lies outside the range before.
+
+| Figure | Before | After | Ratio of medians | Outside the range |
+|---|---|---|---|---|
+| 33 requests/s per pair: replies per CPU-second | 13,800, **14,500**, 15,500 | **19,500**, 19,300, 21,800 | 1.34 | Yes |
+| The same: p99, ms | 26.5, **6.14**, 3.26 | **4.29**, 4.35, 4.19 | 0.70 | No |
+| 16 in flight per node: replies per CPU-second | 3,140, **26,600**, 36,300 | **37,400**, 38,500, 34,700 | 1.41 | Barely |
+| Idle node afterwards: % of a core | **0.776**, 0.681, 0.818 | 0.599, 0.682, **0.609** | 0.78 | Yes |
+| Idle node afterwards: most resident MB | **170**, 170, 180 | 173, 180, **178** | 1.05 | No |
+| Steal time of the whole run, summed over the cores, s | 807, **243**, 121 | 140, **138**, 94 | | |
+
+At 33 requests/s per pair, every run answered all of its 118,000 to 119,000 requests a second, and a request fell from 69 to 51 µs.
+Other tenants of the host disturbed the first two runs before the change, which probably explains their p99 and their figures with 16 in
+flight. In the third pair, with similar steal time, the sparse gain is 1.41, there is no gain with 16 in flight (0.96), and p99
+**rises** from 3.3 to 4.2 ms, as the longer batching interval predicts.
+
 ## The cipher
 
 CPU microseconds to encrypt and decrypt in a hot loop (`benchmarks/run roofline`):
