@@ -42,6 +42,19 @@ running at the same time on a busy machine, twice:
 | After | 1.34, 1.55; 1.35, 1.29 | 1.71, 1.88; 1.64, 1.64 |
 | Gain | 4%, within the noise | 19% |
 
+The change alone (f4c18b8) was then timed against its parent, alternately, with `benchmarks/run saturated --systems kinetra
+--repeats 1` and Temurin 25.0.3, on a virtual machine with 32 AMD EPYC cores, no other work and under 0.2 s of steal time a run.
+Runs are in order, with the median in bold:
+
+| Figure | Before | After | Ratio of medians |
+|---|---|---|---|
+| Zipf: thousand replies per CPU-second | 751, 1,050, **777** | 925, **891**, 779 | 1.15 |
+| Zipf: million replies per second | 2.11, 2.93, **2.24** | 2.61, **2.52**, 2.14 | 1.13 |
+| Uniform: thousand replies per CPU-second | 555, 776, **573** | **717**, 729, 710 | 1.25 |
+
+**These runs do not establish a gain.** Every median after lies inside the range before, because the second run without
+prefetching was the fastest of all six. The uniform ratio agrees with the 19% above, but one commit's runs differ by 40%.
+
 What remains with Zipf names: prefetching 13%, the cipher 13%, the generator's own misses (its references and its reply
 checker) 13%, the miss on the caller's key 8%, and the kernel 6%. The caller's misses depend on each other and on application
 code, so the node cannot overlap them. Compact object headers and a young generation of 6 MB, each run beside the defaults,
