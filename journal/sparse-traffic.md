@@ -102,6 +102,20 @@ compiled JDK code it loses up to 8% in the second table, and about 4% on a satur
 with sparse traffic takes minutes to reach C2, and because deploys and failures, when CPU time is short, run on new processes.
 `node.native_cipher=false` selects the JDK's.
 
+**On a saturated node.** 13639a9 was timed against its parent, alternately, with `benchmarks/run saturated --systems kinetra
+--repeats 1` and Temurin 25.0.3, on a virtual machine with 32 AMD EPYC cores, no other work and under 0.2 s of steal time a run.
+Besides adding OpenSSL, that commit calls the socket through the foreign function API and adjusts the batch policy. Runs are in
+order, with the median in bold:
+
+| Figure | Before | After | Ratio of medians | Outside the range before |
+|---|---|---|---|---|
+| Zipf: thousand replies per CPU-second | 784, 917, **873** | **956**, 983, 911 | 1.10 | Yes |
+| Zipf: million replies per second | 2.25, 2.62, **2.55** | **2.74**, 2.85, 2.50 | 1.07 | Yes |
+| Uniform: thousand replies per CPU-second | 551, **660**, 662 | 621, 694, **632** | 0.96 | No |
+
+These runs show no loss beyond the noise, and cannot resolve one of 4%. The Zipf gain is weak evidence: it is smaller than the
+spread of the runs before, and uniform names do not share it.
+
 One context per direction expands the sender's key for each datagram. A context per peer would save that, but it is over 1 KB
 of cold native memory for each of 1,200 peers, and a forged header could allocate one. It was not built.
 
