@@ -94,3 +94,9 @@ pass dies out among members that are already dead. Stale gossip also cancelled p
 
 A threshold of 32 members, instead of a quarter, was rejected on paper: that many are paused at any time in `cascade.yaml`, so
 each full pass would cause the next.
+
+## Finding the only relay
+
+After that change one of 100,000 small schedules failed P4 (`single-bridge-relay-search.yaml`). One of 14 nodes bridged a split, and
+a stalled link tried one random relay a second, which has a geometric tail. A link now tries each member in turn, and first the relay
+that last worked for any link of its node.

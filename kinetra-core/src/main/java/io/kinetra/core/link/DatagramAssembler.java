@@ -77,7 +77,7 @@ final class DatagramAssembler {
     table.setProbePending(link, false);
     sendOldestSegments(nowNanos, link, queue);
     if (hasRelayCopy) {
-      router.sendCopyThroughRelay(link);
+      router.sendCopyThroughRelay(link, queue);
     }
   }
 

@@ -124,7 +124,7 @@ final class DatagramReceiver {
     incoming.validate(link, streamHeader, reader);
     link.peerRefutation = datagramHeader.getRefutation();
     if (relaySlot != NO_RELAY && (link.isStalled || streamHeader.ackMode == AckMode.PROBE)) {
-      PathRouter.adoptRelay(link, relaySlot);
+      router.adoptRelay(link, relaySlot);
     }
     outgoing.handleAck(nowNanos, link, streamHeader);
     table.scheduleFlush(link);

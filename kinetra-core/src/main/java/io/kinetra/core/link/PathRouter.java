@@ -11,13 +11,19 @@ import io.kinetra.core.view.View;
 /**
  * Writes envelopes and chooses between the direct path and a path through a third member.
  *
- * <p>A stalled link sends each probe both directly and through a random relay. Both ends adopt a
- * relay that delivers, and each returns to the direct path when that carries a full-size datagram
- * in both directions. Relays keep no state, and the ends apply every admission check to each other.
+ * <p>A stalled link sends each probe both directly and through a relay: the one that last delivered
+ * for any link, and then each member in turn. Both ends adopt a relay that delivers, and each
+ * returns to the direct path when that carries a full-size datagram in both directions. Relays keep
+ * no state, and the ends apply every admission check to each other.
  */
 final class PathRouter {
   private static final long PATH_PROBE_INTERVAL_NANOS = 1_000_000_000L;
   private static final int MAX_RELAY_CANDIDATE_COUNT = 32;
+
+  /**
+   * A prime above any slot count, so the search visits every slot and does not stay on one machine.
+   */
+  private static final int RELAY_STRIDE = 1_000_003;
 
   private final LinkTable table;
   private final Transport transport;
@@ -25,6 +31,7 @@ final class PathRouter {
   private final boolean isRelayEnabled;
   private final WireWriter streamWriter = new WireWriter(Transport.MAX_DATAGRAM_LENGTH);
   private final WireWriter routingWriter = new WireWriter(0);
+  private int lastAdoptedRelaySlot = -1;
 
   PathRouter(LinkTable table, Transport transport, SeededRandom random, boolean isRelayEnabled) {
     this.table = table;
@@ -38,9 +45,9 @@ final class PathRouter {
     return writeEnvelope(streamWriter, link.slot, DatagramKind.STREAM);
   }
 
-  /** Sends the last stream datagram again, through a random relay. */
-  void sendCopyThroughRelay(Link link) {
-    int relaySlot = chooseRelay(link);
+  /** Sends the last stream datagram again, through the next relay to try. */
+  void sendCopyThroughRelay(Link link, SendQueue queue) {
+    int relaySlot = chooseRelay(link, queue);
     if (relaySlot >= 0) {
       sendStreamThrough(relaySlot, link);
     }
@@ -63,7 +70,8 @@ final class PathRouter {
   }
 
   /** Makes {@code link} send through the member in {@code relaySlot}. */
-  static void adoptRelay(Link link, int relaySlot) {
+  void adoptRelay(Link link, int relaySlot) {
+    lastAdoptedRelaySlot = relaySlot;
     if (link.detour == null) {
       link.detour = new Link.Detour();
     }
@@ -96,25 +104,35 @@ final class PathRouter {
     transmit(relaySlot, routingWriter);
   }
 
-  /** Returns the slot of a random member that is directly reachable as far as known, or -1. */
-  private int chooseRelay(Link link) {
+  /** Returns the slot of a member that is directly reachable as far as known, or -1. */
+  private int chooseRelay(Link link, SendQueue queue) {
     ClusterState state = table.getState();
     // The failure detector has already tried indirect paths to a peer that it marks dead.
     if (!isRelayEnabled || state.isDead(link.slot, link.peerRefutation)) {
       return -1;
     }
+    if (queue.triedRelaySlot != lastAdoptedRelaySlot && isRelayCandidate(lastAdoptedRelaySlot)) {
+      queue.triedRelaySlot = lastAdoptedRelaySlot;
+      return lastAdoptedRelaySlot;
+    }
     int slotCount = state.view().getSlotCount();
-    int firstSlot = random.nextInt(slotCount);
+    if (queue.nextRelaySlot < 0) {
+      queue.nextRelaySlot = random.nextInt(slotCount);
+    }
     for (int i = 0; i < Math.min(slotCount, MAX_RELAY_CANDIDATE_COUNT); i++) {
-      int slot = (firstSlot + i) % slotCount;
-      if (slot != state.selfSlot() && state.view().isOccupied(slot) && isReachable(slot)) {
+      int slot = queue.nextRelaySlot % slotCount;
+      queue.nextRelaySlot = (slot + RELAY_STRIDE) % slotCount;
+      if (isRelayCandidate(slot)) {
         return slot;
       }
     }
     return -1;
   }
 
-  private boolean isReachable(int slot) {
+  private boolean isRelayCandidate(int slot) {
+    if (slot == table.getState().selfSlot() || !table.getState().view().isOccupied(slot)) {
+      return false;
+    }
     Link link = table.findLink(slot);
     if (link == null) {
       return !table.getState().isDead(slot, 0);

@@ -33,6 +33,12 @@ final class SendQueue {
   /** The number of probes since the last cumulative ack. */
   int probeCount;
 
+  /** Where {@link PathRouter} continues its search for a relay, or -1 before the first attempt. */
+  int nextRelaySlot = -1;
+
+  /** The relay that was tried because it had worked for another link, or -1. */
+  int triedRelaySlot = -1;
+
   /** The number of leading segments that end with the last one whose ack is expected promptly. */
   int urgentSegmentCount;
 
@@ -197,6 +203,8 @@ final class SendQueue {
 
   /** Discards all content and returns large arrays, for reuse by another link. */
   void reset() {
+    nextRelaySlot = -1;
+    triedRelaySlot = -1;
     if (buffer.length > 2 * BufferPool.MIN_LENGTH) {
       pool.release(buffer);
       buffer = pool.acquire(BufferPool.MIN_LENGTH);

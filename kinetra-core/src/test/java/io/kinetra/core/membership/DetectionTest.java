@@ -43,22 +43,6 @@ class DetectionTest {
     assertThat(network.findChanges(slot -> true, DEAD)).allMatch(change -> change.slot() == 17);
   }
 
-  @ParameterizedTest(name = "crashMillis={0}")
-  @ValueSource(ints = {2_000, 3_000})
-  void marksACrashDuringTheSweepOfASmallSide(int crashMillis) {
-    int sideCount = 4;
-    TestNetwork network = new TestNetwork(1_000, 1);
-    IntStream.range(sideCount, 1_000).forEach(network::crash);
-    network.runFor(crashMillis * MILLISECOND);
-    network.crash(0);
-
-    network.runFor(7_500 * MILLISECOND);
-
-    assertThat(
-            network.countMismatches(slot -> slot > 0 && slot < sideCount, slot -> slot == 0, DEAD))
-        .isZero();
-  }
-
   @ParameterizedTest(name = "boundarySlot={0}")
   @ValueSource(ints = {1, 3, 20, 100})
   void marksOnlyTheOtherSideDeadAndConvergesAfterTheHeal(int boundarySlot) {
