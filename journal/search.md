@@ -100,3 +100,9 @@ each full pass would cause the next.
 After that change one of 100,000 small schedules failed P4 (`single-bridge-relay-search.yaml`). One of 14 nodes bridged a split, and
 a stalled link tried one random relay a second, which has a geometric tail. A link now tries each member in turn, and first the relay
 that last worked for any link of its node.
+
+## Rival proposers
+
+The next 100,000 schedules found a livelock (`rival-proposers-under-delay.yaml`, P5). With round trips of up to a second, several
+leaders preempted each other's ballots for ever, because each waited only 400 ms for a rival. Members that have accepted a proposal
+no longer vouch, so the whole cluster stayed without a lease. The wait now doubles with each further preemption, up to 3.2 s.

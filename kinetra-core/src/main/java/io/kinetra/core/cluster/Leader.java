@@ -22,6 +22,11 @@ final class Leader {
   /** How long another proposer's ballot may show no progress before this one competes. */
   private static final long RIVAL_TIMEOUT_NANOS = 400 * Durations.MILLISECOND;
 
+  /**
+   * Repeated preemptions double that timeout this often, until it exceeds a ballot's round trips.
+   */
+  private static final int MAX_TIMEOUT_SHIFT = 3;
+
   private static final long CONFIRMATION_STEP_NANOS = 70 * Durations.MILLISECOND;
   private static final int CONFIRMATION_POLL_COUNT = 2;
 
@@ -44,6 +49,7 @@ final class Leader {
   private IntList absentSlots = new IntArrayList();
   private long stalledAcceptorNanos = Durations.NEVER;
   private long backoffUntilNanos;
+  private int preemptionCount;
   private int confirmationPollCount;
   private long deadlineNanos = Durations.NEVER;
 
@@ -72,6 +78,7 @@ final class Leader {
     proposer = null;
     stalledAcceptorNanos = Durations.NEVER;
     backoffUntilNanos = 0;
+    preemptionCount = 0;
     detector.enterView(nowNanos, newView);
     changes.enterView(nowNanos, newView);
   }
@@ -110,6 +117,7 @@ final class Leader {
   @Nullable ViewDelta poll(long nowNanos, int settledViewNumber) {
     detector.poll(nowNanos);
     if (proposer != null && isObsolete(proposer)) {
+      preemptionCount += proposer.getState() == Proposer.State.PREEMPTED ? 1 : 0;
       abandonBallot(nowNanos);
     }
     if (proposer == null) {
@@ -166,8 +174,12 @@ final class Leader {
         detector.isEvictionDue() ? nowNanos : Math.max(changes.getDueNanos(), settledNanos);
     // A member that has accepted no longer vouches, so an unfinished round must be completed.
     dueNanos = Math.min(dueNanos, stalledAcceptorNanos);
-    long rivalNanos = acceptor.getLastChangeNanos() + RIVAL_TIMEOUT_NANOS;
+    long rivalNanos = acceptor.getLastChangeNanos() + getRivalTimeoutNanos();
     return Math.max(dueNanos, Math.max(backoffUntilNanos, rivalNanos));
+  }
+
+  private long getRivalTimeoutNanos() {
+    return RIVAL_TIMEOUT_NANOS << Math.min(Math.max(preemptionCount - 1, 0), MAX_TIMEOUT_SHIFT);
   }
 
   private void startBallot(long nowNanos) {
@@ -180,7 +192,7 @@ final class Leader {
   private void abandonBallot(long nowNanos) {
     proposer = null;
     backoffUntilNanos =
-        nowNanos + RIVAL_TIMEOUT_NANOS / 2 + context.random().nextLong(RIVAL_TIMEOUT_NANOS);
+        nowNanos + getRivalTimeoutNanos() / 2 + context.random().nextLong(getRivalTimeoutNanos());
     deadlineNanos = backoffUntilNanos;
   }
 
