@@ -106,3 +106,8 @@ that last worked for any link of its node.
 The next 100,000 schedules found a livelock (`rival-proposers-under-delay.yaml`, P5). With round trips of up to a second, several
 leaders preempted each other's ballots for ever, because each waited only 400 ms for a rival. Members that have accepted a proposal
 no longer vouch, so the whole cluster stayed without a lease. The wait now doubles with each further preemption, up to 3.2 s.
+
+The run after that change failed once again (`known-failures/late-eviction-after-rival-ballots.yaml`, S2). A proposal to evict two mute
+nodes was accepted by some members. A permanent three-way split, one-way loss and a leader delayed by 1.25 s then kept any ballot from completing
+for 20 s, and Paxos had to adopt that proposal although the nodes had recovered. The longer waits probably add to the delay. It is not fixed.
+Each change to the protocol's timing has moved the last failure to another schedule, at a rate of about one in 100,000.
