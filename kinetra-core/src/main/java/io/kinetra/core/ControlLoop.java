@@ -40,6 +40,7 @@ public final class ControlLoop implements Loop {
         new ControlContext(
             identity.address(),
             identity.machineId(),
+            identity.profile(),
             controlConfig,
             new Messenger(transport, membership, controlConfig),
             membership,

@@ -6,6 +6,7 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.view.MemberProfile;
 import io.kinetra.node.loop.ChannelHooks;
 import io.kinetra.node.loop.LoopObserver;
 import io.kinetra.node.loop.ObserverPair;
@@ -37,6 +38,7 @@ public final class NodeBuilder {
   LongSupplier wallClock = System::currentTimeMillis;
   String machine = "";
   String zone = "";
+  List<String> roles = MemberProfile.DEFAULT_ROLES;
   Config config = Config.DEFAULT;
   LongSupplier clock = createDefaultClock();
   final List<Application> applications = new ArrayList<>();
@@ -129,6 +131,15 @@ public final class NodeBuilder {
   /** Sets the zone label, which appears in the status and in metrics. */
   public NodeBuilder zone(String label) {
     zone = label;
+    return this;
+  }
+
+  /**
+   * Sets the roles that the node advertises; the default is {@code host}. A node without that role
+   * hosts no actors, and other roles are labels.
+   */
+  public NodeBuilder roles(List<String> names) {
+    roles = List.copyOf(names);
     return this;
   }
 

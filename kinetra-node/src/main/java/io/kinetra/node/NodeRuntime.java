@@ -103,7 +103,7 @@ final class NodeRuntime {
     adminServer = register(new AdminServer(settings.bindAddress(), settings.keyRing()));
     controlStack = createStack(builder, Channel.CONTROL);
     dataStack = createStack(builder, Channel.DATA);
-    NodeIdentity identity = settings.identity();
+    NodeIdentity identity = settings.identity().withProfile(catalog.createProfile(builder.roles));
     data =
         new DataDriver(
             dataStack,

@@ -37,6 +37,12 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
           }
 
           @Override
+          public ApplicationBuilder setVersion(String version) {
+            target.setVersion(version);
+            return this;
+          }
+
+          @Override
           public ApplicationBuilder addStartTask(Consumer<ActorSystem> task) {
             target.addStartTask(task);
             return this;

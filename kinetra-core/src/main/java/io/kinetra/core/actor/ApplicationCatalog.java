@@ -9,6 +9,7 @@ import io.kinetra.api.EffectHandler;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.view.MemberProfile;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -45,6 +46,12 @@ public final class ApplicationCatalog {
     }
 
     @Override
+    public ApplicationBuilder setVersion(String version) {
+      versions.add(version);
+      return this;
+    }
+
+    @Override
     public <I, O> ApplicationBuilder addEffect(Effect<I, O> effect, EffectHandler<I, O> handler) {
       bindings.put(effect.name(), new Binding<>(effect, handler));
       return this;
@@ -61,6 +68,8 @@ public final class ApplicationCatalog {
   private final Map<String, Binding<?, ?>> bindings = new TreeMap<>();
   private final List<Consumer<ActorSystem>> startTasks = new ArrayList<>();
 
+  private final List<String> versions = new ArrayList<>();
+
   private ApplicationCatalog() {}
 
   /** Configures the applications in order, so a later one can replace an effect handler. */
@@ -69,6 +78,12 @@ public final class ApplicationCatalog {
     Builder builder = catalog.new Builder();
     applications.forEach(application -> application.configure(builder));
     return catalog;
+  }
+
+  /** Returns what a node with this catalog and {@code roles} advertises. */
+  public MemberProfile createProfile(List<String> roles) {
+    return MemberProfile.of(
+        kinds.values().stream().map(ActorKind::name).toList(), String.join("+", versions), roles);
   }
 
   /** Runs an effect's handler on the calling thread, which must not be a node's event loop. */

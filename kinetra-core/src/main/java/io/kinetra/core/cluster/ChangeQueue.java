@@ -4,6 +4,7 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.JoinMessages.JoinRequest;
 import io.kinetra.core.control.Report.Intent;
 import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.view.MemberProfile;
 import io.kinetra.core.view.View;
 import io.kinetra.core.view.ViewDelta;
 import io.kinetra.core.view.ViewDelta.Admission;
@@ -27,11 +28,11 @@ final class ChangeQueue {
   private static final long JOIN_EXPIRY_NANOS = 1_600 * Durations.MILLISECOND;
   private static final int CROWD_SIZE = 8;
 
-  /** Six datagrams: about 450 new or 1,150 returning members. */
+  /** Six datagrams: about 430 new or 1,020 returning members. */
   private static final int MAX_ADMISSION_BYTE_COUNT = 8_192;
 
-  private static final int NEW_ADMISSION_LENGTH = 18;
-  private static final int RETURNING_ADMISSION_LENGTH = 7;
+  private static final int NEW_ADMISSION_LENGTH = 19;
+  private static final int RETURNING_ADMISSION_LENGTH = 8;
 
   private record PendingJoin(JoinRequest request, long receivedNanos) {}
 
@@ -132,12 +133,15 @@ final class ChangeQueue {
     for (JoinRequest request : requests) {
       floorNumber = Math.max(floorNumber, request.floorViewNumber());
     }
+    List<MemberProfile> profiles = new ArrayList<>(view.getProfiles());
+    List<Admission> admissions = assignSlots(requests, profiles);
     return new ViewDelta(
         floorNumber + 1,
         new IntArrayList(evictedSlots),
         new IntArrayList(leftSlots),
         new IntArrayList(drainingSlots),
-        assignSlots(requests));
+        admissions,
+        List.copyOf(profiles.subList(view.getProfiles().size(), profiles.size())));
   }
 
   private void noteChange(long nowNanos, boolean isNew) {
@@ -166,6 +170,7 @@ final class ChangeQueue {
    */
   private List<JoinRequest> selectJoins(long nowNanos, IntSet evictedSlots, IntSet leftSlots) {
     List<JoinRequest> requests = new ArrayList<>();
+    List<MemberProfile> profiles = new ArrayList<>(view.getProfiles());
     int byteCount = 0;
     for (PendingJoin join : joins.values()) {
       int slot = view.findSlot(join.request().address());
@@ -178,6 +183,10 @@ final class ChangeQueue {
           && byteCount < MAX_ADMISSION_BYTE_COUNT) {
         requests.add(join.request());
         byteCount += estimateLength(join.request());
+        if (!profiles.contains(join.request().profile())) {
+          profiles.add(join.request().profile());
+          byteCount += join.request().profile().getEncodedLength();
+        }
         if (replacesMember) {
           evictedSlots.add(slot);
         }
@@ -192,8 +201,11 @@ final class ChangeQueue {
         : RETURNING_ADMISSION_LENGTH;
   }
 
-  /** Gives a returning address its previous slot, and a new address the lowest unclaimed one. */
-  private List<Admission> assignSlots(List<JoinRequest> requests) {
+  /**
+   * Gives a returning address its previous slot, and a new address the lowest unclaimed one.
+   * Appends the missing profiles to {@code profiles}.
+   */
+  private List<Admission> assignSlots(List<JoinRequest> requests, List<MemberProfile> profiles) {
     IntSet claimedSlots = new IntOpenHashSet();
     joins.keySet().forEach(address -> claimedSlots.add(view.findLastSlot(address)));
     List<Admission> admissions = new ArrayList<>();
@@ -206,10 +218,15 @@ final class ChangeQueue {
         freeSlot++;
       }
       if (slot < View.MAX_SLOT_COUNT) {
+        if (!profiles.contains(request.profile())) {
+          profiles.add(request.profile());
+        }
+        int profileIndex = profiles.indexOf(request.profile());
         admissions.add(
             isReturning
-                ? new Admission(slot, Addresses.NONE, 0, request.joinId())
-                : new Admission(slot, request.address(), request.machineId(), request.joinId()));
+                ? new Admission(slot, Addresses.NONE, 0, request.joinId(), profileIndex)
+                : new Admission(
+                    slot, request.address(), request.machineId(), request.joinId(), profileIndex));
       }
     }
     return admissions;

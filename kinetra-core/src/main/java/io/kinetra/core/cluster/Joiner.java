@@ -9,6 +9,7 @@ import io.kinetra.core.control.JoinMessages.SnapshotRequest;
 import io.kinetra.core.control.JoinMessages.ViewNotice;
 import io.kinetra.core.control.JoinMessages.Welcome;
 import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.view.MemberProfile;
 import io.kinetra.core.view.SnapshotAssembler;
 import io.kinetra.core.view.View;
 import io.kinetra.core.view.ViewHistory;
@@ -296,6 +297,7 @@ final class Joiner {
                 context.config().getFingerprint(),
                 seenNumber,
                 memory.getHighestViewNumber(),
+                seenNumber == 0 ? MemberProfile.EMPTY : context.profile(),
                 /* isPadded= */ seenNumber == 0));
   }
 

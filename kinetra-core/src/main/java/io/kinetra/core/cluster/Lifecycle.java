@@ -83,7 +83,8 @@ final class Lifecycle {
             new ViewRef(viewNumber, context.random().nextLong()),
             context.selfAddress(),
             context.machineId(),
-            (int) context.random().nextLong());
+            (int) context.random().nextLong(),
+            context.profile());
     long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     becomeMember(
         nowNanos,

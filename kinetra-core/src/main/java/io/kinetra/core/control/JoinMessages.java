@@ -3,6 +3,7 @@ package io.kinetra.core.control;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.view.MemberProfile;
 import io.kinetra.core.view.ViewRef;
 
 /** The messages between a member and a process outside its view. */
@@ -73,6 +74,7 @@ public final class JoinMessages {
    * @param seenViewNumber the highest view of which this process has had a notice, which proves
    *     that it was alive after that view; 0 in the first request, which only asks for a notice
    * @param floorViewNumber a number that the admitting view must exceed
+   * @param profile the joiner's profile; empty in a request that only asks for a notice
    */
   public record JoinRequest(
       long address,
@@ -81,6 +83,7 @@ public final class JoinMessages {
       int configFingerprint,
       int seenViewNumber,
       int floorViewNumber,
+      MemberProfile profile,
       boolean isPadded)
       implements ControlMessage {
     static JoinRequest read(WireReader reader) {
@@ -91,6 +94,7 @@ public final class JoinMessages {
           reader.readInt(),
           ViewRef.readNumber(reader),
           ViewRef.readNumber(reader),
+          MemberProfile.read(reader),
           readPadding(reader));
     }
 
@@ -107,6 +111,7 @@ public final class JoinMessages {
       writer.writeInt(configFingerprint);
       writer.writeVarLong(seenViewNumber);
       writer.writeVarLong(floorViewNumber);
+      profile.write(writer);
       writePadding(isPadded, writer);
     }
   }

@@ -8,4 +8,15 @@ package io.kinetra.core.view;
  * @param machineId a hash of the machine label; members with equal values fail together
  * @param isDraining whether it is moving its actors away and holds no shards
  */
-public record Member(int slot, long address, int generation, int machineId, boolean isDraining) {}
+public record Member(
+    int slot,
+    long address,
+    int generation,
+    int machineId,
+    boolean isDraining,
+    MemberProfile profile) {
+  /** Creates an entry with {@link MemberProfile#EMPTY}. */
+  public Member(int slot, long address, int generation, int machineId, boolean isDraining) {
+    this(slot, address, generation, machineId, isDraining, MemberProfile.EMPTY);
+  }
+}

@@ -39,7 +39,7 @@ final class SlotTable {
     SlotTable table = new SlotTable(slotCount);
     for (Member member : members) {
       table.admit(
-          new ViewDelta.Admission(member.slot(), member.address(), member.machineId(), 0),
+          new ViewDelta.Admission(member.slot(), member.address(), member.machineId(), 0, 0),
           member.generation());
       if (member.isDraining()) {
         table.markDraining(member.slot());

@@ -2,16 +2,22 @@ package io.kinetra.core.view;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a view from consecutive results of {@link View#encodeSlots}. */
 public final class SnapshotAssembler {
   private final ViewRef ref;
   private final SlotTable slots;
+  private final @Nullable MemberProfile[] profilesBySlot;
+  private List<MemberProfile> dictionary = List.of();
   private int nextSlot;
 
   public SnapshotAssembler(ViewRef ref, int slotCount) {
     this.ref = ref;
     slots = new SlotTable(slotCount);
+    profilesBySlot = new MemberProfile[slotCount];
   }
 
   /** Returns the first slot that is still missing. */
@@ -27,16 +33,27 @@ public final class SnapshotAssembler {
   public void append(byte[] encodedSlots) {
     WireReader reader = new WireReader().wrap(encodedSlots);
     int slot = nextSlot;
+    List<MemberProfile> profiles = new ArrayList<>(dictionary);
     while (reader.getRemaining() > 0) {
       if (slot == slots.size()) {
         throw new MalformedMessageException("page exceeds slotCount=" + slots.size());
       }
-      slots.readSlot(slot++, reader);
+      slots.readSlot(slot, reader);
+      int profileIndex = reader.readVarInt();
+      if (profileIndex > profiles.size()) {
+        throw new MalformedMessageException(
+            "profileIndex=" + profileIndex + " must be <= " + profiles.size());
+      }
+      if (profileIndex == profiles.size()) {
+        profiles.add(MemberProfile.read(reader));
+      }
+      profilesBySlot[slot++] = profiles.get(profileIndex);
     }
+    dictionary = profiles;
     nextSlot = slot;
   }
 
   public View build() {
-    return new View(ref, slots);
+    return new View(ref, slots, new ProfileColumn(profilesBySlot));
   }
 }

@@ -22,8 +22,12 @@ public final class View {
   /** The view of a node that has never been a member. */
   public static final View EMPTY = new View(0, 0, 0, List.of());
 
+  /** A page ends early after this many bytes, which only distinct profiles can fill. */
+  private static final int MAX_PAGE_LENGTH = 16 << 10;
+
   private final ViewRef ref;
   private final SlotTable slots;
+  private final ProfileColumn profiles;
 
   /** Open addressing from an address to its slot plus one; vacant slots are included. */
   private final short[] addressIndex;
@@ -44,10 +48,14 @@ public final class View {
    * @param slotCount the number of slots ever used; it never decreases from view to view
    */
   public View(int number, long id, int slotCount, List<Member> members) {
-    this(new ViewRef(number, id), SlotTable.of(slotCount, members));
+    this(
+        new ViewRef(number, id),
+        SlotTable.of(slotCount, members),
+        ProfileColumn.of(slotCount, members));
   }
 
-  View(ViewRef ref, SlotTable slots) {
+  View(ViewRef ref, SlotTable slots, ProfileColumn profiles) {
+    this.profiles = profiles;
     this.ref = ref;
     this.slots = slots;
     addressIndex = new short[Integer.highestOneBit(Math.max(1, slots.size() * 3 / 2)) * 2];
@@ -66,10 +74,11 @@ public final class View {
   }
 
   /** Returns the first view of a cluster or of its recovery, which has one member. */
-  public static View ofFounder(ViewRef ref, long address, int machineId, int joinId) {
+  public static View ofFounder(
+      ViewRef ref, long address, int machineId, int joinId, MemberProfile profile) {
     SlotTable slots = new SlotTable(1);
-    slots.admit(new ViewDelta.Admission(0, address, machineId, joinId), ref.number());
-    return new View(ref, slots);
+    slots.admit(new ViewDelta.Admission(0, address, machineId, joinId, 0), ref.number());
+    return new View(ref, slots, new ProfileColumn(new MemberProfile[] {profile}));
   }
 
   /** Returns the {@code host:port} of the member in {@code slot}. */
@@ -163,6 +172,16 @@ public final class View {
     return slots.isDraining(slot);
   }
 
+  /** Returns the profile of the member that occupies {@code slot} or was the last to occupy it. */
+  public MemberProfile getProfile(int slot) {
+    return profiles.get(slot);
+  }
+
+  /** Returns the distinct results of {@link #getProfile}, vacant slots included, in slot order. */
+  public List<MemberProfile> getProfiles() {
+    return profiles.getDictionary();
+  }
+
   /** Returns the random number of the join request that admitted the occupant of {@code slot}. */
   public int getJoinId(int slot) {
     return slots.getJoinId(slot);
@@ -171,7 +190,12 @@ public final class View {
   /** Returns the occupant of {@code slot}, which must be occupied. */
   public Member getMember(int slot) {
     return new Member(
-        slot, getAddress(slot), getGeneration(slot), getMachineId(slot), isDraining(slot));
+        slot,
+        getAddress(slot),
+        getGeneration(slot),
+        getMachineId(slot),
+        isDraining(slot),
+        getProfile(slot));
   }
 
   /** Returns the generation that occupies {@code slot} or was the last to occupy it. */
@@ -193,16 +217,23 @@ public final class View {
   public View withoutMember(int slot) {
     SlotTable copy = new SlotTable(slots, slots.size());
     copy.vacate(slot, getNumber(), /* hasLeft= */ false);
-    return new View(ref, copy);
+    return new View(ref, copy, profiles);
   }
 
   /** Encodes up to {@code maxCount} slots from {@code firstSlot} for {@link SnapshotAssembler}. */
   public byte[] encodeSlots(int firstSlot, int maxCount) {
     WireWriter writer = new WireWriter();
-    for (int slot = firstSlot; slot < slots.size() && slot - firstSlot < maxCount; slot++) {
+    int endSlot = Math.min(slots.size(), firstSlot + maxCount);
+    int profileCount = profiles.countProfilesBefore(firstSlot);
+    for (int slot = firstSlot; slot < endSlot && writer.getLength() < MAX_PAGE_LENGTH; slot++) {
       slots.writeSlot(slot, writer);
+      profileCount = profiles.writeSlot(slot, profileCount, writer);
     }
     return writer.toByteArray();
+  }
+
+  ProfileColumn getProfileColumn() {
+    return profiles;
   }
 
   SlotTable getSlots() {

@@ -16,26 +16,34 @@ import java.util.List;
  * @param number the successor's number, which is higher than its parent's but need not be adjacent
  * @param evictedSlots members that are removed and may still hold a lease
  * @param leftSlots members that are removed and have stopped their actors
+ * @param newProfiles the profiles of admitted members that the parent does not contain
  */
 public record ViewDelta(
     int number,
     IntList evictedSlots,
     IntList leftSlots,
     IntList drainingSlots,
-    List<Admission> admissions) {
+    List<Admission> admissions,
+    List<MemberProfile> newProfiles) {
 
   /**
    * A process that becomes a member; {@code joinId} identifies its request.
    *
    * @param address {@code NONE} if the address and the machine are those of the slot's last
    *     occupant
+   * @param profileIndex an index into the parent's {@link View#getProfiles}, continued by {@code
+   *     newProfiles}
    */
-  public record Admission(int slot, long address, int machineId, int joinId) {
+  public record Admission(int slot, long address, int machineId, int joinId, int profileIndex) {
     private static Admission read(WireReader reader) {
       int slot = ViewRef.readSlot(reader);
       long address = reader.readVarLong();
       return new Admission(
-          slot, address, address == Addresses.NONE ? 0 : reader.readInt(), reader.readInt());
+          slot,
+          address,
+          address == Addresses.NONE ? 0 : reader.readInt(),
+          reader.readInt(),
+          reader.readVarInt());
     }
 
     private void write(WireWriter writer) {
@@ -43,7 +51,7 @@ public record ViewDelta(
       if (address != Addresses.NONE) {
         writer.writeInt(machineId);
       }
-      writer.writeInt(joinId);
+      writer.writeInt(joinId).writeVarLong(profileIndex);
     }
   }
 
@@ -54,9 +62,13 @@ public record ViewDelta(
             SlotLists.read(reader),
             SlotLists.read(reader),
             SlotLists.read(reader),
+            new ArrayList<>(),
             new ArrayList<>());
     for (int count = ViewRef.readSlot(reader); count > 0; count--) {
       delta.admissions.add(Admission.read(reader));
+    }
+    for (int count = ViewRef.readSlot(reader); count > 0; count--) {
+      delta.newProfiles.add(MemberProfile.read(reader));
     }
     return delta;
   }
@@ -68,6 +80,8 @@ public record ViewDelta(
     SlotLists.write(drainingSlots, writer);
     writer.writeVarLong(admissions.size());
     admissions.forEach(admission -> admission.write(writer));
+    writer.writeVarLong(newProfiles.size());
+    newProfiles.forEach(profile -> profile.write(writer));
     return writer;
   }
 
@@ -107,7 +121,10 @@ public record ViewDelta(
     for (int slot : evictedSlots) {
       slots.vacate(requireOccupied(parent, slot), number, /* hasLeft= */ false);
     }
+    List<MemberProfile> profiles = new ArrayList<>(parent.getProfiles());
+    profiles.addAll(newProfiles);
     for (Admission admission : admissions) {
+      require(admission.profileIndex() < profiles.size(), "profileIndex", admission.profileIndex());
       long address =
           admission.address() == Addresses.NONE
               ? slots.getLastAddress(admission.slot())
@@ -116,7 +133,11 @@ public record ViewDelta(
       require(slots.getGeneration(admission.slot()) == 0, "admitted slot", admission.slot());
       slots.admit(admission, number);
     }
-    View view = new View(deriveRef(parent.getRef()), slots);
+    View view =
+        new View(
+            deriveRef(parent.getRef()),
+            slots,
+            parent.getProfileColumn().admit(slotCount, admissions, profiles));
     require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());
     return view;
   }

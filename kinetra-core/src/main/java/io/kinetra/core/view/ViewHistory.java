@@ -34,7 +34,7 @@ public final class ViewHistory {
 
   /** What a step overwrote; {@code slots} holds the parent's entries for the changed slots. */
   @SuppressWarnings("ArrayRecordComponent") // Logs are never compared.
-  private record UndoLog(int slotCount, long fenceNanos, byte[] slots) {}
+  private record UndoLog(int slotCount, long fenceNanos, byte[] slots, ProfileColumn profiles) {}
 
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
   private FencedView current;
@@ -85,7 +85,11 @@ public final class ViewHistory {
   public void append(ViewDelta delta, FencedView next) {
     View parent = getView();
     UndoLog undoLog =
-        new UndoLog(parent.getSlotCount(), getFenceNanos(), encodeUndoLog(parent, delta));
+        new UndoLog(
+            parent.getSlotCount(),
+            getFenceNanos(),
+            encodeUndoLog(parent, delta),
+            parent.getProfileColumn());
     steps.addLast(new Step(parent.getRef(), delta.encode(), undoLog));
     byteCount += steps.getLast().countBytes();
     current = next;
@@ -146,7 +150,8 @@ public final class ViewHistory {
         (isInRange ? slots : discarded).readSlot(isInRange ? slot : 0, reader);
       }
     }
-    return new FencedView(new View(ref, slots), target.undoLog.fenceNanos());
+    return new FencedView(
+        new View(ref, slots, target.undoLog.profiles()), target.undoLog.fenceNanos());
   }
 
   private @Nullable Step findStep(ViewRef parent) {

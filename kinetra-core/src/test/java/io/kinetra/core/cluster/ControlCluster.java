@@ -10,11 +10,13 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.core.view.MemberProfile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -42,6 +44,7 @@ final class ControlCluster {
   double lossRate;
   double duplicateRate;
   int maxDriftPpm;
+  IntFunction<MemberProfile> profiles = index -> MemberProfile.EMPTY;
 
   private final long seed;
   private final ControlProcess[] processes;

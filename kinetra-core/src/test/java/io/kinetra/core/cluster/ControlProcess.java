@@ -51,7 +51,8 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
             index * 40 / cluster.size(),
             cluster.seeds,
             cluster.isSeedListComplete,
-            cluster.random.nextLong());
+            cluster.random.nextLong(),
+            cluster.profiles.apply(index));
     loop = new ControlLoop(identity, cluster.config, hint, this, this, this, getLocalNanos());
     cluster.schedule(0, this::reportProgress);
   }

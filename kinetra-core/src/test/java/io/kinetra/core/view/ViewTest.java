@@ -3,6 +3,7 @@ package io.kinetra.core.view;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.random.SeededRandom;
@@ -19,7 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewTest {
-  private static final View FOUNDER = View.ofFounder(new ViewRef(1, 42), 1_000, 0, 7);
+  private static final View FOUNDER =
+      View.ofFounder(new ViewRef(1, 42), 1_000, 0, 7, MemberProfile.EMPTY);
 
   private static View createView(int memberCount) {
     return new View(
@@ -29,6 +31,10 @@ class ViewTest {
         IntStream.range(0, memberCount)
             .mapToObj(slot -> new Member(slot, 1_000 + slot, 1, slot / 25, false))
             .toList());
+  }
+
+  private static MemberProfile createProfile(String kind) {
+    return MemberProfile.of(List.of(kind), "1.0", MemberProfile.DEFAULT_ROLES);
   }
 
   private static ViewDelta createRandomDelta(View view, SeededRandom random) {
@@ -45,7 +51,8 @@ class ViewTest {
                 slot,
                 isReturning ? 0 : 2_000 + random.nextLong(1L << 47),
                 isReturning ? 0 : choice,
-                (int) random.nextLong()));
+                (int) random.nextLong(),
+                random.nextInt(view.getProfiles().size() + 1)));
       }
     }
     return new ViewDelta(
@@ -53,7 +60,8 @@ class ViewTest {
         changes.get(0),
         changes.get(1),
         changes.get(2),
-        admissions);
+        admissions,
+        List.of(createProfile("kind-" + random.nextInt(6))));
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -83,15 +91,45 @@ class ViewTest {
           .isEqualTo(expected.encodeSlots(0, View.MAX_SLOT_COUNT));
       assertThat(IntStream.range(0, copy.getSlotCount()).filter(copy::isOccupied))
           .hasSize(copy.getMemberCount())
-          .allMatch(slot -> copy.findSlot(expected.getAddress(slot)) == slot);
+          .allMatch(slot -> copy.findSlot(expected.getAddress(slot)) == slot)
+          .allMatch(slot -> copy.getProfile(slot).equals(expected.getProfile(slot)));
+      assertThat(copy.getProfiles()).isEqualTo(expected.getProfiles());
     }
+  }
+
+  @Test
+  void storesAndSendsEqualProfilesOnce() {
+    String kind = "k".repeat(1_000);
+    View view =
+        new View(
+            1,
+            1,
+            5_000,
+            IntStream.range(0, 5_000)
+                .mapToObj(
+                    slot ->
+                        new Member(slot, 1_000 + slot, 1, slot / 25, false, createProfile(kind)))
+                .toList());
+    assertThat(view.getProfiles()).containsExactly(createProfile(kind));
+    assertThat(view.getProfile(4_999)).isSameAs(view.getProfile(0));
+    assertThat(view.encodeSlots(256, 256)).hasSameSizeAs(createView(5_000).encodeSlots(256, 256));
+  }
+
+  @Test
+  void advertisesKindsOnlyWithTheHostRole() {
+    int kindId = ActorKey.computeKindId("match");
+    assertThat(createProfile("match").canHost(kindId)).isTrue();
+    assertThat(createProfile("wallet").canHost(kindId)).isFalse();
+    assertThat(MemberProfile.of(List.of("match"), "", List.of("gateway")).canHost(kindId))
+        .isFalse();
   }
 
   @Test
   void boundsTheHistory() {
     ViewHistory history = new ViewHistory(new FencedView(FOUNDER, 0), new byte[0]);
     for (int number = 2; number < 600; number++) {
-      ViewDelta delta = new ViewDelta(number, IntList.of(), IntList.of(), IntList.of(), List.of());
+      ViewDelta delta =
+          new ViewDelta(number, IntList.of(), IntList.of(), IntList.of(), List.of(), List.of());
       history.append(delta, new FencedView(delta.applyTo(history.getView()), 0));
     }
     assertThat(history.contains(FOUNDER.getRef())).isFalse();
@@ -101,7 +139,7 @@ class ViewTest {
   @Test
   void encodesTheEvictionOfAllButOneOfTheLargestView() {
     IntList slots = IntArrayList.toList(IntStream.range(1, View.MAX_SLOT_COUNT));
-    ViewDelta delta = new ViewDelta(2, slots, IntList.of(), IntList.of(), List.of());
+    ViewDelta delta = new ViewDelta(2, slots, IntList.of(), IntList.of(), List.of(), List.of());
     View view =
         ViewDelta.read(new WireReader().wrap(delta.encode()))
             .applyTo(createView(View.MAX_SLOT_COUNT));
@@ -115,14 +153,20 @@ class ViewTest {
     IntList none = IntList.of();
     for (ViewDelta delta :
         List.of(
-            new ViewDelta(1, none, none, none, List.of()),
-            new ViewDelta(2, IntList.of(0), none, none, List.of()),
-            new ViewDelta(2, none, IntList.of(1), none, List.of()),
-            new ViewDelta(2, none, none, none, List.of(new Admission(0, 5, 0, 0))),
-            new ViewDelta(2, none, none, none, List.of(new Admission(1, 0, 0, 0))),
-            new ViewDelta(2, none, none, none, List.of(new Admission(1, 1_000, 0, 0))),
+            new ViewDelta(1, none, none, none, List.of(), List.of()),
+            new ViewDelta(2, IntList.of(0), none, none, List.of(), List.of()),
+            new ViewDelta(2, none, IntList.of(1), none, List.of(), List.of()),
+            new ViewDelta(2, none, none, none, List.of(new Admission(0, 5, 0, 0, 0)), List.of()),
+            new ViewDelta(2, none, none, none, List.of(new Admission(1, 0, 0, 0, 0)), List.of()),
             new ViewDelta(
-                2, none, none, none, List.of(new Admission(View.MAX_SLOT_COUNT, 5, 0, 0))))) {
+                2, none, none, none, List.of(new Admission(1, 1_000, 0, 0, 0)), List.of()),
+            new ViewDelta(
+                2,
+                none,
+                none,
+                none,
+                List.of(new Admission(View.MAX_SLOT_COUNT, 5, 0, 0, 0)),
+                List.of()))) {
       assertThatThrownBy(() -> delta.applyTo(FOUNDER), "%s", delta)
           .isInstanceOf(MalformedMessageException.class);
     }

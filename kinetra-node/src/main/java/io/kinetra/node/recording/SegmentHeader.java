@@ -4,6 +4,7 @@ import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.core.view.MemberProfile;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -41,6 +42,7 @@ public record SegmentHeader(
         .writeVarLong(firstEntryIndex)
         .writeLong(startNanos)
         .writeLong(startEpochMillis);
+    identity.profile().write(writer);
   }
 
   static SegmentHeader read(WireReader reader) {
@@ -58,13 +60,16 @@ public record SegmentHeader(
     for (int count = reader.readVarInt(); count > 0; count--) {
       settings.put(reader.readString(), reader.readString());
     }
+    Channel channel = EventDecoder.readConstant(reader, Channel.class);
+    boolean hasInputs = reader.readBoolean();
+    long firstEntryIndex = reader.readVarLong();
+    long startNanos = reader.readLong();
+    long startEpochMillis = reader.readLong();
+    // The header of a release 0.1.0 recording ends here.
+    if (reader.getRemaining() > 0) {
+      identity = identity.withProfile(MemberProfile.read(reader));
+    }
     return new SegmentHeader(
-        identity,
-        settings,
-        EventDecoder.readConstant(reader, Channel.class),
-        reader.readBoolean(),
-        reader.readVarLong(),
-        reader.readLong(),
-        reader.readLong());
+        identity, settings, channel, hasInputs, firstEntryIndex, startNanos, startEpochMillis);
   }
 }

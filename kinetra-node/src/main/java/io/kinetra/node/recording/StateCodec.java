@@ -6,6 +6,7 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.view.Member;
+import io.kinetra.core.view.MemberProfile;
 import io.kinetra.core.view.SlotLists;
 import io.kinetra.core.view.View;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -33,6 +34,11 @@ public final class StateCodec {
           ControlCommand.CompleteView.class,
           ControlCommand.ProbePeer.class,
           ControlCommand.UpdateSeeds.class);
+
+  private static final int DRAINING_FLAG = 1;
+
+  /** The member's profile follows, because it differs from that of the previous written member. */
+  private static final int PROFILE_FLAG = 2;
 
   private StateCodec() {}
 
@@ -75,15 +81,22 @@ public final class StateCodec {
   /** Writes the slots of {@code view} that differ from {@code base}. */
   static WireWriter writeView(WireWriter writer, View base, View view) {
     writer.writeVarLong(view.getNumber()).writeLong(view.getId()).writeVarLong(view.getSlotCount());
+    MemberProfile profile = MemberProfile.EMPTY;
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
       Member member = findMember(view, slot);
       if (!Objects.equals(member, findMember(base, slot))) {
         writer.writeVarLong(slot + 1L).writeVarLong(view.getGeneration(slot));
         if (member != null) {
+          boolean hasNewProfile = !member.profile().equals(profile);
           writer
               .writeVarLong(member.address())
               .writeInt(member.machineId())
-              .writeBoolean(member.isDraining());
+              .writeByte(
+                  (member.isDraining() ? DRAINING_FLAG : 0) | (hasNewProfile ? PROFILE_FLAG : 0));
+          if (hasNewProfile) {
+            profile = member.profile();
+            profile.write(writer);
+          }
         }
       }
     }
@@ -100,16 +113,14 @@ public final class StateCodec {
           "slotCount=" + slotCount + " exceeds " + View.MAX_SLOT_COUNT);
     }
     List<Member> members = new ArrayList<>();
+    MemberProfile profile = MemberProfile.EMPTY;
     int changedSlot = reader.readVarInt() - 1;
     for (int slot = 0; slot < slotCount; slot++) {
       Member member = findMember(base, slot);
       if (slot == changedSlot) {
         int generation = reader.readVarInt();
-        member =
-            generation == 0
-                ? null
-                : new Member(
-                    slot, reader.readVarLong(), generation, reader.readInt(), reader.readBoolean());
+        member = generation == 0 ? null : readMember(reader, slot, generation, profile);
+        profile = member == null ? profile : member.profile();
         changedSlot = reader.readVarInt() - 1;
       }
       if (member != null) {
@@ -117,6 +128,16 @@ public final class StateCodec {
       }
     }
     return new View(number, id, slotCount, members);
+  }
+
+  private static Member readMember(
+      WireReader reader, int slot, int generation, MemberProfile previousProfile) {
+    long address = reader.readVarLong();
+    int machineId = reader.readInt();
+    int flags = reader.readUnsignedByte();
+    MemberProfile profile =
+        (flags & PROFILE_FLAG) == 0 ? previousProfile : MemberProfile.read(reader);
+    return new Member(slot, address, generation, machineId, (flags & DRAINING_FLAG) != 0, profile);
   }
 
   /** Writes {@code state}, leaving out the parts that it shares with {@code base}. */
@@ -195,13 +216,6 @@ public final class StateCodec {
   }
 
   private static @Nullable Member findMember(View view, int slot) {
-    return view.isOccupied(slot)
-        ? new Member(
-            slot,
-            view.getAddress(slot),
-            view.getGeneration(slot),
-            view.getMachineId(slot),
-            view.isDraining(slot))
-        : null;
+    return view.isOccupied(slot) ? view.getMember(slot) : null;
   }
 }

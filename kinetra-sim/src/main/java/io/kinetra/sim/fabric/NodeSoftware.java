@@ -3,6 +3,7 @@ package io.kinetra.sim.fabric;
 import io.kinetra.api.Application;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.view.MemberProfile;
 import io.kinetra.core.view.View;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,6 +14,11 @@ import java.util.function.Consumer;
 public interface NodeSoftware {
   /** Returns the applications of {@code process}, whose loops do not exist yet. */
   List<Application> createApplications(SimulatedProcess process);
+
+  /** Returns the roles that a new process of {@code node} advertises. */
+  default List<String> getRoles(int node) {
+    return MemberProfile.DEFAULT_ROLES;
+  }
 
   /** Receives the exception that has ended the process of {@code node}. */
   void onLoopFailure(SimulatedNode node, RuntimeException failure);

@@ -56,6 +56,7 @@ final class SharedViews {
           || left.getLastGeneration(slot) != right.getLastGeneration(slot)
           || left.getRemovalViewNumber(slot) != right.getRemovalViewNumber(slot)
           || left.getMachineId(slot) != right.getMachineId(slot)
+          || !left.getProfile(slot).equals(right.getProfile(slot))
           || left.isDraining(slot) != right.isDraining(slot)) {
         return false;
       }

@@ -99,11 +99,13 @@ public final class SimulatedProcess {
     submitCommand(node.getNowNanos(), command);
   }
 
-  void start(NodeIdentity identity, Config config, byte[] hint, NodeSoftware software) {
+  void start(NodeIdentity bareIdentity, Config config, byte[] hint, NodeSoftware software) {
     long localNanos = clock.read(node.getNowNanos());
     List<Application> applications = software.createApplications(this);
     data.getObjectGraph().addRoots(applications);
     ApplicationCatalog catalog = ApplicationCatalog.of(applications);
+    NodeIdentity identity =
+        bareIdentity.withProfile(catalog.createProfile(software.getRoles(node.getIndex())));
     EffectExecutor executor =
         new EffectExecutor(
             node, catalog, data, RandomStream.EFFECT.createRandom(identity.randomSeed(), 0));
