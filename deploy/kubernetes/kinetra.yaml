@@ -2,6 +2,7 @@
 #   kinetra key generate cluster.key && kinetra key generate token.key
 #   kubectl create secret generic kinetra-keys --from-file=cluster.key --from-file=token.key
 #   kubectl create secret tls kinetra-tls --cert=tls.crt --key=tls.key
+#   kubectl create secret generic kinetra-store --from-literal=url=jdbc:postgresql://HOST/DATABASE?user=...
 #   kubectl apply -f kinetra.yaml
 #   kubectl exec kinetra-0 -- /opt/kinetra/kinetra cluster init
 apiVersion: v1
@@ -49,8 +50,8 @@ spec:
     metadata:
       labels: {app: kinetra}
     spec:
-      # Longer than node.drain_timeout.
-      terminationGracePeriodSeconds: 45
+      # Longer than the preStop hook plus node.drain_timeout.
+      terminationGracePeriodSeconds: 55
       enableServiceLinks: false
       securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001}
       topologySpreadConstraints:
@@ -72,6 +73,10 @@ spec:
             - {name: KINETRA_KEY_FILE, value: /etc/kinetra/keys/cluster.key}
             - {name: KINETRA_DATA_DIRECTORY, value: /var/lib/kinetra/node}
             - {name: KINETRA_APP, value: /opt/game/game.jar}
+            # All nodes must share one store, or an actor that moves loses its saved state.
+            - name: KINETRA_STORE_URL
+              valueFrom: {secretKeyRef: {name: kinetra-store, key: url}}
+            - {name: KINETRA_MONITORING_BIND, value: "$(POD_IP):7403"}
             - {name: KINETRA_GATEWAY_BIND, value: "0.0.0.0:7402"}
             - {name: KINETRA_GATEWAY_TOKEN_KEY_FILE, value: /etc/kinetra/keys/token.key}
             - {name: KINETRA_GATEWAY_TLS_CERTIFICATE_FILE, value: /etc/kinetra/tls/tls.crt}
@@ -83,15 +88,20 @@ spec:
             - {name: data, containerPort: 7401, protocol: UDP}
             - {name: admin, containerPort: 7400}
             - {name: gateway, containerPort: 7402}
+            - {name: monitoring, containerPort: 7403}
+          # The load balancer stops sending new clients before SIGTERM starts the drain.
+          lifecycle:
+            preStop:
+              exec: {command: [sleep, "10"]}
           # No CPU limit: throttling pauses the loops.
           resources:
             requests: {cpu: "2", memory: 1Gi}
             limits: {memory: 1Gi}
           readinessProbe:
-            httpGet: {path: /health/ready, port: gateway, scheme: HTTPS}
+            httpGet: {path: /health/ready, port: monitoring}
             periodSeconds: 2
           livenessProbe:
-            httpGet: {path: /health/live, port: gateway, scheme: HTTPS}
+            httpGet: {path: /health/live, port: monitoring}
             initialDelaySeconds: 30
             timeoutSeconds: 5
             failureThreshold: 6
@@ -111,4 +121,5 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources:
-          requests: {storage: 2Gi}
+          # Each recording ring takes up to recording.max_size (1 GiB); the rest is slack.
+          requests: {storage: 4Gi}

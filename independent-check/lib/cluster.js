@@ -60,7 +60,8 @@ export class Cluster {
     await this.#runKeyCommand("generate");
     this.#listBundlerHosts(NODES).forEach((host) => this.#startBundler(host));
     NODES.forEach((node) => this.#startNode(node));
-    await this.#waitUntilOk(0, "/v1/admin/init", "POST");
+    await Promise.all(NODES.map((node) => this.#waitUntilOk(node, "/health/live")));
+    await this.#runClusterCommand("init");
     await this.#waitUntilReady();
   }
 
@@ -184,6 +185,13 @@ export class Cluster {
     await promisify(execFile)(LAUNCHER, ["key", subcommand, join(this.directory, KEY_FILE)]);
   }
 
+  /** @param {string} subcommand */
+  async #runClusterCommand(subcommand) {
+    const seeds = NODES.map((node) => `127.0.0.1:${this.basePort + PORTS_PER_NODE * node}`);
+    const options = ["--seeds", seeds.join(), "--key-file", join(this.directory, KEY_FILE)];
+    await promisify(execFile)(LAUNCHER, ["cluster", subcommand, ...options]);
+  }
+
   /** @param {string} host */
   #startBundler(host) {
     const options = ["--bind", `${host}:${this.bundlerPort}`, "--key-file", KEY_FILE];
@@ -239,18 +247,17 @@ export class Cluster {
   }
 
   async #waitUntilReady() {
-    await Promise.all(NODES.map((node) => this.#waitUntilOk(node, "/health/ready", "GET")));
+    await Promise.all(NODES.map((node) => this.#waitUntilOk(node, "/health/ready")));
   }
 
   /**
    * @param {number} node
    * @param {string} path
-   * @param {string} method
    */
-  async #waitUntilOk(node, path, method) {
+  async #waitUntilOk(node, path) {
     const signal = AbortSignal.timeout(READY_TIMEOUT_MS);
     while (!signal.aborted) {
-      const isOk = await fetch(`http://${this.gateways[node]}${path}`, { method, signal })
+      const isOk = await fetch(`http://${this.gateways[node]}${path}`, { signal })
         .then((response) => response.text().then(() => response.ok))
         .catch(() => false);
       if (isOk) {
@@ -258,8 +265,6 @@ export class Cluster {
       }
       await sleep(100);
     }
-    throw new Error(
-      `node=${node} did not answer ${method} ${path} with success in ${READY_TIMEOUT_MS} ms`,
-    );
+    throw new Error(`node=${node} did not answer ${path} with success in ${READY_TIMEOUT_MS} ms`);
   }
 }

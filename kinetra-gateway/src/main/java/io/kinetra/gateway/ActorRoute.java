@@ -32,9 +32,10 @@ public final class ActorRoute<M, R> {
   }
 
   /**
-   * Adds a method whose body Jackson reads as {@code bodyType}, with every field required. An
-   * {@link IllegalArgumentException} from the body's constructor or from {@code toMessage} refuses
-   * the call as malformed; {@code toMessage} may also throw a {@link RefusedException}.
+   * Adds a method whose body Jackson reads as {@code bodyType}. Every field is required unless it
+   * is an {@code Optional} or {@code @Nullable}, which is how a later version adds one. An {@link
+   * IllegalArgumentException} from the body's constructor or from {@code toMessage} refuses the
+   * call as malformed; {@code toMessage} may also throw a {@link RefusedException}.
    */
   public <B> ActorRoute<M, R> addMethod(
       String name, Class<B> bodyType, BiFunction<Caller, B, ? extends M> toMessage) {

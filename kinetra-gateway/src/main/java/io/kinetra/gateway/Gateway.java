@@ -2,6 +2,7 @@ package io.kinetra.gateway;
 
 import io.kinetra.api.Application;
 import io.kinetra.core.config.Config;
+import io.kinetra.gateway.server.Endpoints;
 import io.kinetra.gateway.server.GatewayServer;
 import io.kinetra.gateway.server.GatewayWarmUp;
 import io.kinetra.gateway.server.TlsFiles;
@@ -11,6 +12,7 @@ import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Gateway implements Closeable {
+  private static final HostPort DEFAULT_ADDRESS = HostPort.parse("127.0.0.1:7402");
+
   private final GatewayServer server;
 
   private Gateway(GatewayServer server) {
@@ -44,16 +48,26 @@ public final class Gateway implements Closeable {
    */
   public static final class Builder {
     private final Routes routes = new Routes();
-    private HostPort bindAddress = HostPort.parse("127.0.0.1:7402");
+    private @Nullable HostPort bindAddress;
+    private @Nullable HostPort monitoringAddress;
     private Config config = Config.DEFAULT;
     private @Nullable TlsFiles tlsFiles;
     private @Nullable Path tokenKeyFile;
 
     private Builder() {}
 
-    /** Sets the {@code host:port} on which the gateway listens. */
+    /**
+     * Sets the {@code host:port} for clients. The default is 127.0.0.1:7402, or none if {@link
+     * #bindMonitoring} is called.
+     */
     public Builder bind(String hostPort) {
       bindAddress = HostPort.parse(hostPort);
+      return this;
+    }
+
+    /** Serves only health checks and metrics on {@code hostPort}, without TLS and tokens. */
+    public Builder bindMonitoring(String hostPort) {
+      monitoringAddress = HostPort.parse(hostPort);
       return this;
     }
 
@@ -91,7 +105,8 @@ public final class Gateway implements Closeable {
      * membership.
      */
     public void validate() throws IOException {
-      if (!HostPort.isLoopback(bindAddress.resolve())
+      if (bindAddress != null
+          && !HostPort.isLoopback(bindAddress.resolve())
           && (tlsFiles == null || tokenKeyFile == null)) {
         throw new IllegalArgumentException(
             "gateway.bind="
@@ -112,7 +127,8 @@ public final class Gateway implements Closeable {
      */
     public Gateway start(KinetraNode node) throws IOException {
       validate();
-      long address = bindAddress.resolve();
+      HostPort clientAddress =
+          bindAddress == null && monitoringAddress == null ? DEFAULT_ADDRESS : bindAddress;
       KeyFileWatcher tokenKeys = tokenKeyFile == null ? null : new KeyFileWatcher(tokenKeyFile);
       if (tokenKeys != null
           && tokenKeys.get().getFingerprints().stream()
@@ -123,9 +139,23 @@ public final class Gateway implements Closeable {
                 + " must not hold a cluster key, or whoever signs tokens could join the cluster");
       }
       Gateway gateway =
-          new Gateway(new GatewayServer(node, routes, config, address, tlsFiles, tokenKeys));
+          new Gateway(
+              new GatewayServer(
+                  node,
+                  routes,
+                  config,
+                  new Endpoints(
+                      resolveAddress(clientAddress),
+                      resolveAddress(monitoringAddress),
+                      tlsFiles,
+                      tokenKeys)));
       node.closeOnStop(gateway);
       return gateway;
+    }
+
+    private static @Nullable InetSocketAddress resolveAddress(@Nullable HostPort hostPort)
+        throws IOException {
+      return hostPort == null ? null : HostPort.toSocketAddress(hostPort.resolve());
     }
   }
 }

@@ -68,6 +68,17 @@ public final class GatewayConfig {
           "24h",
           "Time without a complete request or a pong after which a connection is closed.");
 
+  /**
+   * Lets {@code curl} create any actor and see its host. It is off because a reverse proxy would
+   * give that right to everyone; see journal/gateway-defaults.md.
+   */
+  public static final ConfigKey<Boolean> ALLOW_ANONYMOUS_ADMIN =
+      ConfigKey.ofBoolean(
+          "gateway.allow_anonymous_admin",
+          false,
+          "For development: without tokens, a request that names no player has the role admin towards actors."
+              + " `cluster up` and a node without a key file imply it.");
+
   public static final List<ConfigKey<?>> KEYS =
       List.of(
           THREAD_COUNT,
@@ -79,7 +90,8 @@ public final class GatewayConfig {
           PLAYER_REQUEST_RATE,
           SERVICE_REQUEST_RATE,
           REQUEST_TIMEOUT,
-          IDLE_TIMEOUT);
+          IDLE_TIMEOUT,
+          ALLOW_ANONYMOUS_ADMIN);
 
   private GatewayConfig() {}
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.core.config.Config;
 import io.kinetra.node.EmbeddedCluster;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -69,8 +72,8 @@ class HttpApiTest {
         "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':'1'}      | 400 | repeatCount",
         "POST /v1/actors/room/a/post     | {'text':null,'repeatCount':1}       | 400 | text",
         "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':0}        | 400 | must be positive",
-        "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':1,'as':1} | 400 | Unrecognized field",
-        "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':1} {}     | 400 | Trailing token",
+        "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':1,'as':1} | 400 | unknown field",
+        "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':1} {}     | 400 | text follows",
         "POST /v1/actors/room/a/post     | null                                | 400 | requires a JSON body",
         "POST /v1/actors/room/a/post     | {                                   | 400 | invalid JSON",
         "POST /v1/actors/room/a/refresh  | {}                                  | 404 | [count, delay, ignore, name, post, say]",
@@ -136,7 +139,7 @@ class HttpApiTest {
         List.of("Origin: https://game.test", "Origin: null", "Host: localhost.game.test")) {
       assertThat(
               gateway.sendRaw(
-                  "POST /v1/admin/drain HTTP/1.1\r\nConnection: close\r\n" + header + "\r\n\r\n"))
+                  "GET /v1/admin/status HTTP/1.1\r\nConnection: close\r\n" + header + "\r\n\r\n"))
           .startsWith("HTTP/1.1 403");
     }
     assertThat(gateway.send("GET /health/ready", "", "Origin", "http://localhost:3000").status())
@@ -152,5 +155,46 @@ class HttpApiTest {
     assertThat(gateway.send("GET /metrics", "").body())
         .contains(
             "kinetra_members{status=\"alive\"} 1.0", "kinetra_ready 1.0", "zone=\"a\\\"\\nb\"");
+  }
+
+  @Test
+  void acceptsAbsoluteTargetsAndPlayerNamesInUtf8() throws Exception {
+    String body = "{\"text\":\"x\",\"repeatCount\":1}";
+    assertThat(
+            gateway.sendRaw(
+                "POST http://localhost:1/v1/actors/room/a/post?v=2 HTTP/1.1\r\nKinetra-Player: Zoë\r\nConnection: close\r\nContent-Length: "
+                    + body.length()
+                    + "\r\n\r\n"
+                    + body))
+        .contains("\"Zoë:x\"");
+    assertThat(
+            gateway.sendRaw(
+                "GET http://game.test/ HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"))
+        .startsWith("HTTP/1.1 403");
+  }
+
+  private static String createHandshake(int version) {
+    return "GET /v1/websocket?v=2 HTTP/1.1\r\nConnection: upgrade, close\r\nUpgrade: websocket\r\n"
+        + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: "
+        + version
+        + "\r\n\r\n";
+  }
+
+  @Test
+  void upgradesOnlyToWebSocketVersion13AndClosesOnInvalidUtf8() throws Exception {
+    assertThat(gateway.sendRaw(createHandshake(99)))
+        .startsWith("HTTP/1.1 426")
+        .contains("sec-websocket-version: 13");
+    try (Socket socket = gateway.connect()) {
+      socket.getOutputStream().write(createHandshake(13).getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12))
+          .asString(StandardCharsets.UTF_8)
+          .isEqualTo("HTTP/1.1 101");
+      // A masked text frame with an overlong encoding of a slash.
+      socket.getOutputStream().write(HexFormat.of().parseHex("818200000000c0af"));
+      assertThat(HexFormat.of().formatHex(socket.getInputStream().readAllBytes()))
+          .as("a close frame with code 1007")
+          .containsPattern("0d0a0d0a88..03ef");
+    }
   }
 }

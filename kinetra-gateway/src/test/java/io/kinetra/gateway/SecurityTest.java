@@ -18,11 +18,14 @@ import io.kinetra.node.security.KeyRing;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import javax.net.ssl.SSLContext;
@@ -113,6 +116,10 @@ class SecurityTest {
                 .path("value")
                 .asText())
         .isEqualTo("ann:x");
+    assertThat(
+            getStatus(gateway, "POST /v1/admin/drain", issueToken(Caller.Role.ADMIN, FAR_FUTURE)))
+        .isEqualTo(202);
+    node.getTermination().join();
   }
 
   private static JWTCreator.Builder createClaims() {
@@ -140,6 +147,8 @@ class SecurityTest {
             createClaims().withClaim("role", "root").sign(signature),
             createClaims().withNullClaim("exp").sign(signature),
             createClaims().withNullClaim("sub").sign(signature),
+            createClaims().withClaim("exp", System.currentTimeMillis()).sign(signature),
+            createClaims().withHeader(Map.of("crit", List.of("x"), "x", 1)).sign(signature),
             createClaims().withExpiresAt(Instant.EPOCH).sign(signature))) {
       assertThat(getStatus(gateway, "GET /metrics", token)).as(token).isEqualTo(401);
     }
@@ -225,5 +234,64 @@ class SecurityTest {
     clusterKeys.write(keyFile);
     assertThatThrownBy(() -> new TestGateway(node, builder))
         .hasMessageContaining("must not hold a cluster key");
+  }
+
+  @Test
+  void givesAnonymousClientsOfAKeyedNodeNoAdministrativeRights() throws Exception {
+    TestGateway gateway = new TestGateway(node, Gateway.builder());
+    gateway.createRoom("a");
+    for (String operation : List.of("drain", "recover", "init")) {
+      assertThat(gateway.send("POST /v1/admin/" + operation, "").status()).isEqualTo(403);
+    }
+    assertThat(gateway.send("PUT /v1/actors/room/b", "").status()).isEqualTo(403);
+    assertThat(gateway.send("GET /v1/actors/room/a", "").body())
+        .contains("ok")
+        .doesNotContain("host");
+    assertThat(gateway.send("GET /metrics", "").status()).isEqualTo(200);
+    assertThat(gateway.send("GET /health/ready", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void neverOperatesTheClusterWithoutAToken() throws Exception {
+    Config config = Config.DEFAULT.with(GatewayConfig.ALLOW_ANONYMOUS_ADMIN, "true");
+    TestGateway gateway = new TestGateway(node, Gateway.builder().config(config));
+    waitUntil(() -> gateway.send("PUT /v1/actors/room/b", "").status() == 200);
+    assertThat(gateway.send("POST /v1/admin/drain", "").status()).isEqualTo(403);
+  }
+
+  @Test
+  void servesOnlyHealthAndMetricsOnTheMonitoringPort() throws Exception {
+    TestGateway gateway = new TestGateway(node, builder, builder::bindMonitoring);
+    assertThat(gateway.send("GET /metrics", "").body()).contains("kinetra_ready 1.0");
+    assertThat(gateway.sendRaw("GET /health/ready HTTP/1.0\r\nHost: pod.test\r\n\r\n"))
+        .endsWith("ok\n");
+    for (String requestLine :
+        List.of(
+            "POST /v1/admin/drain",
+            "GET /v1/admin/status",
+            "GET /v1/actors/room/a",
+            "GET /v1/websocket",
+            "GET /")) {
+      assertThat(getStatus(gateway, requestLine, issueToken(Caller.Role.ADMIN, FAR_FUTURE)))
+          .isEqualTo(404);
+    }
+  }
+
+  @Test
+  void answersALivenessProbeFarPastTheConnectionLimit() throws Exception {
+    TestGateway gateway =
+        new TestGateway(
+            node, builder.config(Config.DEFAULT.with(GatewayConfig.MAX_CONNECTIONS, "1")));
+    List<Socket> idleSockets = new ArrayList<>();
+    try {
+      for (int i = 0; i < 400; i++) {
+        idleSockets.add(gateway.connect());
+      }
+      assertThat(gateway.sendRaw("GET /health/live HTTP/1.1\r\n\r\n")).endsWith("ok\n");
+    } finally {
+      for (Socket socket : idleSockets) {
+        socket.close();
+      }
+    }
   }
 }

@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 
 /** A gateway of {@link TestApplication} on a node's third port, with the JDK's client for it. */
 final class TestGateway {
@@ -35,9 +36,18 @@ final class TestGateway {
   private final long address;
 
   TestGateway(KinetraNode node, Gateway.Builder builder) throws IOException {
+    this(node, builder, builder::bind);
+  }
+
+  TestGateway(KinetraNode node, Gateway.Builder builder, Function<String, Gateway.Builder> binder)
+      throws IOException {
     this.node = node;
     address = node.getAddress() + 2;
-    builder.bind(Addresses.format(address)).addApplication(new TestApplication()).start(node);
+    binder.apply(Addresses.format(address)).addApplication(new TestApplication()).start(node);
+  }
+
+  KinetraNode getNode() {
+    return node;
   }
 
   URI getUri(String scheme, String path) {

@@ -75,7 +75,7 @@ class WebSocketTest {
     client.request(WATCH);
     JsonNode before = client.takeMessage("update");
 
-    assertThat(host.send("POST /v1/admin/drain", "").status()).isEqualTo(202);
+    var unused = host.getNode().drain();
 
     JsonNode after = client.takeMessage("update");
     assertThat(after.path("value").asText()).isEqualTo(":kept");

@@ -63,6 +63,6 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    nodes.forEach(KinetraNode::close);
+    nodes.forEach(KinetraNode::abort);
   }
 }

@@ -6,6 +6,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlCommand;
 import java.io.Closeable;
 import java.time.Duration;
@@ -42,6 +43,9 @@ public final class KinetraNode implements AutoCloseable {
 
   private final NodeRuntime runtime;
   private final Set<PendingCall<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean isDrainRequested;
+  private volatile boolean drainsOnShutdown;
 
   KinetraNode(NodeRuntime runtime) {
     this.runtime = runtime;
@@ -205,19 +209,15 @@ public final class KinetraNode implements AutoCloseable {
 
   /** Moves this node's actors to other nodes, leaves and stops; returns {@link #getTermination}. */
   public CompletableFuture<@Nullable Void> drain() {
+    isDrainRequested = true;
     runtime.startDrain();
     return getTermination();
   }
 
   /** Makes the JVM's shutdown, as after SIGTERM, wait for a {@link #drain}. */
   public void drainOnShutdown() {
-    Thread hook =
-        new Thread(
-            () -> {
-              runtime.startDrain();
-              awaitTermination();
-            },
-            "kinetra-shutdown");
+    drainsOnShutdown = true;
+    Thread hook = new Thread(this::close, "kinetra-shutdown");
     Runtime.getRuntime().addShutdownHook(hook);
     var unused =
         runtime.termination.whenComplete(
@@ -232,16 +232,32 @@ public final class KinetraNode implements AutoCloseable {
     return runtime.termination.copy();
   }
 
-  /** Stops at once, which the other nodes treat as a crash; {@link #drain} stops gracefully. */
+  /**
+   * Waits for a drain that has begun, or that {@link #drainOnShutdown} makes due. Without one it is
+   * {@link #abort}.
+   */
   @Override
   public void close() {
-    runtime.stopRequest.complete(null);
-    if (!runtime.isLoopThread()) {
-      awaitTermination();
+    ClusterState state = runtime.clusterState;
+    if (drainsOnShutdown && DaemonThreads.isShuttingDown()) {
+      // Shutdown hooks run concurrently, so a container's hook may arrive before this node's own.
+      var unused = drain();
+    } else if (!isDrainRequested
+        && !(state.isMember() && state.view().isDraining(state.selfSlot()))) {
+      runtime.stopRequest.complete(null);
     }
+    awaitTermination();
+  }
+
+  /** Stops at once, even during a drain, which the other nodes treat as a crash. */
+  public void abort() {
+    runtime.stopRequest.complete(null);
+    awaitTermination();
   }
 
   private void awaitTermination() {
-    runtime.termination.handle((result, failure) -> true).join();
+    if (!runtime.isLoopThread()) {
+      runtime.termination.handle((result, failure) -> true).join();
+    }
   }
 }

@@ -10,6 +10,7 @@ import io.kinetra.cli.node.Setting;
 import io.kinetra.cli.node.Settings;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.transport.Addresses;
+import io.kinetra.gateway.GatewayConfig;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.process.FreePorts;
@@ -144,6 +145,7 @@ final class UpCommand implements Callable<Integer> {
     Map<String, Object> content = new LinkedHashMap<>(options.toMap());
     content.put(Setting.SEEDS.getKey(), seeds);
     content.put(Setting.SEEDS_COMPLETE.getKey(), true);
+    content.putIfAbsent("config." + GatewayConfig.ALLOW_ANONYMOUS_ADMIN.name(), true);
     content.put(Setting.KEY_FILE.getKey(), cluster.getKeyFile().toString());
     PrivateFiles.createDirectories(cluster.getDirectory());
     if (!Files.exists(cluster.getKeyFile())) {

@@ -91,11 +91,23 @@ public final class NodeCommand implements Callable<Integer> {
   String zone = "";
 
   @Option(
+      names = "--roles",
+      paramLabel = "LIST",
+      description = "Comma-separated roles (default host). A node without host runs no actors.")
+  List<String> roles = new ArrayList<>();
+
+  @Option(
       names = "--gateway-bind",
       paramLabel = "HOST:PORT",
       description =
           "Serve clients, health checks and metrics here. Beyond loopback it needs TLS and tokens.")
   String gatewayBind = "";
+
+  @Option(
+      names = "--monitoring-bind",
+      paramLabel = "HOST:PORT",
+      description = "Serve only health checks and metrics here, without TLS and tokens.")
+  String monitoringBind = "";
 
   @Mixin ApplicationOptions applicationOptions;
 
@@ -125,11 +137,7 @@ public final class NodeCommand implements Callable<Integer> {
           ApplicationLoader.loadApplications(settings.getPaths(Setting.APP));
       NodeBuilder builder = configureNode(settings);
       applications.forEach(builder::addApplication);
-      Optional<Gateway.Builder> gateway =
-          settings
-              .find(Setting.GATEWAY_BIND, HostPort::parse)
-              .map(address -> configureGateway(settings, address, applications));
-      return startBoth(builder, gateway.orElse(null));
+      return startBoth(builder, configureGateway(settings, applications));
     } catch (FileSystemException e) {
       throw new BadInputException(
           "cannot use "
@@ -161,10 +169,17 @@ public final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private static Gateway.Builder configureGateway(
-      Settings settings, HostPort address, List<Application> applications) {
-    Gateway.Builder builder =
-        Gateway.builder().bind(address.toString()).config(settings.getConfig());
+  /** Returns null if the node serves neither clients nor monitoring. */
+  private static Gateway.@Nullable Builder configureGateway(
+      Settings settings, List<Application> applications) {
+    Optional<HostPort> clientAddress = settings.find(Setting.GATEWAY_BIND, HostPort::parse);
+    Optional<HostPort> monitoringAddress = settings.find(Setting.MONITORING_BIND, HostPort::parse);
+    if (clientAddress.isEmpty() && monitoringAddress.isEmpty()) {
+      return null;
+    }
+    Gateway.Builder builder = Gateway.builder().config(settings.getConfig());
+    clientAddress.map(HostPort::toString).ifPresent(builder::bind);
+    monitoringAddress.map(HostPort::toString).ifPresent(builder::bindMonitoring);
     applications.forEach(builder::addApplication);
     settings.findPath(Setting.GATEWAY_TOKEN_KEY_FILE).ifPresent(builder::tokenKeyFile);
     Optional<Path> certificateFile = settings.findPath(Setting.GATEWAY_TLS_CERTIFICATE_FILE);
@@ -195,7 +210,10 @@ public final class NodeCommand implements Callable<Integer> {
         .find(Setting.ADVERTISE, HostPort::parse)
         .ifPresent(address -> builder.advertise(address.toString()));
     settings.findPath(Setting.KEY_FILE).ifPresent(builder::keyFile);
-
+    List<String> roles = settings.getList(Setting.ROLES, String::valueOf);
+    if (!roles.isEmpty()) {
+      builder.roles(roles);
+    }
     return builder;
   }
 }

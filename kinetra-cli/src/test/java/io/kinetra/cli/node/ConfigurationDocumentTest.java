@@ -2,11 +2,15 @@ package io.kinetra.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.node.NodeConfig;
+import io.kinetra.node.recording.RecordingConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -74,11 +78,36 @@ class ConfigurationDocumentTest {
     assertThat(new Settings().addFile(Path.of("../deploy/systemd/node.yaml")).toMap())
         .containsKey("seeds");
     String manifest = Files.readString(Path.of("../deploy/kubernetes/kinetra.yaml"));
-    assertThat(Pattern.compile("KINETRA_\\w+").matcher(manifest).results().map(MatchResult::group))
+    assertThat(
+            Pattern.compile("KINETRA_\\w+")
+                .matcher(manifest)
+                .results()
+                .map(MatchResult::group)
+                .filter(variable -> !variable.equals("KINETRA_STORE_URL")))
         .isNotEmpty()
         .isSubsetOf(
             Stream.of(Setting.values())
                 .map(setting -> Setting.toVariableName(setting.getKey()))
                 .toList());
+  }
+
+  @Test
+  void deploymentExamplesShareAStoreAndLeaveRoomForRecordingsAndDrains() throws IOException {
+    String manifest = Files.readString(Path.of("../deploy/kubernetes/kinetra.yaml"));
+    assertThat(manifest).contains("name: KINETRA_STORE_URL");
+    assertThat(Path.of("../deploy/systemd/kinetra@.service"))
+        .content()
+        .contains("\nEnvironmentFile=/etc/kinetra/store.env");
+    assertThat(findNumber(manifest, "storage: (\\d+)Gi") << 30)
+        .isGreaterThan(3 * Config.DEFAULT.get(RecordingConfig.MAX_SIZE));
+    assertThat(findNumber(manifest, "terminationGracePeriodSeconds: (\\d+)"))
+        .isGreaterThan(
+            findNumber(manifest, "preStop:\\s+.*sleep, \"(\\d+)")
+                + TimeUnit.NANOSECONDS.toSeconds(Config.DEFAULT.get(NodeConfig.DRAIN_TIMEOUT)));
+  }
+
+  private static long findNumber(String text, String pattern) {
+    return Long.parseLong(
+        Pattern.compile(pattern).matcher(text).results().findFirst().orElseThrow().group(1));
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies clients. Without token keys, which is possible only on loopback, a client is the
- * player that it claims to be, or else an administrator.
+ * player that it claims to be, or else anonymous.
  */
 public final class Authenticator {
   private static final int MAX_CACHED_TOKEN_BYTES = 16 << 20;
@@ -27,6 +27,7 @@ public final class Authenticator {
   private record VerifiedToken(Caller caller, KeyRing keys) {}
 
   private final @Nullable Supplier<KeyRing> tokenKeys;
+  private final Caller anonymousCaller;
   private final Cache<String, VerifiedToken> verifiedTokens =
       Caffeine.newBuilder()
           .maximumWeight(MAX_CACHED_TOKEN_BYTES)
@@ -34,14 +35,34 @@ public final class Authenticator {
           .executor(Runnable::run)
           .build();
 
-  public Authenticator(@Nullable Supplier<KeyRing> tokenKeys) {
+  /** Creates an authenticator; {@code isAnonymousAdmin} matters only without token keys. */
+  public Authenticator(@Nullable Supplier<KeyRing> tokenKeys, boolean isAnonymousAdmin) {
     this.tokenKeys = tokenKeys;
+    anonymousCaller = isAnonymousAdmin ? LOCAL_ADMIN : createLocalPlayer(LOCAL_ADMIN.id());
+  }
+
+  /** Returns whether {@code caller} may read the status and the metrics. */
+  public boolean canMonitor(Caller caller) {
+    return caller.role() != Caller.Role.PLAYER || caller == anonymousCaller;
+  }
+
+  /**
+   * Returns whether {@code caller} may found, recover and drain. That always takes a token, because
+   * a reverse proxy makes every client look local.
+   */
+  public boolean canOperate(Caller caller) {
+    return tokenKeys != null && caller.role() == Caller.Role.ADMIN;
+  }
+
+  /** Returns whether {@code caller} is a player who has given an id. */
+  public boolean isIdentifiedPlayer(Caller caller) {
+    return caller.role() == Caller.Role.PLAYER && caller != anonymousCaller;
   }
 
   /** Returns the caller, or throws a {@link RefusedException}; an absent argument is empty. */
   public Caller authenticate(String token, String claimedPlayer) {
     if (tokenKeys == null) {
-      return claimedPlayer.isEmpty() ? LOCAL_ADMIN : createLocalPlayer(claimedPlayer);
+      return claimedPlayer.isEmpty() ? anonymousCaller : createLocalPlayer(claimedPlayer);
     }
     if (token.isEmpty()) {
       throw new RefusedException(

@@ -25,6 +25,9 @@ public final class Tokens {
   /** The issuer's clock may be ahead of the gateway's by this much. */
   private static final long CLOCK_SKEW_SECONDS = 60;
 
+  /** As seconds this is the year 5138, and as milliseconds 1973. */
+  private static final long MAX_EXPIRY_SECONDS = 100_000_000_000L;
+
   private Tokens() {}
 
   /** Returns a token for {@code caller}, signed with the primary key. */
@@ -70,6 +73,14 @@ public final class Tokens {
   private static Caller readCaller(DecodedJWT token) {
     if (token.getSubject() == null || token.getExpiresAtAsInstant() == null) {
       throw new IllegalArgumentException("the claims sub and exp are required");
+    }
+    if (token.getExpiresAtAsInstant().getEpochSecond() > MAX_EXPIRY_SECONDS) {
+      throw new IllegalArgumentException(
+          "exp=" + token.getClaim("exp") + " must be in seconds since 1970, not milliseconds");
+    }
+    if (!token.getHeaderClaim("crit").isMissing()) {
+      // RFC 7515, section 4.1.11: a recipient rejects critical extensions that it does not know.
+      throw new IllegalArgumentException("the header crit names an unsupported extension");
     }
     String role = Objects.requireNonNullElse(token.getClaim("role").asString(), "player");
     return new Caller(

@@ -34,7 +34,7 @@ public final class ClientMessage {
         throw new RefusedException(Reason.MALFORMED, "a message must be one JSON object");
       }
     } catch (IOException e) {
-      throw Json.createRefusal(e);
+      throw JsonErrors.convertFailure(e);
     }
   }
 

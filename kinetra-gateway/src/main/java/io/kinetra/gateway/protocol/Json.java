@@ -1,61 +1,54 @@
 package io.kinetra.gateway.protocol;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import java.io.IOException;
-import java.util.stream.Collectors;
+import com.fasterxml.jackson.databind.type.LogicalType;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 
-/** The JSON rules of the gateway: nothing missing, unknown or coerced, and a bounded depth. */
+/**
+ * The JSON rules of the gateway: nothing unknown, duplicated, coerced or out of range, nothing
+ * missing or null unless it is declared optional, and a bounded depth.
+ */
 public final class Json {
-  private static final int MAX_DEPTH = 32;
+  static final int MAX_DEPTH = 32;
 
   public static final ObjectMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
                   .streamReadConstraints(
                       StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
                   .build())
+          .addModules(new Jdk8Module(), new JavaTimeModule(), StrictNumbers.createModule())
+          .annotationIntrospector(new OptionalFields())
+          .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
+          .withCoercionConfig(
+              LogicalType.Textual,
+              config ->
+                  config
+                      .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
+          .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
           .build();
 
   private Json() {}
-
-  /** Converts a parser's failure into a refusal that names the field. */
-  static RefusedException createRefusal(IOException failure) {
-    String message =
-        failure instanceof JsonProcessingException json
-            ? json.getOriginalMessage()
-            : failure.getMessage();
-    if (failure instanceof ValueInstantiationException
-        && failure.getCause() instanceof IllegalArgumentException cause) {
-      message = cause.getMessage();
-    }
-    if (failure instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()) {
-      message =
-          mapping.getPath().stream()
-                  .map(
-                      step ->
-                          step.getFieldName() == null
-                              ? Integer.toString(step.getIndex())
-                              : step.getFieldName())
-                  .collect(Collectors.joining("."))
-              + ": "
-              + message;
-    }
-    return new RefusedException(Reason.MALFORMED, "invalid JSON: " + message);
-  }
 }

@@ -27,7 +27,7 @@ public final class Payload {
       }
       return value;
     } catch (IOException e) {
-      throw Json.createRefusal(e);
+      throw JsonErrors.convertFailure(e);
     }
   }
 }

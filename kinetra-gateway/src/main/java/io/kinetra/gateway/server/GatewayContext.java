@@ -68,7 +68,7 @@ final class GatewayContext {
 
   /** Counts a request against its caller's rate, or throws a refusal. */
   void admitRequest(Caller caller) {
-    (caller.role() == Caller.Role.PLAYER ? playerLimiter : serviceLimiter)
+    (authenticator.isIdentifiedPlayer(caller) ? playerLimiter : serviceLimiter)
         .admitRequest(caller.id());
   }
 

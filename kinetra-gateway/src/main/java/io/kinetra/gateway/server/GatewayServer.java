@@ -1,7 +1,6 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.core.config.Config;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.gateway.GatewayConfig;
 import io.kinetra.gateway.Routes;
 import io.kinetra.gateway.auth.Authenticator;
@@ -9,7 +8,7 @@ import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.security.KeyFileWatcher;
-import io.kinetra.node.socket.HostPort;
+import io.kinetra.node.security.KeyRing;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,7 +20,12 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class GatewayServer {
   private static final Logger LOGGER = LoggerFactory.getLogger("io.kinetra.gateway");
   private static final int MAX_HEADER_SIZE = 16 << 10;
+  private static final int MAX_MONITORING_CONNECTION_COUNT = 256;
   private static final int MAX_WRITES_PER_FLUSH = 256;
   private static final long READINESS_CHECK_MILLIS = 250;
 
@@ -49,22 +54,38 @@ public final class GatewayServer {
   private final GatewayContext gateway;
 
   private volatile @Nullable SslContext sslContext;
-  private volatile @Nullable Channel listener;
+  private final List<Channel> listeners = new CopyOnWriteArrayList<>();
 
-  /** Binds {@code address} and starts to serve. */
-  public GatewayServer(
-      KinetraNode node,
-      Routes routes,
-      Config config,
-      long address,
-      @Nullable TlsFiles tlsFiles,
-      @Nullable KeyFileWatcher tokenKeys)
+  /** Binds the ports of {@code endpoints} and starts to serve. */
+  public GatewayServer(KinetraNode node, Routes routes, Config config, Endpoints endpoints)
       throws IOException {
+    TlsFiles tlsFiles = endpoints.tlsFiles();
+    KeyFileWatcher tokenKeys = endpoints.tokenKeys();
     sslContext = tlsFiles == null ? null : tlsFiles.loadContext();
-    ioGroup = new IoThreadGroup(config.get(GatewayConfig.THREAD_COUNT));
-    gateway = new GatewayContext(node, routes, config, new Authenticator(tokenKeys));
-
-    bindPort(address);
+    boolean isAnonymousAdmin =
+        config.get(GatewayConfig.ALLOW_ANONYMOUS_ADMIN)
+            || node.getStatus().keys().equals(KeyRing.LOOPBACK.getFingerprints());
+    ioGroup =
+        new IoThreadGroup(
+            endpoints.clientAddress() == null ? 1 : config.get(GatewayConfig.THREAD_COUNT));
+    gateway =
+        new GatewayContext(node, routes, config, new Authenticator(tokenKeys, isAnonymousAdmin));
+    if (endpoints.clientAddress() != null) {
+      bindPort(endpoints.clientAddress(), /* isMonitoringPort= */ false);
+      LOGGER.info(
+          "The gateway listens on {}://{} {}",
+          tlsFiles == null ? "http" : "https",
+          NetUtil.toSocketAddressString(endpoints.clientAddress()),
+          tokenKeys == null
+              ? "without tokens, so every client that reaches it can act as any player"
+              : "and requires tokens");
+    }
+    if (endpoints.monitoringAddress() != null) {
+      bindPort(endpoints.monitoringAddress(), /* isMonitoringPort= */ true);
+      LOGGER.info(
+          "Health and metrics are on http://{}",
+          NetUtil.toSocketAddressString(endpoints.monitoringAddress()));
+    }
     long reloadMillis = TimeUnit.NANOSECONDS.toMillis(config.get(NodeConfig.KEY_RELOAD_INTERVAL));
     if (tokenKeys != null) {
       scheduleTask(workers, tokenKeys::reload, reloadMillis);
@@ -73,15 +94,12 @@ public final class GatewayServer {
       scheduleTask(workers, () -> reloadCertificate(tlsFiles), reloadMillis);
     }
     scheduleTask(ioGroup, this::checkReadiness, READINESS_CHECK_MILLIS);
-    LOGGER.info(
-        "The gateway listens on {}://{} {} tokens",
-        tlsFiles == null ? "http" : "https",
-        Addresses.format(address),
-        tokenKeys == null ? "without" : "and requires");
   }
 
-  private void bindPort(long address) throws IOException {
-    ConnectionLimit limit = new ConnectionLimit(gateway.maxConnectionCount);
+  private void bindPort(InetSocketAddress address, boolean isMonitoringPort) throws IOException {
+    ConnectionLimit limit =
+        new ConnectionLimit(
+            isMonitoringPort ? MAX_MONITORING_CONNECTION_COUNT : gateway.maxConnectionCount);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(ioGroup)
@@ -93,31 +111,30 @@ public final class GatewayServer {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    limit.releaseOnClose(channel);
-                    acceptConnection(channel);
+                    limit.register(channel);
+                    acceptConnection(channel, isMonitoringPort);
                   }
                 })
-            .bind(HostPort.toSocketAddress(address))
+            .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       close();
-      throw new IOException(
-          "cannot bind TCP " + Addresses.format(address) + ": " + binding.cause().getMessage());
+      throw new BindException(
+          "cannot bind TCP "
+              + NetUtil.toSocketAddressString(address)
+              + ": "
+              + binding.cause().getMessage());
     }
-    listener = binding.channel();
+    listeners.add(binding.channel());
   }
 
-  private void acceptConnection(Channel channel) {
-    if (ConnectionLimit.isOverRefusalLimit(channel)) {
-      var unused = channel.close();
-      return;
-    }
+  private void acceptConnection(Channel channel, boolean isMonitoringPort) {
     SslContext tls = sslContext;
-    if (tls != null) {
+    if (tls != null && !isMonitoringPort) {
       // The workers do the handshakes' public-key operations, which take milliseconds.
       channel.pipeline().addLast(tls.newHandler(channel.alloc(), workers));
     }
-    HttpConnection connection = new HttpConnection(gateway, channel);
+    HttpConnection connection = new HttpConnection(gateway, channel, isMonitoringPort);
     channel
         .pipeline()
         .addLast(
@@ -157,9 +174,9 @@ public final class GatewayServer {
 
   /** Closes the port, sends the results that have arrived, then closes every connection. */
   public void close() {
-    if (listener != null && !gateway.isClosing) {
+    if (!listeners.isEmpty() && !gateway.isClosing) {
       gateway.isClosing = true;
-      listener.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
+      listeners.forEach(listener -> listener.close().awaitUninterruptibly(1, TimeUnit.SECONDS));
       waitForQueuedTasks(); // No WebSocket opens after this.
       forEachConnection(Connection::handleGatewayClose);
       // Shutting down closes channels at once, so the threads first run these tasks' flushes.

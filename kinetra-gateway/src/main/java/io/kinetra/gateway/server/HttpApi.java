@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +29,8 @@ import java.util.function.Function;
 final class HttpApi {
   static final String LIVENESS_PATH = "/health/live";
 
+  private static final String READINESS_PATH = "/health/ready";
+  private static final String METRICS_PATH = "/metrics";
   private static final String ACTORS_PREFIX = "/v1/actors/";
   private static final String BEARER_PREFIX = "Bearer ";
   private static final AsciiString PLAYER_HEADER = AsciiString.cached("kinetra-player");
@@ -50,14 +53,15 @@ final class HttpApi {
    * Either throws a {@link RefusedException} or calls {@code responder} once, on the I/O thread.
    */
   void handleRequest(
-      FullHttpRequest request, InetSocketAddress client, Consumer<FullHttpResponse> responder) {
-    int queryIndex = request.uri().indexOf('?');
-    String path = queryIndex < 0 ? request.uri() : request.uri().substring(0, queryIndex);
+      FullHttpRequest request,
+      String path,
+      InetSocketAddress client,
+      Consumer<FullHttpResponse> responder) {
     if (request.method().equals(HttpMethod.OPTIONS)) {
       responder.accept(createPreflightResponse());
     } else if (path.startsWith(ACTORS_PREFIX)) {
       handleActorRequest(request, path, result -> responder.accept(createResponse(result)));
-    } else if (path.startsWith("/v1/") || path.equals("/metrics")) {
+    } else if (path.startsWith("/v1/") || path.equals(METRICS_PATH)) {
       handleAdminRequest(request.method() + " " + path, authenticate(request), responder);
     } else if (request.method().equals(HttpMethod.GET)
         || request.method().equals(HttpMethod.HEAD)) {
@@ -69,6 +73,41 @@ final class HttpApi {
     }
   }
 
+  /** Like {@link #handleRequest}, for the port that needs no token and can change nothing. */
+  void handleMonitoringRequest(
+      HttpMethod method, String path, Consumer<FullHttpResponse> responder) {
+    boolean isRead = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+    if (isRead && path.equals(METRICS_PATH)) {
+      respondWithStatus(responder, this::createMetricsResponse);
+    } else if (isRead && (path.equals(READINESS_PATH) || path.equals(LIVENESS_PATH))) {
+      handlePublicRequest(path, responder);
+    } else {
+      throw new RefusedException(
+          Reason.NOT_FOUND, "this port serves only GET /health/ready, /health/live and /metrics");
+    }
+  }
+
+  private FullHttpResponse createMetricsResponse(NodeStatus status) {
+    return createResponse(
+        200,
+        GatewayMetrics.CONTENT_TYPE,
+        gateway.metrics.scrape(status).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Netty yields one character per byte of a header. */
+  private static String decodePlayer(String header) {
+    try {
+      return header.isEmpty()
+          ? header
+          : StandardCharsets.UTF_8
+              .newDecoder()
+              .decode(StandardCharsets.ISO_8859_1.encode(header))
+              .toString();
+    } catch (CharacterCodingException e) {
+      throw new RefusedException(Reason.MALFORMED, "the header Kinetra-Player must be UTF-8");
+    }
+  }
+
   private Caller authenticate(FullHttpRequest request) {
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean isBearer =
@@ -76,7 +115,7 @@ final class HttpApi {
     Caller caller =
         gateway.authenticator.authenticate(
             isBearer ? authorization.substring(BEARER_PREFIX.length()).strip() : "",
-            request.headers().get(PLAYER_HEADER, ""));
+            decodePlayer(request.headers().get(PLAYER_HEADER, "")));
     gateway.admitRequest(caller);
     return caller;
   }
@@ -130,19 +169,16 @@ final class HttpApi {
 
   private void handleAdminRequest(
       String requestLine, Caller caller, Consumer<FullHttpResponse> responder) {
-    if (caller.role() == Caller.Role.PLAYER
-        || (caller.role() == Caller.Role.MONITOR && !requestLine.startsWith("GET "))) {
-      throw new RefusedException(Reason.FORBIDDEN, "the token does not allow administration");
+    if (!gateway.authenticator.canMonitor(caller)) {
+      throw new RefusedException(Reason.FORBIDDEN, "a player may not use administration");
+    }
+    if (!requestLine.startsWith("GET ") && !gateway.authenticator.canOperate(caller)) {
+      throw new RefusedException(
+          Reason.FORBIDDEN,
+          "this takes a token with the role admin; without gateway.token_key_file, use `kinetra cluster`");
     }
     switch (requestLine) {
-      case "GET /metrics" ->
-          respondWithStatus(
-              responder,
-              status ->
-                  createResponse(
-                      200,
-                      GatewayMetrics.CONTENT_TYPE,
-                      gateway.metrics.scrape(status).getBytes(StandardCharsets.UTF_8)));
+      case "GET " + METRICS_PATH -> respondWithStatus(responder, this::createMetricsResponse);
       case "GET /v1/admin/status" ->
           respondWithStatus(
               responder,
@@ -173,7 +209,7 @@ final class HttpApi {
 
   private void handlePublicRequest(String path, Consumer<FullHttpResponse> responder) {
     switch (path) {
-      case "/health/ready" -> responder.accept(createHealthResponse(gateway.node.isReady()));
+      case READINESS_PATH -> responder.accept(createHealthResponse(gateway.node.isReady()));
       case LIVENESS_PATH -> responder.accept(createHealthResponse(gateway.node.isLive()));
       default -> {
         StaticFiles.File file = gateway.staticFiles.getFile(path);

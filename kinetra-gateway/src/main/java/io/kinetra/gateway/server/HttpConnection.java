@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
@@ -21,24 +22,28 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * One client's HTTP connection. It answers pipelined requests in order, and upgrades to WebSocket.
  */
 final class HttpConnection extends Connection<FullHttpRequest> {
   private static final String WEB_SOCKET_PATH = "/v1/websocket";
+  private static final String WEB_SOCKET_VERSION = "13";
   private static final int MAX_PIPELINED_REQUEST_COUNT = 32;
 
   private final HttpApi api;
   private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
   private final Queue<FullHttpRequest> retainedRequests = new ArrayDeque<>();
   private final boolean isOverLimit;
+  private final boolean isMonitoringPort;
   private boolean isBusy;
   private boolean isClosing;
 
-  HttpConnection(GatewayContext gateway, Channel channel) {
+  HttpConnection(GatewayContext gateway, Channel channel, boolean isMonitoringPort) {
     super(FullHttpRequest.class, gateway, channel);
     api = new HttpApi(gateway, calls, ioThread);
+    this.isMonitoringPort = isMonitoringPort;
     isOverLimit = ConnectionLimit.isOverLimit(channel);
   }
 
@@ -109,14 +114,17 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     isBusy = true;
     setTimeout(gateway.idleTimeoutNanos);
     try {
-      checkRequest(request);
-      if (request.uri().equals(WEB_SOCKET_PATH)) {
-        upgradeToWebSocket(request);
+      Consumer<FullHttpResponse> responder =
+          response -> sendResponse(response, isKeptAlive, needsKeepAliveHeader);
+      RequestTarget target = RequestTarget.parse(request);
+      checkRequest(request, target);
+      if (isMonitoringPort) {
+        api.handleMonitoringRequest(request.method(), target.path(), responder);
+      } else if (target.path().equals(WEB_SOCKET_PATH)) {
+        upgradeToWebSocket(request, responder);
       } else {
         api.handleRequest(
-            request,
-            (InetSocketAddress) channel.remoteAddress(),
-            response -> sendResponse(response, isKeptAlive, needsKeepAliveHeader));
+            request, target.path(), (InetSocketAddress) channel.remoteAddress(), responder);
       }
     } catch (RuntimeException e) {
       Result.Refused refusal = gateway.failures.toRefusal(e);
@@ -129,7 +137,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     }
   }
 
-  private void checkRequest(FullHttpRequest request) {
+  private void checkRequest(FullHttpRequest request, RequestTarget target) {
     if (request.decoderResult().isFailure()) {
       Throwable cause = request.decoderResult().cause();
       throw new RefusedException(
@@ -137,15 +145,30 @@ final class HttpConnection extends Connection<FullHttpRequest> {
           "invalid HTTP request: " + cause.getMessage());
     }
     // A full gateway is still live, and must not be restarted for it.
-    if (isOverLimit && !request.uri().equals(HttpApi.LIVENESS_PATH)) {
+    if (isOverLimit && !target.path().equals(HttpApi.LIVENESS_PATH)) {
       throw new RefusedException(
           Reason.OVERLOADED, "the limit is " + gateway.maxConnectionCount + " connections");
     }
-    gateway.authenticator.checkAuthority(request.headers().get(HttpHeaderNames.HOST));
-    gateway.authenticator.checkAuthority(request.headers().get(HttpHeaderNames.ORIGIN));
+    if (!isMonitoringPort) {
+      gateway.authenticator.checkAuthority(target.authority());
+      gateway.authenticator.checkAuthority(request.headers().get(HttpHeaderNames.ORIGIN));
+    }
   }
 
-  private void upgradeToWebSocket(FullHttpRequest request) {
+  private void upgradeToWebSocket(FullHttpRequest request, Consumer<FullHttpResponse> responder) {
+    String version = request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "");
+    if (!version.equals(WEB_SOCKET_VERSION)) {
+      FullHttpResponse response =
+          api.createResponse(
+              new Result.Refused(
+                  Reason.MALFORMED,
+                  "expected a WebSocket handshake with Sec-WebSocket-Version: "
+                      + WEB_SOCKET_VERSION));
+      response.headers().set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, WEB_SOCKET_VERSION);
+      responder.accept(
+          version.isEmpty() ? response : response.setStatus(HttpResponseStatus.UPGRADE_REQUIRED));
+      return;
+    }
     if (gateway.isClosing) {
       throw new RefusedException(Reason.UNAVAILABLE, "this gateway is closing; try another one");
     }

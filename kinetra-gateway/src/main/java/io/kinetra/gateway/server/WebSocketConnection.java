@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +59,10 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
     if (frame instanceof CloseWebSocketFrame) {
       sendClose(WebSocketCloseStatus.NORMAL_CLOSURE.code(), "");
       closeChannel();
+    } else if (frame instanceof TextWebSocketFrame
+        && !ByteBufUtil.isText(frame.content(), StandardCharsets.UTF_8)) {
+      gateway.metrics.countResult(new Result.Refused(Reason.MALFORMED));
+      sendClose(WebSocketCloseStatus.INVALID_PAYLOAD_DATA.code(), "a text message must be UTF-8");
     } else if (!isClosing) {
       handleFrame(frame);
     }
@@ -132,7 +137,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
     Caller candidate = gateway.authenticator.authenticate(message.getToken(), message.getPlayer());
     gateway.admitRequest(candidate);
     calls.checkReady();
-    if (candidate.role() == Caller.Role.PLAYER) {
+    if (gateway.authenticator.isIdentifiedPlayer(candidate)) {
       gateway.addWebSocket(candidate.id());
     }
     caller = candidate;
@@ -324,7 +329,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
     super.handlerRemoved(context);
     isClosing = true;
     List.copyOf(subscriptionsByActor.keySet()).forEach(this::unwatchActor);
-    if (caller != null && caller.role() == Caller.Role.PLAYER) {
+    if (caller != null && gateway.authenticator.isIdentifiedPlayer(caller)) {
       gateway.removeWebSocket(caller.id());
     }
   }

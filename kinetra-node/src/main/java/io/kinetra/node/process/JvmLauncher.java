@@ -1,6 +1,7 @@
 package io.kinetra.node.process;
 
 import io.kinetra.node.DaemonThreads;
+import io.kinetra.node.storage.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -96,6 +97,9 @@ public final class JvmLauncher implements AutoCloseable {
    */
   public Process startDetached(Class<?> mainClass, List<String> arguments, Path logFile)
       throws IOException {
+    if (!Files.exists(logFile)) {
+      PrivateFiles.createFile(logFile).close();
+    }
     ProcessBuilder builder =
         createBuilder(findUtility("setsid"), mainClass, List.of(), arguments, logFile);
     // Settings meant for another cluster must not override those of the child's own file.

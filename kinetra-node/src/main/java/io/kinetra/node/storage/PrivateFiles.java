@@ -9,7 +9,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 
 /** Reads and writes small files that only their owner may read. */
 public final class PrivateFiles {
@@ -37,8 +41,12 @@ public final class PrivateFiles {
     return Files.newOutputStream(file);
   }
 
-  /** Replaces {@code file} so that a crash leaves either its old content or {@code content}. */
-  public static void replace(Path file, byte[] content) throws IOException {
+  /**
+   * Replaces {@code path} so that a crash leaves either its old content or {@code content}. An
+   * existing file keeps its owner, its group and their permissions, and a symbolic link its target.
+   */
+  public static void replace(Path path, byte[] content) throws IOException {
+    Path file = Files.exists(path) ? path.toRealPath() : path;
     // The JDK creates a temporary file with mode 0600.
     Path temporaryFile =
         Files.createTempFile(file.toAbsolutePath().getParent(), "." + file.getFileName(), ".tmp");
@@ -47,9 +55,28 @@ public final class PrivateFiles {
         output.write(content);
         output.getFD().sync();
       }
+      copyOwnership(file, temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  private static void copyOwnership(Path source, Path destination) throws IOException {
+    PosixFileAttributeView view =
+        Files.getFileAttributeView(destination, PosixFileAttributeView.class);
+    if (view != null && Files.exists(source)) {
+      PosixFileAttributes expected = Files.readAttributes(source, PosixFileAttributes.class);
+      PosixFileAttributes actual = view.readAttributes();
+      if (!expected.owner().equals(actual.owner())) {
+        view.setOwner(expected.owner());
+      }
+      if (!expected.group().equals(actual.group())) {
+        view.setGroup(expected.group());
+      }
+      Set<PosixFilePermission> permissions = PosixFilePermissions.fromString("rw-r-----");
+      permissions.retainAll(expected.permissions());
+      view.setPermissions(permissions);
     }
   }
 

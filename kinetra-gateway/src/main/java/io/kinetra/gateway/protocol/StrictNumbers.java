@@ -1,0 +1,155 @@
+package io.kinetra.gateway.protocol;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.KeyDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.type.ArrayType;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses the numbers that Jackson accepts although their type cannot hold them: {@code "NaN"},
+ * {@code 1e999}, and 200 as a byte. It also bounds the exponent of a {@link BigDecimal}, on which
+ * the cost of arithmetic depends.
+ */
+final class StrictNumbers extends BeanDeserializerModifier {
+  private static final long serialVersionUID = 1;
+  private static final int MAX_DECIMAL_SCALE = 1_000;
+  private static final Set<Class<?>> CHECKED_TYPES =
+      Set.of(
+          byte.class,
+          Byte.class,
+          float.class,
+          Float.class,
+          double.class,
+          Double.class,
+          Number.class,
+          BigDecimal.class,
+          OptionalDouble.class,
+          Object.class,
+          JsonNode.class);
+
+  static SimpleModule createModule() {
+    return new SimpleModule().setDeserializerModifier(new StrictNumbers());
+  }
+
+  @Override
+  public JsonDeserializer<?> modifyDeserializer(
+      DeserializationConfig config, BeanDescription type, JsonDeserializer<?> deserializer) {
+    return CHECKED_TYPES.contains(type.getBeanClass())
+        ? new RangeCheck(deserializer)
+        : deserializer;
+  }
+
+  @Override
+  public JsonDeserializer<?> modifyArrayDeserializer(
+      DeserializationConfig config,
+      ArrayType type,
+      BeanDescription description,
+      JsonDeserializer<?> deserializer) {
+    Class<?> elementType = type.getContentType().getRawClass();
+    return elementType.isPrimitive() && CHECKED_TYPES.contains(elementType)
+        ? new RangeCheck(deserializer)
+        : deserializer;
+  }
+
+  @Override
+  public KeyDeserializer modifyKeyDeserializer(
+      DeserializationConfig config, JavaType type, KeyDeserializer deserializer) {
+    return new KeyDeserializer() {
+      @Override
+      public Object deserializeKey(String text, DeserializationContext context) throws IOException {
+        Object key = deserializer.deserializeKey(text, context);
+        // Two spellings of one integer, such as 1 and 01, would be a duplicate key.
+        boolean isInteger =
+            key instanceof Byte
+                || key instanceof Short
+                || key instanceof Integer
+                || key instanceof Long;
+        if (!isInRange(key) || (isInteger && !key.toString().equals(text))) {
+          throw context.weirdKeyException(type.getRawClass(), text, "not a canonical number");
+        }
+        return key;
+      }
+    };
+  }
+
+  private static boolean isInRange(@Nullable Object value) {
+    if (value instanceof Double || value instanceof Float) {
+      return Double.isFinite(((Number) value).doubleValue());
+    } else if (value instanceof BigDecimal decimal) {
+      return Math.abs((long) decimal.scale()) <= MAX_DECIMAL_SCALE;
+    } else if (value instanceof OptionalDouble optional) {
+      return Double.isFinite(optional.orElse(0));
+    } else if (value instanceof double[] array) {
+      return Arrays.stream(array).allMatch(Double::isFinite);
+    } else if (value instanceof float[] array) {
+      return IntStream.range(0, array.length).allMatch(index -> Float.isFinite(array[index]));
+    }
+    return true;
+  }
+
+  private static final class RangeCheck extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1;
+
+    RangeCheck(JsonDeserializer<?> delegate) {
+      super(delegate);
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
+      return new RangeCheck(delegate);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      Object value = super.deserialize(new CheckedParser(parser), context);
+      if (!isInRange(value)) {
+        throw MismatchedInputException.from(parser, double.class, "out of range");
+      }
+      return value;
+    }
+  }
+
+  /** Checks the numbers whose value does not show the overflow, or that are inside a tree. */
+  private static final class CheckedParser extends JsonParserDelegate {
+    CheckedParser(JsonParser parser) {
+      super(parser);
+    }
+
+    @Override
+    public byte getByteValue() throws IOException {
+      byte value = super.getByteValue();
+      if (value != getIntValue()) {
+        throw MismatchedInputException.from(this, byte.class, "out of range");
+      }
+      return value;
+    }
+
+    @Override
+    public JsonToken nextToken() throws IOException {
+      super.nextToken();
+      if (hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !Double.isFinite(getDoubleValue())) {
+        throw MismatchedInputException.from(this, double.class, "out of range");
+      }
+      return currentToken();
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.kinetra.gateway.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonTest {
+  enum Color {
+    RED,
+    BLUE
+  }
+
+  record Body(
+      Optional<Double> real,
+      Optional<Float> single,
+      Optional<Byte> small,
+      Optional<String> text,
+      Optional<List<String>> texts,
+      double @Nullable [] reals,
+      byte @Nullable [] bytes,
+      @Nullable Color color,
+      @Nullable Object any,
+      @Nullable BigDecimal price,
+      @Nullable Map<Byte, Integer> counts,
+      @Nullable Point point,
+      @Nullable Instant time) {}
+
+  record Point(double x, byte y, String label) {}
+
+  record OrderV1(int amount) {}
+
+  record OrderV2(int amount, Optional<String> coupon, @Nullable String note, OptionalInt limit) {}
+
+  private static Object readBody(Class<?> type, String text) {
+    byte[] bytes = text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+    return new Payload(bytes, 0, bytes.length).read(Json.MAPPER.readerFor(type));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'real':'NaN'}                           | real: must be a finite number
+          {'real':'Infinity'}                      | real: must be a finite number
+          {'real':1e999}                           | real: must be a finite number
+          {'real':'1'}                             | real: must be a finite number
+          {'single':1e39}                          | single: must be a finite number
+          {'reals':[1,'NaN']}                      | reals: must be a finite number
+          {'reals':[1,-1e999]}                     | reals.1: must be a finite number
+          {'reals':[null]}                         | reals.0: must not be null
+          {'any':1e999}                            | any: must be a finite number
+          {'any':{'a':[1e999]}}                    | any: must be a finite number
+          {'price':1e999999999}                    | price: must be a finite number
+          {'small':200}                            | small: must be an integer from -128 to 127
+          {'small':300}                            | small: must be an integer from -128 to 127
+          {'bytes':[200]}                          | bytes.0: must be an integer from -128 to 127
+          {'counts':{'200':1}}                     | counts: must be an integer from -128 to 127
+          {'counts':{'1':1,'01':2}}                | counts: must be an integer from -128 to 127
+          {'counts':{'1':null}}                    | counts.1: must not be null
+          {'text':5}                               | text: must be a string
+          {'text':true}                            | text: must be a string
+          {'texts':[1.5]}                          | texts.0: must be a string
+          {'texts':[null]}                         | texts.0: must not be null
+          {'texts':{}}                             | texts: must be an array
+          {'text':'a','text':'b'}                  | Duplicate
+          {'color':'GREEN'}                        | color: must be one of ["RED","BLUE"]
+          {'time':'noon'}                          | time: must be a string in ISO 8601
+          {'point':{'x':'NaN','y':1,'label':''}}   | point.x: must be a finite number
+          {'point':{'x':1,'y':200,'label':''}}     | point.y: must be an integer from -128 to 127
+          {'point':{'x':1,'y':1}}                  | point.label: is required
+          {'point':{'x':1,'y':1,'label':null}}     | point.label: must not be null
+          {'point':{'x':1,'y':1,'label':'','z':1}} | point.z: unknown field; the fields are [label, x, y]
+          {'point':[]}                             | point: must be an object
+          {'text':NaN}                             | syntax error at line 1
+          """)
+  void refusesValuesThatTheTypeCannotHoldWithoutNamingAClass(String text, String expectedMessage) {
+    assertThatThrownBy(() -> readBody(Body.class, text))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContainingAny("java", "jackson", "kinetra", "Feature");
+  }
+
+  @Test
+  void keepsValuesAtTheLimitsOfTheirTypes() {
+    Body body =
+        (Body)
+            readBody(
+                Body.class,
+                "{'small':-128,'reals':[1.7e308,1],'bytes':'/w==','price':0.10,'any':{'a':[1.5]},'time':null}");
+    assertThat(body.small()).contains(Byte.MIN_VALUE);
+    assertThat(body.reals()).containsExactly(1.7e308, 1);
+    assertThat(body.bytes()).containsExactly(-1);
+    assertThat(body.price()).isEqualTo(new BigDecimal("0.10"));
+    assertThat(body.any()).isEqualTo(Map.of("a", List.of(1.5)));
+  }
+
+  @Test
+  void acceptsOneBodyBeforeAndAfterItsTypeGainsOptionalFields() {
+    assertThat(readBody(OrderV1.class, "{'amount':1}")).isEqualTo(new OrderV1(1));
+    assertThat(readBody(OrderV2.class, "{'amount':1}"))
+        .isEqualTo(new OrderV2(1, Optional.empty(), null, OptionalInt.empty()));
+    assertThat(readBody(OrderV2.class, "{'amount':1,'coupon':'a','note':'b','limit':2}"))
+        .isEqualTo(new OrderV2(1, Optional.of("a"), "b", OptionalInt.of(2)));
+  }
+
+  @Test
+  void writesOptionalsAndTimes() {
+    Object value = List.of(Optional.of(1), Optional.empty(), Instant.EPOCH, Duration.ofSeconds(2));
+    assertThat(MessageWriter.writeResult(new Result.Ok(value, 0)))
+        .asString(StandardCharsets.UTF_8)
+        .contains("[1,null,\"1970-01-01T00:00:00Z\",\"PT2S\"]");
+  }
+}
