@@ -5,6 +5,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.node.recording.RecordedEventSink;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Gives a data loop's activations a consistent life cycle although its recording begins mid-life or
  * has gaps. The activations that run when its control loop's recording begins start at that time.
  */
-final class ActivationFilter implements EventSink {
+final class ActivationFilter implements RecordedEventSink {
   private record Start(String kindName, ActorKey key, long fencingToken, int generation) {}
 
   private final EventSink next;

@@ -5,12 +5,12 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.node.recording.Entry;
 import io.kinetra.node.recording.EntryType;
 import io.kinetra.node.recording.EventDecoder;
+import io.kinetra.node.recording.RecordedDatagram;
 import io.kinetra.replay.infer.InferredScenario;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.DatagramLog;
 import io.kinetra.replay.merge.ProcessHistory;
 import io.kinetra.replay.source.EntryStream;
-import io.kinetra.replay.source.RecordedDatagram;
 import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.trace.DropReason;
 import io.kinetra.verify.trace.NodeAddresses;
@@ -56,7 +56,11 @@ final class LoopCursor {
             context.history().nodes(),
             process.clock()::toRunTime);
     activations = new ActivationFilter(trace);
-    decoder = new EventDecoder(channel == Channel.CONTROL ? trace : activations);
+    decoder =
+        new EventDecoder(
+            channel == Channel.CONTROL
+                ? new ControlEventWriter(trace, context.history().nodes())
+                : activations);
     // The data loop follows the control loop, whose first entry holds the lease.
     timeNanos = process.startNanos() + (channel == Channel.CONTROL ? 0 : 1);
   }

@@ -5,13 +5,11 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.core.transport.Addresses;
-import io.kinetra.core.transport.Channel;
-import io.kinetra.node.recording.BuildId;
+import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.replay.infer.InferredScenario;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.ProcessHistory;
 import io.kinetra.replay.source.RecordingSet;
-import io.kinetra.replay.verify.ApplicationParts;
 import io.kinetra.replay.verify.Divergence;
 import io.kinetra.replay.verify.LoopReplayer;
 import io.kinetra.verify.check.RunChecker;
@@ -25,7 +23,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** The recordings of one cluster, aligned and ready to be re-executed or turned into a scenario. */
 public final class Replay {
@@ -66,14 +63,7 @@ public final class Replay {
     progress.accept("re-executing the recorded inputs");
     List<LoopReplayer.Result> results =
         history.processes().parallelStream()
-            .flatMap(
-                process ->
-                    Stream.of(Channel.values())
-                        .filter(channel -> isExecutable(process, channel, applications))
-                        .map(
-                            channel ->
-                                LoopReplayer.replay(
-                                    process.process(), channel, applications, history.warnings())))
+            .map(process -> LoopReplayer.replay(process.process(), history.warnings()))
             .toList();
     List<ReplayReport.Difference> divergences =
         results.stream()
@@ -92,9 +82,13 @@ public final class Replay {
                 scenario.cluster().machineCount(),
                 scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.EXCLUSIVE)
             .withHost(0, 0, history.clockErrorNanos());
+    // The trace and its index hold actor names, like the recordings.
+    PrivateFiles.createDirectories(outputDirectory);
     RunDirectory directory = RunDirectory.create(outputDirectory, manifest);
     new TraceMerger(history, inferred, divergences).writeTo(directory);
     directory.writeManifest(manifest.withUsage((System.nanoTime() - startNanos) / 1e9, 0));
+    PrivateFiles.replace(
+        directory.getManifestPath(), Files.readAllBytes(directory.getManifestPath()));
     return new ReplayReport(
         RunChecker.check(List.of(outputDirectory)),
         history.processes().size(),
@@ -116,40 +110,6 @@ public final class Replay {
       throw new BadInputException(
           "--output " + outputDirectory + " holds the trace of a run; choose another directory");
     }
-  }
-
-  private boolean isExecutable(
-      ProcessHistory process, Channel channel, List<Application> applications) {
-    if (process.process().getSegments(channel).stream()
-        .noneMatch(segment -> segment.header().hasInputs())) {
-      return false;
-    }
-    String buildId = process.process().getBuildId();
-    if (!buildId.equals(BuildId.CURRENT) || buildId.equals(BuildId.UNKNOWN)) {
-      history
-          .warnings()
-          .add(
-              "different build: recordings of build "
-                  + buildId
-                  + " are merged but not re-executed by build "
-                  + BuildId.CURRENT);
-      return false;
-    }
-    if (channel == Channel.CONTROL) {
-      return true;
-    }
-    ApplicationParts parts = new ApplicationParts(applications);
-    List<String> missingKinds =
-        process.kindNames().stream().filter(name -> !parts.hasKind(name)).toList();
-    if (!missingKinds.isEmpty()) {
-      history
-          .warnings()
-          .add(
-              "data loops that host the actor kinds "
-                  + missingKinds
-                  + " are not re-executed; pass their jar with --app");
-    }
-    return missingKinds.isEmpty();
   }
 
   private ReplayReport.Difference locate(Divergence divergence) {

@@ -3,6 +3,7 @@ package io.kinetra.replay;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.replay.infer.InferredScenario;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.Interval;
@@ -72,6 +73,7 @@ final class TraceMerger {
   }
 
   void writeTo(RunDirectory directory) throws IOException {
+    PrivateFiles.createFile(directory.getStreamPath("replay")).close();
     try (BlockFileWriter file = new BlockFileWriter(directory, "replay")) {
       Deque<Mark> pendingMarks = new ArrayDeque<>(marks);
       while (!cursors.isEmpty() || !pendingMarks.isEmpty()) {

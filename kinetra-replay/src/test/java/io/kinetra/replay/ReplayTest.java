@@ -3,11 +3,9 @@ package io.kinetra.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Application;
 import io.kinetra.api.Cancellable;
-import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.codec.WireWriter;
@@ -19,13 +17,13 @@ import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.recording.BuildId;
 import io.kinetra.node.recording.Entry;
 import io.kinetra.node.recording.EntryType;
+import io.kinetra.node.recording.RecordedDatagram;
 import io.kinetra.node.recording.Recorder;
 import io.kinetra.node.recording.RecordingConfig;
 import io.kinetra.node.recording.SegmentReader;
 import io.kinetra.node.recording.SegmentWriter;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
-import io.kinetra.replay.source.RecordedDatagram;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -150,15 +148,14 @@ class ReplayTest {
   }
 
   @Test
-  void reproducesBothLoopsExactly() throws IOException {
+  void reproducesTheControlLoopsExactly() throws IOException {
     ReplayReport report = replay(APPLICATIONS);
 
     assertThat(report.divergences()).isEmpty();
     assertThat(report.warnings()).isEmpty();
     assertThat(report.check().violations()).isEmpty();
     assertThat(report.skippedEventCount()).isZero();
-    assertThat(report.replayedEventCount())
-        .isGreaterThan(replay(List.of()).replayedEventCount() + 2_000);
+    assertThat(report.replayedEventCount()).isGreaterThan(500);
     assertThat(report.check().actors().startedCount()).isEqualTo(NAME_COUNT);
     assertThat(report.check().durationSeconds()).isLessThan(120);
   }
@@ -175,6 +172,7 @@ class ReplayTest {
     ReplayReport report = replay(APPLICATIONS);
 
     assertThat(report.divergences()).isEmpty();
+    assertThat(report.skippedEventCount()).isZero();
     assertThat(report.replayedEventCount()).isGreaterThan(100);
     assertThat(report.check().violations()).isEmpty();
     assertThat(report.check().actors().startedCount())
@@ -210,23 +208,6 @@ class ReplayTest {
               assertThat(divergence.actual()).contains("FOREIGN_CLUSTER");
             });
     assertThat(report.toJson()).contains("\"divergence_count\":1");
-  }
-
-  @Test
-  void noticesDifferentActorCode() throws IOException {
-    ActorKind<Long, Long> changed =
-        ActorKind.<Long, Long>of(
-                "counter",
-                Codecs.LONG,
-                Codecs.LONG,
-                () -> (context, amount, reply) -> reply.send(amount))
-            .withActivationOnDemand();
-
-    ReplayReport report = replay(List.of(builder -> builder.addKind(changed)));
-
-    assertThat(report.divergences())
-        .isNotEmpty()
-        .allMatch(divergence -> divergence.loop().equals("data"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.kinetra.api.Application;
 import io.kinetra.cli.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.node.ApplicationLoader;
+import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.replay.Replay;
 import io.kinetra.replay.ReplayReport;
 import java.io.IOException;
@@ -62,6 +63,9 @@ public final class ReplayCommand implements Callable<Integer> {
     PrintWriter err = spec.commandLine().getErr();
     Replay replay = new Replay(directories, err::println);
     if (scenarioFile != null) {
+      if (Files.notExists(scenarioFile)) {
+        PrivateFiles.createFile(scenarioFile).close();
+      }
       Files.writeString(scenarioFile, replay.formatScenario());
       err.println(
           "wrote "

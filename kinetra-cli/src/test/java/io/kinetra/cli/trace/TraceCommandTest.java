@@ -1,13 +1,12 @@
 package io.kinetra.cli.trace;
 
+import static io.kinetra.cli.trace.Commands.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.kinetra.cli.KinetraCommand;
+import io.kinetra.cli.trace.Commands.Result;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,8 +21,6 @@ class TraceCommandTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @TempDir Path directory;
-
-  private record Result(int status, String out, String err) {}
 
   @Test
   void checkRepeatsTheReportOfTheRun() throws IOException {
@@ -141,12 +138,5 @@ class TraceCommandTest {
 
   private String getOutput(String name) {
     return directory.resolve(name).toString();
-  }
-
-  private static Result execute(String... arguments) {
-    StringWriter out = new StringWriter();
-    StringWriter err = new StringWriter();
-    int status = KinetraCommand.execute(new PrintWriter(out), new PrintWriter(err), arguments);
-    return new Result(status, out.toString(), err.toString());
   }
 }

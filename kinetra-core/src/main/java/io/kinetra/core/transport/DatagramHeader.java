@@ -9,7 +9,7 @@ import io.kinetra.core.codec.WireWriter;
  * 0 until the sender knows a cluster, and the generation is 0 while it is not a member.
  */
 public final class DatagramHeader {
-  public static final int WIRE_VERSION = 1;
+  public static final int WIRE_VERSION = 2;
   public static final int MAX_LENGTH = 1 + Long.BYTES + 5 + 5;
 
   private long clusterId;

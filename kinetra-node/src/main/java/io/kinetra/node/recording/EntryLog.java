@@ -39,19 +39,18 @@ final class EntryLog implements EntrySink {
     this.wallClockMillis = wallClockMillis;
   }
 
-  void start(long startNanos, NodeIdentity identity, Config config, byte[] hint) {
+  void start(long startNanos, NodeIdentity identity, Config config, WireWriter startPayload) {
     advanceTo(startNanos);
     segmentDurationNanos = config.get(RecordingConfig.SEGMENT_DURATION);
     beginSegment(
         new SegmentHeader(
-            identity,
-            config.getOverrides(),
+            ProcessHeader.of(identity, config),
             channel,
             hasInputs,
             0,
             nowNanos,
             wallClockMillis.getAsLong()));
-    append(EntryType.START, new WireWriter().writeBytes(hint));
+    append(EntryType.START, startPayload);
     flush();
   }
 
@@ -100,13 +99,7 @@ final class EntryLog implements EntrySink {
 
     beginSegment(
         new SegmentHeader(
-            last.identity(),
-            last.settings(),
-            channel,
-            hasInputs,
-            entryCount,
-            nowNanos,
-            wallClockMillis.getAsLong()));
+            last.process(), channel, hasInputs, entryCount, nowNanos, wallClockMillis.getAsLong()));
   }
 
   void stop(long stopNanos) {

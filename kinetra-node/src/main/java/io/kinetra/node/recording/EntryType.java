@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The kinds of entry. The file stores a type's index, so new types are only ever appended. */
 public enum EntryType {
-  /** The loop's construction; the payload is the stored hint. */
+  /** The loop's construction; the payload is the stored hint, then the node's identity. */
   START,
   /** The control loop's object graph, which only the recording build can read. */
   SNAPSHOT,
@@ -15,16 +15,16 @@ public enum EntryType {
   DATAGRAM,
   POLL,
   COMMAND,
+
+  // These six and the two after LEFT are the data loop's inputs and outputs in format versions 1
+  // and 2.
   CLUSTER_STATE,
   EFFECT_RESULT,
-  /** Code from outside the loop starts to run; its calls follow, and then {@link #RETURN}. */
   TASK,
-  /** An operation that outside code performs on the actor system. */
   CALL,
-  /** The end of a task or callback. */
   RETURN,
-  /** The loop calls outside code; its calls follow, and then {@link #RETURN}. */
   CALLBACK,
+
   SEND,
   /** The deadline that a poll left. */
   DEADLINE,

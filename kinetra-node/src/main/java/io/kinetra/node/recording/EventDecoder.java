@@ -5,18 +5,16 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
-import io.kinetra.core.view.View;
 
 /** Turns the event entries of one loop back into calls of a sink, without running the loop. */
 public final class EventDecoder {
-  private final EventSink events;
-  private View view = View.EMPTY;
+  private final RecordedEventSink events;
+  private final RecordedView.Decoder views = new RecordedView.Decoder();
 
-  public EventDecoder(EventSink events) {
+  public EventDecoder(RecordedEventSink events) {
     this.events = events;
   }
 
@@ -32,16 +30,18 @@ public final class EventDecoder {
       case MEMBER ->
           events.onMember(
               nowNanos,
-              reader.readVarLong(),
+              RecordedAddresses.readAddress(reader),
               reader.readVarInt(),
               reader.readVarInt(),
               readConstant(reader, MemberStatus.class),
               readConstant(reader, MemberCause.class),
-              reader.readVarLong());
+              RecordedAddresses.readAddress(reader));
       case VIEW -> {
-        View previous = reader.readBoolean() ? View.EMPTY : view;
-        view = StateCodec.readView(reader, previous);
-        events.onView(nowNanos, previous, view);
+        boolean isFirst = reader.readBoolean();
+        if (isFirst) {
+          views.reset();
+        }
+        events.onRecordedView(nowNanos, views.readView(reader, isFirst));
       }
       case LEASE ->
           events.onLease(nowNanos, reader.readVarInt(), nowNanos + reader.readSignedVarLong());
@@ -56,28 +56,30 @@ public final class EventDecoder {
         }
       }
       case ACTOR -> decodeActor(nowNanos, reader);
-      case ROUTE -> events.onRoute(nowNanos, ActorKey.read(reader), reader.readVarLong());
+      case ROUTE ->
+          events.onRoute(nowNanos, ActorKey.read(reader), RecordedAddresses.readAddress(reader));
       case DATAGRAM_REJECTED ->
           events.onDatagramRejected(
-              nowNanos, reader.readVarLong(), readConstant(reader, RejectReason.class));
+              nowNanos,
+              RecordedAddresses.readAddress(reader),
+              readConstant(reader, RejectReason.class));
       default -> {}
     }
   }
 
   private void decodeBaseline(long nowNanos, WireReader reader) {
-    View previous = view;
-    view = StateCodec.readView(reader, View.EMPTY);
-    if (view.getId() != previous.getId()) {
-      events.onView(nowNanos, previous, view);
+    RecordedView view = views.readView(reader, true);
+    if (view.memberCount() > 0 && view.id() != view.previousId()) {
+      events.onRecordedView(nowNanos, view);
     }
     long remainingNanos = reader.readSignedVarLong();
     if (remainingNanos > 0) {
-      events.onLease(nowNanos, view.getNumber(), nowNanos + remainingNanos);
+      events.onLease(nowNanos, view.number(), nowNanos + remainingNanos);
     }
     for (int count = reader.readVarInt(); count > 0; count--) {
       events.onMember(
           nowNanos,
-          reader.readVarLong(),
+          RecordedAddresses.readAddress(reader),
           reader.readVarInt(),
           reader.readVarInt(),
           readConstant(reader, MemberStatus.class),

@@ -34,22 +34,18 @@ public class EventEncoder implements EventSink {
       MemberStatus status,
       MemberCause cause,
       long reporter) {
-    sink.append(
-        EntryType.MEMBER,
-        payload
-            .clear()
-            .writeVarLong(member)
-            .writeVarLong(generation)
-            .writeVarLong(refutation)
-            .writeString(status.name())
-            .writeString(cause.name())
-            .writeVarLong(reporter));
+    RecordedAddresses.writeAddress(payload.clear(), member)
+        .writeVarLong(generation)
+        .writeVarLong(refutation)
+        .writeString(status.name())
+        .writeString(cause.name());
+    sink.append(EntryType.MEMBER, RecordedAddresses.writeAddress(payload, reporter));
   }
 
   @Override
   public void onView(long nowNanos, View previous, View view) {
     payload.clear().writeBoolean(previous.getNumber() == 0);
-    sink.append(EntryType.VIEW, StateCodec.writeView(payload, previous, view));
+    sink.append(EntryType.VIEW, RecordedView.write(payload, previous, view));
   }
 
   @Override
@@ -81,7 +77,7 @@ public class EventEncoder implements EventSink {
   @Override
   public void onRoute(long nowNanos, ActorKey key, long host) {
     key.write(payload.clear());
-    sink.append(EntryType.ROUTE, payload.writeVarLong(host));
+    sink.append(EntryType.ROUTE, RecordedAddresses.writeAddress(payload, host));
   }
 
   @Override
@@ -96,7 +92,7 @@ public class EventEncoder implements EventSink {
     if (reason != RejectReason.UNAUTHENTICATED && reason != RejectReason.REPLAYED) {
       sink.append(
           EntryType.DATAGRAM_REJECTED,
-          payload.clear().writeVarLong(source).writeString(reason.name()));
+          RecordedAddresses.writeAddress(payload.clear(), source).writeString(reason.name()));
     }
   }
 
@@ -111,13 +107,12 @@ public class EventEncoder implements EventSink {
 
   /** Encodes the membership that a reader needs if this segment is the first one that it has. */
   void writeBaseline(long nowNanos, ControlStatus status) {
-    StateCodec.writeView(payload.clear(), View.EMPTY, status.state().view());
+    RecordedView.write(payload.clear(), View.EMPTY, status.state().view());
     payload
         .writeSignedVarLong(status.state().leaseExpiryNanos() - nowNanos)
         .writeVarLong(status.members().size());
     for (ControlStatus.MemberEntry entry : status.members()) {
-      payload
-          .writeVarLong(entry.member().address())
+      RecordedAddresses.writeAddress(payload, entry.member().address())
           .writeVarLong(entry.member().generation())
           .writeVarLong(entry.refutation())
           .writeString(entry.status().name());

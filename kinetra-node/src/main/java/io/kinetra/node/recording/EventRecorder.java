@@ -4,6 +4,7 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
@@ -11,19 +12,46 @@ import io.kinetra.core.transport.Loop;
 import io.kinetra.node.loop.LoopObserver;
 import org.jspecify.annotations.Nullable;
 
-/** Records the data loop's activations, routes and failures, and nothing for each message. */
+/** Records the data loop's activations, routes and failures, and its datagrams on request. */
 final class EventRecorder implements LoopObserver, EventSink {
   private final EntryLog log;
   private final EventEncoder encoder;
+  private final boolean hasDatagrams;
+  private final WireWriter payload = new WireWriter();
 
-  EventRecorder(EntryLog log) {
+  EventRecorder(EntryLog log, boolean hasDatagrams) {
+    this.hasDatagrams = hasDatagrams;
     this.log = log;
     this.encoder = new EventEncoder(log);
   }
 
   @Override
   public void onStart(long nowNanos, NodeIdentity identity, Config config, byte[] hint) {
-    log.start(nowNanos, identity, config, hint);
+    log.start(nowNanos, identity, config, payload.clear());
+  }
+
+  @Override
+  public void onDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+    if (hasDatagrams) {
+      log.advanceTo(nowNanos);
+      log.append(
+          EntryType.DATAGRAM,
+          RecordedDatagram.write(payload.clear(), source, buffer, offset, length));
+    }
+  }
+
+  @Override
+  public void onPoll(long nowNanos) {
+    log.advanceTo(nowNanos);
+  }
+
+  @Override
+  public void onSend(long destination, byte[] buffer, int offset, int length) {
+    if (hasDatagrams) {
+      log.append(
+          EntryType.SEND,
+          RecordedDatagram.write(payload.clear(), destination, buffer, offset, length));
+    }
   }
 
   @Override

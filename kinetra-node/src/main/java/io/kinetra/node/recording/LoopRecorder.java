@@ -1,9 +1,6 @@
 package io.kinetra.node.recording;
 
-import io.kinetra.api.ActorSystem;
 import io.kinetra.core.ControlLoop;
-import io.kinetra.core.DataLoop;
-import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.core.cluster.NodeIdentity;
@@ -14,28 +11,26 @@ import io.kinetra.core.transport.Loop;
 import io.kinetra.node.loop.LoopObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Encodes the inputs and outputs of one loop, on that loop's thread. */
+/** Encodes the inputs and outputs of the control loop, on that loop's thread. */
 final class LoopRecorder implements LoopObserver {
   private static final Logger LOG = LoggerFactory.getLogger(LoopRecorder.class);
 
   private final EntryLog log;
   private final Executor writerThread;
   private final OutputEncoder outputs;
-  private final CallRecorder calls;
+
+  private final ControlValues values = new ControlValues();
   private final WireWriter payload = new WireWriter();
   private @Nullable CompletableFuture<SnapshotCodec> codec;
-  private ClusterState lastState = ClusterState.INITIAL;
 
   LoopRecorder(EntryLog log, Executor writerThread) {
     this.log = log;
     this.writerThread = writerThread;
     this.outputs = new OutputEncoder(log);
-    this.calls = new CallRecorder(log);
   }
 
   EventSink getEventSink() {
@@ -44,7 +39,11 @@ final class LoopRecorder implements LoopObserver {
 
   @Override
   public void onStart(long nowNanos, NodeIdentity identity, Config config, byte[] hint) {
-    log.start(nowNanos, identity, config, hint);
+    log.start(
+        nowNanos,
+        identity,
+        config,
+        values.writeIdentity(payload.clear().writeBytes(hint), identity));
   }
 
   @Override
@@ -52,7 +51,7 @@ final class LoopRecorder implements LoopObserver {
     appendInput(
         nowNanos,
         EntryType.DATAGRAM,
-        payload.clear().writeVarLong(source).writeRawBytes(buffer, offset, length));
+        RecordedDatagram.write(payload.clear(), source, buffer, offset, length));
   }
 
   @Override
@@ -65,46 +64,14 @@ final class LoopRecorder implements LoopObserver {
     long deadlineNanos = loop.getNextDeadlineNanos();
     outputs.writeDeadline(nowNanos, deadlineNanos);
     if (log.isRotationDue()) {
-      if (loop instanceof ControlLoop control) {
-        rotateWithSnapshot(nowNanos, control);
-      } else {
-        log.rotate();
-        outputs.writeBaseline((DataLoop) loop);
-      }
+      rotateWithSnapshot(nowNanos, (ControlLoop) loop);
     }
     log.flushIfDue(deadlineNanos);
   }
 
   @Override
   public void onCommand(long nowNanos, ControlCommand command) {
-    appendInput(nowNanos, EntryType.COMMAND, StateCodec.writeCommand(payload.clear(), command));
-  }
-
-  @Override
-  public void onClusterState(long nowNanos, ClusterState state) {
-    appendInput(
-        nowNanos,
-        EntryType.CLUSTER_STATE,
-        StateCodec.writeState(payload.clear(), lastState, state));
-    lastState = state;
-  }
-
-  @Override
-  public void onEffectResult(long nowNanos, long effectId, EffectResult result) {
-    appendInput(
-        nowNanos,
-        EntryType.EFFECT_RESULT,
-        payload
-            .clear()
-            .writeVarLong(effectId)
-            .writeBoolean(result.isSuccess())
-            .writeBytes(result.bytes()));
-  }
-
-  @Override
-  public Consumer<ActorSystem> onTask(long nowNanos, Consumer<ActorSystem> task) {
-    appendInput(nowNanos, EntryType.TASK, payload.clear());
-    return calls.wrapTask(task);
+    appendInput(nowNanos, EntryType.COMMAND, values.writeCommand(payload.clear(), command));
   }
 
   @Override
@@ -125,16 +92,6 @@ final class LoopRecorder implements LoopObserver {
   @Override
   public void onLeft() {
     outputs.onLeft();
-  }
-
-  @Override
-  public void onSendCommand(ControlCommand command) {
-    outputs.sendCommand(command);
-  }
-
-  @Override
-  public void onStartEffect(long effectId, String effectName, byte[] input) {
-    outputs.startEffect(effectId, effectName, input);
   }
 
   @Override

@@ -2,15 +2,15 @@ package io.kinetra.node.recording;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.core.cluster.ControlOutput;
-import io.kinetra.core.cluster.DataOutput;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Transport;
 
-/** Encodes everything that either loop can emit. A replay gives it to the loop as its only port. */
-public final class OutputEncoder extends EventEncoder
-    implements Transport, ControlOutput, DataOutput {
+/**
+ * Encodes everything that the control loop can emit. A replay gives it to the loop as its only
+ * port.
+ */
+public final class OutputEncoder extends EventEncoder implements Transport, ControlOutput {
   private final EntrySink sink;
   private final WireWriter payload = new WireWriter();
 
@@ -23,12 +23,12 @@ public final class OutputEncoder extends EventEncoder
   public void send(long destination, byte[] buffer, int offset, int length) {
     sink.append(
         EntryType.SEND,
-        payload.clear().writeVarLong(destination).writeRawBytes(buffer, offset, length));
+        RecordedDatagram.write(payload.clear(), destination, buffer, offset, length));
   }
 
   @Override
   public void publish(ClusterState state) {
-    sink.append(EntryType.PUBLISH, StateCodec.writeStateDigest(payload.clear(), state));
+    sink.append(EntryType.PUBLISH, ControlValues.writeStateDigest(payload.clear(), state));
   }
 
   @Override
@@ -39,18 +39,6 @@ public final class OutputEncoder extends EventEncoder
   @Override
   public void onLeft() {
     sink.append(EntryType.LEFT, payload.clear());
-  }
-
-  @Override
-  public void sendCommand(ControlCommand command) {
-    sink.append(EntryType.SEND_COMMAND, StateCodec.writeCommand(payload.clear(), command));
-  }
-
-  @Override
-  public void startEffect(long effectId, String effectName, byte[] input) {
-    sink.append(
-        EntryType.START_EFFECT,
-        payload.clear().writeVarLong(effectId).writeString(effectName).writeBytes(input));
   }
 
   /** Encodes the time until the next deadline, which later tells a pause from idleness. */

@@ -46,11 +46,11 @@ public final class Recorder implements Closeable {
     SegmentRing ring = new SegmentRing(directory, channel, config.get(RecordingConfig.MAX_SIZE));
     EntryLog log =
         new EntryLog(channel, hasInputs, new BlockQueue(ring, writerThread), wallClockMillis);
-    if (hasInputs) {
+    if (channel == Channel.CONTROL) {
       LoopRecorder recorder = new LoopRecorder(log, writerThread);
       return extendHooks(hooks, recorder, recorder.getEventSink());
     }
-    EventRecorder recorder = new EventRecorder(log);
+    EventRecorder recorder = new EventRecorder(log, hasInputs);
     return extendHooks(hooks, recorder, recorder);
   }
 
@@ -84,20 +84,8 @@ public final class Recorder implements Closeable {
         && segments.get(index).toFile().lastModified() < sinceMillis) {
       index++;
     }
-    while (index > 0 && needsPredecessor(segments.get(index))) {
-      index--;
-    }
-    return index;
-  }
 
-  /** The data loop has no snapshots, so its inputs replay only from the start of their process. */
-  private static boolean needsPredecessor(Path segment) {
-    try (SegmentReader reader = SegmentReader.open(segment)) {
-      SegmentHeader header = reader.getHeader();
-      return header.channel() == Channel.DATA && header.hasInputs() && header.firstEntryIndex() > 0;
-    } catch (IOException e) {
-      return true;
-    }
+    return index;
   }
 
   /** Waits briefly for the queued blocks; the loops have ended before. */

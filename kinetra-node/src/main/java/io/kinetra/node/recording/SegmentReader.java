@@ -2,6 +2,7 @@ package io.kinetra.node.recording;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,17 @@ public final class SegmentReader implements Closeable {
     /** It ends inside a block, or a block fails its checksum. */
     TORN
   }
+
+  private static final List<String> LEGACY_COMMAND_NAMES =
+      List.of(
+          "Initialize",
+          "Recover",
+          "Drain",
+          "Leave",
+          "ReportProgress",
+          "CompleteView",
+          "ProbePeer",
+          "UpdateSeeds");
 
   private final DataInputStream input;
   private final WireReader block = new WireReader();
@@ -87,7 +100,7 @@ public final class SegmentReader implements Closeable {
         if (block.getRemaining() > 0) {
           Entry entry = Entry.read(block, timeNanos);
           timeNanos = entry.getTimeNanos();
-          return entry;
+          return version < 3 ? upgradeEntry(entry) : entry;
         }
         if (readBlock() && version > 1 && block.readBoolean()) {
           block.wrap(packer.unpackBlock(block, timeNanos));
@@ -97,6 +110,16 @@ public final class SegmentReader implements Closeable {
       ending = Ending.TORN;
     }
     return null;
+  }
+
+  /** Format versions 1 and 2 identify a command by an index, and version 3 by its name. */
+  private static Entry upgradeEntry(Entry entry) {
+    if (entry.getType() != EntryType.COMMAND) {
+      return entry;
+    }
+    String name = entry.openPayload().readChoice(LEGACY_COMMAND_NAMES);
+    return new Entry(
+        EntryType.COMMAND, entry.getTimeNanos(), new WireWriter().writeString(name).toByteArray());
   }
 
   private boolean readBlock() throws IOException {

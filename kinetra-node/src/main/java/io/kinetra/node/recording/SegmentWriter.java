@@ -24,7 +24,7 @@ public final class SegmentWriter implements Closeable {
   public static final String EXTENSION = ".krec";
 
   static final int MAGIC = 0x4B524543;
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final int MAX_BLOCK_LENGTH = 256 << 20;
 
   /** Smaller blocks, such as all of an ordinary node's, are not worth the CPU time of packing. */

@@ -56,7 +56,7 @@ public final class SnapshotCodec {
 
   private final Kryo kryo = new GraphKryo(null);
 
-  private SnapshotCodec() {}
+  SnapshotCodec() {}
 
   /**
    * Returns a codec that has already written a throwaway cluster of one node. Loading and
@@ -88,6 +88,17 @@ public final class SnapshotCodec {
     Output output = new Output(64 << 10, -1);
     kryo.writeObject(output, loop);
     return output.toBytes();
+  }
+
+  /** Returns the bytes of one input of a loop. */
+  byte[] writeValue(Object value) {
+    Output output = new Output(128, -1);
+    kryo.writeClassAndObject(output, value);
+    return output.toBytes();
+  }
+
+  Object readValue(byte[] bytes) {
+    return kryo.readClassAndObject(new Input(bytes));
   }
 
   /** Restores a loop that emits to {@code ports}; bad bytes cause a {@link KryoException}. */

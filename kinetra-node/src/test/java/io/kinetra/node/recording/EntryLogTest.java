@@ -47,7 +47,7 @@ class EntryLogTest {
         nowNanos,
         IDENTITY,
         Config.DEFAULT.with(RecordingConfig.SEGMENT_DURATION, "10s"),
-        new byte[] {7});
+        new WireWriter().writeByte(7));
     return log;
   }
 
@@ -95,8 +95,9 @@ class EntryLogTest {
 
     Path file = listSegments().get(0);
     Content content = readSegment(file);
-    assertThat(content.header().identity()).isEqualTo(IDENTITY);
-    assertThat(content.header().settings()).containsEntry("recording.segment_duration", "10s");
+    assertThat(content.header().process().seeds()).isEqualTo(IDENTITY.seeds());
+    assertThat(content.header().process().settings())
+        .containsEntry("recording.segment_duration", "10s");
     assertThat(content.entries())
         .extracting(Entry::getTimeNanos)
         .containsExactly(SECOND, 2 * SECOND, 3 * SECOND, 4 * SECOND);

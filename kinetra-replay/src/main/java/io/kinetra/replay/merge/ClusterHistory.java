@@ -50,7 +50,7 @@ public record ClusterHistory(
   public int getMachineCount() {
     return (int)
         processes.stream()
-            .mapToInt(process -> process.process().getHeader().identity().machineId())
+            .mapToInt(process -> process.process().getHeader().process().machineId())
             .distinct()
             .count();
   }

@@ -2,7 +2,7 @@ package io.kinetra.replay.merge;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.replay.source.RecordedDatagram;
+import io.kinetra.node.recording.RecordedDatagram;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 

@@ -1,6 +1,5 @@
 package io.kinetra.replay.merge;
 
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.node.recording.OutputEncoder;
 import io.kinetra.replay.source.RecordingSet;
@@ -94,7 +93,7 @@ final class HistoryBuilder {
         warnings);
   }
 
-  /** Follows a complete seed list, which gives a socket run's nodes their indexes in that run. */
+  /** Follows the seed list, which gives a socket run's nodes their indexes in that run. */
   private List<Long> listAddresses() {
     Set<Long> seen = new TreeSet<>();
     for (ProcessSurvey survey : surveys) {
@@ -102,8 +101,8 @@ final class HistoryBuilder {
       seen.addAll(survey.memberAddresses);
       survey.memberAddresses.clear();
     }
-    NodeIdentity identity = surveys.get(0).process.getHeader().identity();
-    Stream<Long> seeds = identity.isSeedListComplete() ? identity.seeds().stream() : Stream.empty();
+    Stream<Long> seeds =
+        surveys.get(0).process.getHeader().process().seeds().stream().filter(seen::contains);
     return Stream.concat(seeds, seen.stream()).distinct().toList();
   }
 

@@ -1,20 +1,19 @@
 package io.kinetra.replay.merge;
 
 import io.kinetra.api.StopReason;
-import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.node.recording.ControlValues;
 import io.kinetra.node.recording.Entry;
 import io.kinetra.node.recording.EventDecoder;
 import io.kinetra.node.recording.OutputEncoder;
-import io.kinetra.node.recording.StateCodec;
+import io.kinetra.node.recording.RecordedDatagram;
+import io.kinetra.node.recording.RecordedEventSink;
 import io.kinetra.replay.source.EntryStream;
-import io.kinetra.replay.source.RecordedDatagram;
 import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.Warnings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -123,7 +122,7 @@ public final class ProcessSurvey {
       }
       case DEADLINE -> deadlineNanos = nowNanos + entry.openPayload().readSignedVarLong();
       case COMMAND -> {
-        if (StateCodec.readCommand(entry.openPayload()) instanceof ControlCommand.Drain) {
+        if (ControlValues.isDrain(entry)) {
           drainNanos = Math.min(drainNanos, nowNanos);
         }
       }
@@ -133,7 +132,7 @@ public final class ProcessSurvey {
     }
   }
 
-  private final class Events implements EventSink {
+  private final class Events implements RecordedEventSink {
     @Override
     public void onMember(
         long nowNanos,

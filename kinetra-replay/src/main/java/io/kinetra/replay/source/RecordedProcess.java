@@ -20,7 +20,7 @@ public record RecordedProcess(int index, List<Segment> segments) {
   }
 
   public long getAddress() {
-    return getHeader().identity().address();
+    return getHeader().process().address();
   }
 
   public String getBuildId() {
@@ -35,7 +35,7 @@ public record RecordedProcess(int index, List<Segment> segments) {
   public Config readConfig(List<ConfigKey<?>> keys) {
     Config config = Config.DEFAULT;
     for (ConfigKey<?> key : keys) {
-      String text = getHeader().settings().get(key.name());
+      String text = getHeader().process().settings().get(key.name());
       try {
         config = text == null ? config : config.with(key, text);
       } catch (IllegalArgumentException e) {

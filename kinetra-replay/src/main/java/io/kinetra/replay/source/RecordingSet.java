@@ -1,7 +1,7 @@
 package io.kinetra.replay.source;
 
 import io.kinetra.config.BadInputException;
-import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.node.recording.ProcessHeader;
 import io.kinetra.node.recording.SegmentReader;
 import io.kinetra.node.recording.SegmentWriter;
 import io.kinetra.node.storage.FileTrees;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All recorded processes below some directories, however the files are arranged there. */
 public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
-  private record ProcessKey(long address, long randomSeed) {}
+  private record ProcessKey(long address, long id) {}
 
   /** Reads every header; throws {@link BadInputException} if no segment is readable. */
   public static RecordingSet scan(List<Path> directories) throws IOException {
@@ -34,11 +34,10 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
         Segment segment =
             file.toString().endsWith(SegmentWriter.EXTENSION) ? readSegment(file, warnings) : null;
         if (segment != null) {
-          NodeIdentity identity = segment.header().identity();
+          ProcessHeader process = segment.header().process();
           segmentsByProcess
               .computeIfAbsent(
-                  new ProcessKey(identity.address(), identity.randomSeed()),
-                  unused -> new ArrayList<>())
+                  new ProcessKey(process.address(), process.id()), unused -> new ArrayList<>())
               .add(segment);
         }
       }

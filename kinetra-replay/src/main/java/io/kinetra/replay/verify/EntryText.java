@@ -5,10 +5,11 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.node.recording.ControlValues;
 import io.kinetra.node.recording.Entry;
 import io.kinetra.node.recording.EntryType;
-import io.kinetra.node.recording.StateCodec;
-import io.kinetra.replay.source.RecordedDatagram;
+import io.kinetra.node.recording.RecordedAddresses;
+import io.kinetra.node.recording.RecordedDatagram;
 import java.util.HexFormat;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +33,12 @@ final class EntryText {
     try {
       return switch (entry.getType()) {
         case DATAGRAM, SEND -> describeDatagram(channel, entry);
-        case COMMAND, SEND_COMMAND -> " " + StateCodec.readCommand(reader);
+        case COMMAND -> " " + new ControlValues().readCommand(reader);
         case START, SNAPSHOT -> "";
         case DEADLINE -> " in " + reader.readSignedVarLong() + " ns";
         case MEMBER ->
             " "
-                + Addresses.format(reader.readVarLong())
+                + Addresses.format(RecordedAddresses.readAddress(reader))
                 + " ("
                 + reader.readVarInt()
                 + ", "
@@ -45,7 +46,10 @@ final class EntryText {
                 + ") "
                 + reader.readString();
         case DATAGRAM_REJECTED ->
-            " from " + Addresses.format(reader.readVarLong()) + " as " + reader.readString();
+            " from "
+                + Addresses.format(RecordedAddresses.readAddress(reader))
+                + " as "
+                + reader.readString();
         default ->
             reader.getRemaining() == 0
                 ? ""

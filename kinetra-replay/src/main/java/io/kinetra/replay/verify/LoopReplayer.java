@@ -1,31 +1,24 @@
 package io.kinetra.replay.verify;
 
-import io.kinetra.api.Application;
 import io.kinetra.core.ControlLoop;
-import io.kinetra.core.DataLoop;
-import io.kinetra.core.actor.ApplicationCatalog;
-import io.kinetra.core.actor.EffectResult;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.config.Config;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.core.transport.Loop;
 import io.kinetra.node.NodeConfig;
+import io.kinetra.node.recording.BuildId;
+import io.kinetra.node.recording.ControlValues;
 import io.kinetra.node.recording.Entry;
 import io.kinetra.node.recording.EntryType;
 import io.kinetra.node.recording.OutputEncoder;
+import io.kinetra.node.recording.RecordedDatagram;
 import io.kinetra.node.recording.SnapshotCodec;
-import io.kinetra.node.recording.StateCodec;
 import io.kinetra.replay.source.EntryStream;
-import io.kinetra.replay.source.RecordedDatagram;
 import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.Warnings;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Re-executes one loop of one process, from its start or its first snapshot. */
+/** Re-executes the control loop of one process, from its start or its first snapshot. */
 public final class LoopReplayer {
   /**
    * The outcome for one loop.
@@ -35,51 +28,50 @@ public final class LoopReplayer {
   public record Result(long replayedCount, long skippedCount, List<Divergence> divergences) {}
 
   private final RecordedProcess process;
-  private final Channel channel;
-  private final List<Application> applications;
   private final EntryStream entries;
   private final OutputComparator comparator;
   private final OutputEncoder ports;
-  private final CallReplayer calls;
-  private @Nullable Loop loop;
-  private ClusterState clusterState = ClusterState.INITIAL;
+  private final ControlValues values = new ControlValues();
+  private @Nullable ControlLoop loop;
   private long skippedCount;
 
-  private LoopReplayer(
-      RecordedProcess process,
-      Channel channel,
-      List<Application> applications,
-      EntryStream entries) {
+  private LoopReplayer(RecordedProcess process, EntryStream entries) {
     this.process = process;
-    this.channel = channel;
-    this.applications = applications;
     this.entries = entries;
-    comparator = new OutputComparator(process, channel, entries);
+    comparator = new OutputComparator(process, Channel.CONTROL, entries);
     ports = new OutputEncoder(comparator);
-    calls = new CallReplayer(comparator, new ApplicationParts(applications));
   }
 
-  /** Replays the loop; only the data loop uses {@code applications}. */
-  public static Result replay(
-      RecordedProcess process, Channel channel, List<Application> applications, Warnings warnings) {
-    try (EntryStream entries = new EntryStream(process, channel, warnings)) {
-      return new LoopReplayer(process, channel, applications, entries).run();
+  /** Replays the loop; the entries of another build are only counted as skipped. */
+  public static Result replay(RecordedProcess process, Warnings warnings) {
+    try (EntryStream entries = new EntryStream(process, Channel.CONTROL, warnings)) {
+      String buildId = process.getBuildId();
+      boolean isExecutable = buildId.equals(BuildId.CURRENT) && !buildId.equals(BuildId.UNKNOWN);
+      if (!isExecutable) {
+        warnings.add(
+            "different build: recordings of build "
+                + buildId
+                + " are merged and checked, but not re-executed by build "
+                + BuildId.CURRENT);
+      }
+      return new LoopReplayer(process, entries).run(isExecutable);
     }
   }
 
-  private Result run() {
+  private Result run(boolean isExecutable) {
     for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
       boolean isInStep = comparator.peekInStep() != null;
       try {
-        if (entry.getType() == EntryType.START
-            || entry.getType() == EntryType.SNAPSHOT && !isInStep) {
+        if (isInStep) {
+          execute(Objects.requireNonNull(loop), entry);
+        } else if (isExecutable
+            && (entry.getType() == EntryType.START || entry.getType() == EntryType.SNAPSHOT)) {
           comparator.synchronize();
           comparator.acceptInput(entry);
           loop = createLoop(entry);
-        } else if (isInStep) {
-          execute(Objects.requireNonNull(loop), entry);
         } else {
-          skippedCount++;
+          // A baseline only repeats what its snapshot holds.
+          skippedCount += entry.getType() == EntryType.BASELINE ? 0 : 1;
           entries.advance();
         }
       } catch (RuntimeException e) {
@@ -89,68 +81,42 @@ public final class LoopReplayer {
     return new Result(comparator.getReplayedCount(), skippedCount, comparator.getDivergences());
   }
 
-  private Loop createLoop(Entry entry) {
-    if (entry.getType() == EntryType.SNAPSHOT) {
-      return SnapshotCodec.read(entry.openPayload(), ports);
-    }
-    NodeIdentity identity = process.getHeader().identity();
-    Config config = process.readConfig(NodeConfig.ALL_KEYS);
-    return channel == Channel.CONTROL
-        ? new ControlLoop(
-            identity,
-            config,
-            entry.openPayload().readBytes(),
-            ports,
-            ports,
-            ports,
-            entry.getTimeNanos())
-        : new DataLoop(
-            identity,
-            config,
-            ApplicationCatalog.of(applications),
-            ports,
-            ports,
-            ports,
-            entry.getTimeNanos());
-  }
-
-  private void execute(Loop current, Entry entry) {
-    switch (entry.getType()) {
-      case SNAPSHOT, BASELINE, RUNNING_ACTORS, STOP -> entries.advance();
-      case DATAGRAM, POLL, COMMAND, CLUSTER_STATE, EFFECT_RESULT, TASK -> {
-        comparator.acceptInput(entry);
-        executeInput(current, entry);
-      }
-      default -> comparator.reportDivergence("no further output");
-    }
-  }
-
-  private void executeInput(Loop current, Entry entry) {
-    long nowNanos = entry.getTimeNanos();
+  private ControlLoop createLoop(Entry entry) {
     WireReader payload = entry.openPayload();
+    if (entry.getType() == EntryType.SNAPSHOT) {
+      return SnapshotCodec.read(payload, ports);
+    }
+    byte[] hint = payload.readBytes();
+    return new ControlLoop(
+        values.readIdentity(payload),
+        process.readConfig(NodeConfig.ALL_KEYS),
+        hint,
+        ports,
+        ports,
+        ports,
+        entry.getTimeNanos());
+  }
+
+  private void execute(ControlLoop current, Entry entry) {
+    long nowNanos = entry.getTimeNanos();
     switch (entry.getType()) {
+      case SNAPSHOT, BASELINE, STOP -> entries.advance();
       case DATAGRAM -> {
+        comparator.acceptInput(entry);
         RecordedDatagram datagram = RecordedDatagram.read(entry);
         current.handleDatagram(
             nowNanos, datagram.peer(), datagram.buffer(), datagram.offset(), datagram.length());
       }
       case POLL -> {
+        comparator.acceptInput(entry);
         current.poll(nowNanos);
         ports.writeDeadline(nowNanos, current.getNextDeadlineNanos());
       }
-      case COMMAND ->
-          ((ControlLoop) current).handleCommand(nowNanos, StateCodec.readCommand(payload));
-      case CLUSTER_STATE -> {
-        clusterState = StateCodec.readState(payload, clusterState);
-        ((DataLoop) current).handleClusterState(nowNanos, clusterState);
+      case COMMAND -> {
+        comparator.acceptInput(entry);
+        current.handleCommand(nowNanos, values.readCommand(entry.openPayload()));
       }
-      case EFFECT_RESULT ->
-          ((DataLoop) current)
-              .handleEffectResult(
-                  nowNanos,
-                  payload.readVarLong(),
-                  new EffectResult(payload.readBoolean(), payload.readBytes()));
-      default -> ((DataLoop) current).execute(nowNanos, calls::repeatCalls);
+      default -> comparator.reportDivergence("no further output");
     }
   }
 }

@@ -2,8 +2,8 @@ package io.kinetra.verify.check;
 
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.StoredHeader;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -139,7 +139,7 @@ final class FinalityChecker {
     return liveMembers.get(member) && floors[member] >>> Integer.SIZE == generation;
   }
 
-  void onDelivered(long nowNanos, Records.Datagram datagram, DatagramHeader header) {
+  void onDelivered(long nowNanos, Records.Datagram datagram, StoredHeader header) {
     int sender = datagram.from();
     boolean isData = datagram.channel() == Channel.DATA;
     if (header.getGeneration() != 0

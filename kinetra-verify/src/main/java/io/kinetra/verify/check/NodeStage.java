@@ -1,13 +1,13 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
-import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.verify.trace.DropReason;
 import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RequestResult;
+import io.kinetra.verify.trace.StoredHeader;
 import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.verify.trace.TraceWriter;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ final class NodeStage {
   private final Violations violations = new Violations();
   private final TrafficStatistics statistics;
   private final TraceEvent event = new TraceEvent();
-  private final DatagramHeader header = new DatagramHeader();
+  private final StoredHeader header = new StoredHeader();
   private final @Nullable NodeState[] states;
   private final long[] highestFloors;
 

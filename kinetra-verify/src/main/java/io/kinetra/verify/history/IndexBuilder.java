@@ -58,8 +58,9 @@ public final class IndexBuilder implements AutoCloseable {
 
   public IndexBuilder(Path path, int nodeCount) throws IOException {
     this.path = path;
+    // The JDK creates it with mode 0600, which suits the actor names in it.
     temporaryPath =
-        path.resolveSibling(path.getFileName() + "." + ProcessHandle.current().pid() + ".tmp");
+        Files.createTempFile(path.toAbsolutePath().getParent(), path.getFileName() + ".", ".tmp");
     output = new BufferedOutputStream(Files.newOutputStream(temporaryPath), 1 << 20);
     keys = new IndexKeys(nodeCount);
     buffers = new WireWriter[keys.getKeyCount()];

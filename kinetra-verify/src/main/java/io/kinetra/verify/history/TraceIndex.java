@@ -42,7 +42,9 @@ public final class TraceIndex {
 
   /** Returns the index at {@code path}, or null if it is absent, of another version or stale. */
   public static @Nullable TraceIndex tryOpen(Trace trace, Path path) throws IOException {
-    if (!Files.isRegularFile(path) || Files.size(path) < IndexSummary.TRAILER_LENGTH) {
+    if (!Files.isRegularFile(path)
+        || !Files.isReadable(path)
+        || Files.size(path) < IndexSummary.TRAILER_LENGTH) {
       return null;
     }
     try (FileChannel file = FileChannel.open(path)) {

@@ -2,9 +2,6 @@ package io.kinetra.verify.trace;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.kinetra.core.DatagramDescriber;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.transport.DatagramHeader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -130,19 +127,14 @@ public final class EventFields {
   private EventFields putDatagram(Records.Datagram datagram) {
     put("event", datagram.event()).put("channel", datagram.channel());
     put("from", datagram.from()).put("to", datagram.to());
-    DatagramHeader header = new DatagramHeader();
+    StoredHeader header = new StoredHeader();
     datagram.tryReadHeader(header);
     put("generation", header.getGeneration()).put("refutation", header.getRefutation());
     put("size", datagram.size()).put("reason", datagram.getReason());
-    WireReader payload = datagram.payload();
-    if (payload.getRemaining() < datagram.size() || datagram.size() == 0) {
+    if (datagram.payload().getRemaining() < datagram.size() || datagram.size() == 0) {
       return put("messages", List.of()).put("is_payload_omitted", true);
     }
-    return put(
-        "messages",
-        DatagramDescriber.describe(
-                datagram.channel(), payload.getBuffer(), payload.getPosition(), datagram.size())
-            .messages());
+    return put("messages", datagram.describeMessages());
   }
 
   private EventFields putCondition(Records.Condition condition) {

@@ -12,6 +12,8 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.view.View;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -128,11 +130,34 @@ public final class NodeTrace implements EventSink {
 
   @Override
   public void onView(long nowNanos, View previous, View view) {
+    IntArrayList addedSlots = listDifferentSlots(previous, view);
+    recordView(
+        nowNanos,
+        new Records.ViewChange(
+            view.getId(),
+            view.getNumber(),
+            view.getMemberCount(),
+            previous.getMemberCount() == 0,
+            previous.getId(),
+            listMembers(view, addedSlots),
+            listMembers(previous, listDifferentSlots(view, previous)),
+            addedSlots));
+  }
+
+  /** Records an installed view. */
+  public void recordView(long nowNanos, Records.ViewChange view) {
     WireWriter body = begin(EventType.VIEW, nowNanos);
-    body.writeLong(view.getId()).writeVarLong(view.getNumber()).writeVarLong(view.getMemberCount());
-    body.writeBoolean(previous.getMemberCount() == 0).writeLong(previous.getId());
-    writeDifference(body, previous, view);
-    writeDifference(body, view, previous);
+    body.writeLong(view.id()).writeVarLong(view.number()).writeVarLong(view.memberCount());
+    body.writeBoolean(view.isFirst()).writeLong(view.previousId());
+    for (IntArrayList members : List.of(view.added(), view.removed())) {
+      for (int i = 0; i < members.size(); i += 2) {
+        body.writeVarLong(members.getInt(i + 1)).writeVarLong(members.getInt(i) + 1L);
+      }
+      body.writeByte(0);
+    }
+    for (int i = 0; i < view.addedSlots().size(); i++) {
+      body.writeVarLong(view.addedSlots().getInt(i));
+    }
     writer.commit();
   }
 
@@ -229,16 +254,27 @@ public final class NodeTrace implements EventSink {
     return nameId == WorkloadNames.NO_ID ? body.writeLong(key.getHash()).writeString(name) : body;
   }
 
-  /** Writes the generation and node of each member that only {@code included} has, then 0. */
-  private void writeDifference(WireWriter body, View excluded, View included) {
+  /** Returns the slot of each member that only {@code included} has. */
+  private static IntArrayList listDifferentSlots(View excluded, View included) {
+    IntArrayList slots = new IntArrayList();
     for (int slot = 0; slot < included.getSlotCount(); slot++) {
       int generation = included.getGeneration(slot);
       if (generation != 0
           && (generation != excluded.getGeneration(slot)
               || included.getAddress(slot) != excluded.getAddress(slot))) {
-        writeAddress(body.writeVarLong(generation), included.getAddress(slot));
+        slots.add(slot);
       }
     }
-    body.writeByte(0);
+    return slots;
+  }
+
+  /** Returns the node and the generation in each of {@code slots}, in turn. */
+  private IntArrayList listMembers(View view, IntArrayList slots) {
+    IntArrayList members = new IntArrayList(2 * slots.size());
+    for (int i = 0; i < slots.size(); i++) {
+      members.add(addresses.findIndex(view.getAddress(slots.getInt(i))));
+      members.add(view.getGeneration(slots.getInt(i)));
+    }
+    return members;
   }
 }

@@ -2,6 +2,7 @@ package io.kinetra.verify.trace;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.DatagramDescriber;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.ActorEvent;
@@ -9,11 +10,12 @@ import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.verify.trace.legacy.LegacyDatagrams;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,6 +131,7 @@ public final class Records {
    * @param isFirst whether the node had no view before
    * @param added node and generation in turn
    * @param removed node and generation in turn
+   * @param addedSlots the slot of each added node; empty in a trace of release 0.1.0
    */
   public record ViewChange(
       long id,
@@ -137,7 +140,8 @@ public final class Records {
       boolean isFirst,
       long previousId,
       IntArrayList added,
-      IntArrayList removed) {
+      IntArrayList removed,
+      IntArrayList addedSlots) {
     public static ViewChange read(TraceEvent event) {
       WireReader body = event.openBody();
       return new ViewChange(
@@ -147,7 +151,16 @@ public final class Records {
           body.readBoolean(),
           body.readLong(),
           readMembers(body),
-          readMembers(body));
+          readMembers(body),
+          readSlots(body));
+    }
+
+    private static IntArrayList readSlots(WireReader body) {
+      IntArrayList slots = new IntArrayList();
+      while (body.getRemaining() > 0) {
+        slots.add(body.readVarInt());
+      }
+      return slots;
     }
 
     private static IntArrayList readMembers(WireReader body) {
@@ -313,8 +326,17 @@ public final class Records {
       };
     }
 
+    /** Returns the fields of each message in the payload, which must be complete and not empty. */
+    List<Map<String, Object>> describeMessages() {
+      byte[] buffer = payload.getBuffer();
+      return StoredHeader.isLegacy(payload)
+          ? LegacyDatagrams.describeMessages(
+              channel, new WireReader().wrap(buffer, payload.getPosition(), size))
+          : DatagramDescriber.describe(channel, buffer, payload.getPosition(), size).messages();
+    }
+
     /** Reads the payload's header without consuming it; returns false if it has no valid one. */
-    public boolean tryReadHeader(DatagramHeader header) {
+    public boolean tryReadHeader(StoredHeader header) {
       int offset = payload.getPosition();
       int length = payload.getRemaining();
       try {

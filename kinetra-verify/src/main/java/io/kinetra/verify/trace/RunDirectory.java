@@ -119,7 +119,7 @@ public record RunDirectory(Path path) {
     }
   }
 
-  Path getStreamPath(String streamName) {
+  public Path getStreamPath(String streamName) {
     return getTracePath().resolve(streamName + STREAM_SUFFIX);
   }
 
@@ -131,7 +131,7 @@ public record RunDirectory(Path path) {
     return path.resolve("trace");
   }
 
-  private Path getManifestPath() {
+  public Path getManifestPath() {
     return path.resolve("manifest.json");
   }
 }

@@ -1,0 +1,9 @@
+package io.kinetra.node.recording;
+
+import io.kinetra.core.event.EventSink;
+
+/** Receives the events of a recording, whose views may not fit this build's view type. */
+public interface RecordedEventSink extends EventSink {
+  /** Takes the role of {@link #onView}. */
+  default void onRecordedView(long nowNanos, RecordedView view) {}
+}
