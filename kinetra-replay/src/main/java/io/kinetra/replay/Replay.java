@@ -19,6 +19,7 @@ import io.kinetra.verify.trace.RunManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -87,8 +88,10 @@ public final class Replay {
     RunDirectory directory = RunDirectory.create(outputDirectory, manifest);
     new TraceMerger(history, inferred, divergences).writeTo(directory);
     directory.writeManifest(manifest.withUsage((System.nanoTime() - startNanos) / 1e9, 0));
-    PrivateFiles.replace(
-        directory.getManifestPath(), Files.readAllBytes(directory.getManifestPath()));
+    if (outputDirectory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Files.setPosixFilePermissions(
+          directory.getManifestPath(), PosixFilePermissions.fromString("rw-------"));
+    }
     return new ReplayReport(
         RunChecker.check(List.of(outputDirectory)),
         history.processes().size(),
