@@ -26,6 +26,7 @@ import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class DataLoop implements Loop {
   private final ActorRuntime actors;
   private long nextProgressNanos;
 
+  /** Creates a loop for a driver on whose clock no time passes during an input. */
   public DataLoop(
       NodeIdentity identity,
       Config config,
@@ -52,10 +54,26 @@ public final class DataLoop implements Loop {
       DataOutput output,
       EventSink events,
       long nowNanos) {
+    this(identity, config, catalog, transport, output, events, () -> nowNanos, nowNanos);
+  }
+
+  /**
+   * Creates the loop; {@code clock} is the source of {@code nowNanos}, which it reads between
+   * handlers.
+   */
+  public DataLoop(
+      NodeIdentity identity,
+      Config config,
+      ApplicationCatalog catalog,
+      Transport transport,
+      DataOutput output,
+      EventSink events,
+      LongSupplier clock,
+      long nowNanos) {
     this.output = output;
     Dispatcher dispatcher = new Dispatcher();
     links = new LinkLayer(identity, config, transport, dispatcher, events);
-    plane = new DataPlane(config, links, events, nowNanos);
+    plane = new DataPlane(config, links, events, clock, nowNanos);
     viewGate = new ViewGate(plane, dispatcher);
     transfers = new TransferQueue(config, plane, output);
     directory = new Directory(config, plane, transfers);
@@ -108,7 +126,7 @@ public final class DataLoop implements Loop {
     plane.getTimers().runDue(nowNanos);
     transfers.sendDue();
     actors.poll();
-    links.poll(nowNanos);
+    links.poll(plane.getNowNanos());
     // Messages to this node itself are delivered by the poll above, and may complete a fence.
     actors.poll();
     transfers.reportCompletion();
@@ -207,6 +225,7 @@ public final class DataLoop implements Loop {
 
     @Override
     public void onMessage(int slot, int senderRefutation, WireReader message) {
+      actors.refreshLease();
       try {
         MessageType type = message.readChoice(MessageType.VALUES);
         switch (type) {

@@ -127,6 +127,7 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
 
   /** Starts or resumes the actor if it is registered and the node is leased. */
   void tryRun() {
+    runtime.plane.refreshTime();
     if (!isRegistered() || !runtime.plane.isLeased()) {
       return;
     }
@@ -136,10 +137,11 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
     } else if (phase == Phase.SUSPENDED) {
       setPhase(Phase.RUNNING, ActorEvent.RESUMED);
       invoke(() -> getActor().onResume(this));
-      while (backlog != null && !backlog.isEmpty()) {
-        invoke(backlog.remove());
-      }
+      ArrayDeque<Runnable> due = backlog;
       backlog = null;
+      if (due != null) {
+        due.forEach(this::runCallback);
+      }
     }
   }
 
@@ -204,7 +206,8 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
 
   @Override
   public boolean canSend() {
-    return canSend;
+    runtime.plane.refreshTime();
+    return canSend && runtime.plane.isLeased();
   }
 
   @Override
@@ -214,6 +217,7 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
 
   @Override
   public void runCallback(Runnable callback) {
+    runtime.refreshLease();
     if (phase == Phase.RUNNING) {
       invoke(callback);
     } else if (phase == Phase.SUSPENDED) {
@@ -238,7 +242,7 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
 
   @Override
   public void publish(R update) {
-    if (canSend) {
+    if (canSend()) {
       runtime.subscriptions.publish(getKey(), getFencingToken(), kind.replyCodec(), update);
     }
   }

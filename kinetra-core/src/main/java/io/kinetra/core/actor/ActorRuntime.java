@@ -106,6 +106,12 @@ public final class ActorRuntime {
     effects.handleResult(effectId, result);
   }
 
+  /** Applies {@link #checkLease} to a fresh clock reading. */
+  public void refreshLease() {
+    plane.refreshTime();
+    checkLease();
+  }
+
   /** Suspends or resumes all actors if the lease has lapsed or returned. */
   public void checkLease() {
     if (isRunning == plane.isLeased()) {

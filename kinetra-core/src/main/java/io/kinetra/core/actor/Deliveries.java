@@ -135,6 +135,11 @@ final class Deliveries {
 
   private <M, R> void deliver(
       Activation<M, R> activation, int slot, Envelope envelope, WireReader reader) {
+    runtime.refreshLease();
+    if (!activation.isRunning()) {
+      responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
+      return;
+    }
     boolean isRequest = envelope.type() == MessageType.ASK;
     if (isRequest && plane.getLinks().isBacklogged(slot)) {
       responder.refuse(slot, envelope, Refusal.OVERLOADED);

@@ -132,9 +132,10 @@ interface Scope extends ActorSystem {
 
   /** Returns {@link #canSend}, after refusing the request if it is false. */
   private <T> boolean checkCanSend(Consumer<Outcome<T>> callback) {
-    if (!canSend()) {
+    boolean canSend = canSend();
+    if (!canSend) {
       getRuntime().deferOutcome(bindCallback(callback), new Outcome.Refused<>(Refusal.UNAVAILABLE));
     }
-    return canSend();
+    return canSend;
   }
 }

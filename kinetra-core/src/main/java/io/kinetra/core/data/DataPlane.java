@@ -10,6 +10,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.link.LinkLayer;
 import io.kinetra.core.view.View;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class DataPlane {
   private final LinkLayer links;
   private final EventSink events;
+  private final LongSupplier clock;
   private final TimerQueue timers = new TimerQueue();
   private final WireWriter writer = new WireWriter();
   private final long maxMessageSize;
@@ -26,7 +28,9 @@ public final class DataPlane {
 
   private long nowNanos;
 
-  public DataPlane(Config config, LinkLayer links, EventSink events, long nowNanos) {
+  public DataPlane(
+      Config config, LinkLayer links, EventSink events, LongSupplier clock, long nowNanos) {
+    this.clock = clock;
     this.links = links;
     this.events = events;
     this.nowNanos = nowNanos;
@@ -34,7 +38,12 @@ public final class DataPlane {
   }
 
   public void setNowNanos(long nowNanos) {
-    this.nowNanos = nowNanos;
+    this.nowNanos = Math.max(this.nowNanos, nowNanos);
+  }
+
+  /** Reads the clock, because a handler or a pause may have taken any time since the last input. */
+  public void refreshTime() {
+    setNowNanos(clock.getAsLong());
   }
 
   /** Installs {@code next}, with a new shard table if its view differs. */

@@ -104,6 +104,10 @@ public final class ChannelStack {
     return hooks.observer();
   }
 
+  LongSupplier getClock() {
+    return clock;
+  }
+
   /** Returns the transport for the loop. */
   Transport createTransport() {
     Transport transport = hooks.outboundDecorator().apply(bundling);

@@ -50,6 +50,7 @@ public final class DataDriver {
             stack.createTransport(),
             new Output(),
             stack.getEvents(),
+            stack.getClock(),
             nowNanos);
   }
 
