@@ -21,6 +21,7 @@
     <module>kinetra-gateway</module>
     <module>kinetra-store</module>
     <module>examples/match-backend</module>
+    <module>examples/spring-boot</module>
     <module>kinetra-harness</module>
     <module>kinetra-demo</module>
     <module>kinetra-replay</module>

@@ -1,3 +1,5 @@
+import { addJsonForm } from "./fence.js";
+
 /** @import { Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
 
 /**
@@ -24,6 +26,7 @@ export class Connection {
   #silentCheckCount = 0;
   #isOpen = false;
   #isClosed = false;
+  #closesWhenIdle = false;
 
   /**
    * @param {Socket} socket
@@ -73,12 +76,23 @@ export class Connection {
       clearTimeout(timer);
       this.#resolversById.delete(id);
       callback(outcome);
+      if (this.#closesWhenIdle) {
+        this.closeWhenIdle();
+      }
     };
     const timer = setTimeout(
       () => resolve({ outcome: "unknown", message: `no result within ${timeoutMillis} ms` }),
       timeoutMillis,
     );
     this.#resolversById.set(id, resolve);
+  }
+
+  /** Closes once every pending request has its result. */
+  closeWhenIdle() {
+    this.#closesWhenIdle = true;
+    if (this.#resolversById.size === 0) {
+      this.close("the client moves to another gateway");
+    }
   }
 
   /**
@@ -125,7 +139,7 @@ export class Connection {
     this.#silentCheckCount = 0;
     /** @type {ResultMessage | WatchMessage} */
     const message = JSON.parse(text);
-    if (message.op === "update" || message.op === "detached") {
+    if (message.op === "update" || message.op === "detached" || message.op === "ended") {
       this.#listener.onWatchMessage(message);
     } else if (message.op === "result") {
       const outcome = toOutcome(message);
@@ -145,11 +159,11 @@ export class Connection {
 function toOutcome(message) {
   switch (message.outcome) {
     case "ok":
-      return {
+      return addJsonForm({
         outcome: "ok",
         value: message.value,
         fencingToken: BigInt(message.fencing_token ?? 0),
-      };
+      });
     case "refused":
       return { outcome: "refused", reason: message.reason, message: message.message };
     default:

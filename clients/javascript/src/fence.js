@@ -1,5 +1,18 @@
 const MAX_ACTOR_COUNT = 10_000;
 
+/**
+ * Lets `JSON.stringify`, which throws on a bigint, write the fencing token as a decimal string.
+ *
+ * @template {{ fencingToken: bigint }} T
+ * @param {T} object
+ * @returns {T}
+ */
+export function addJsonForm(object) {
+  return Object.defineProperty(object, "toJSON", {
+    value: () => ({ ...object, fencingToken: String(object.fencingToken) }),
+  });
+}
+
 /** Remembers the highest fencing token of the actors that were heard from most recently. */
 export class Fence {
   /** @type {Map<string, bigint>} */

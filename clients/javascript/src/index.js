@@ -1,5 +1,6 @@
 import { Connection } from "./connection.js";
-import { Fence, UpdateFilter } from "./fence.js";
+import { addJsonForm, Fence, UpdateFilter } from "./fence.js";
+import { GatewayList } from "./gateways.js";
 
 /**
  * @template T
@@ -29,8 +30,7 @@ const TRANSIENT_REASONS = ["unavailable", "overloaded", "rate_limited"];
  */
 export class KinetraClient {
   #options;
-  #urls;
-  #urlIndex = 0;
+  #gateways;
   #failureCount = 0;
   #isClosed = false;
   #fence = new Fence();
@@ -53,13 +53,10 @@ export class KinetraClient {
       requestTimeoutMillis: options.requestTimeoutMillis ?? 5_000,
       silenceTimeoutMillis: options.silenceTimeoutMillis ?? 3_000,
     };
-    if (options.urls.length === 0) {
-      throw new RangeError("options.urls must contain at least one gateway");
-    }
+    this.#gateways = new GatewayList(options.urls);
     if (this.#options.WebSocket === undefined) {
       throw new TypeError("this runtime has no WebSocket; set options.WebSocket to the ws package");
     }
-    this.#urls = options.urls.map(toWebSocketUrl);
     void this.#connect();
   }
 
@@ -108,6 +105,24 @@ export class KinetraClient {
    */
   lookup(actor) {
     return this.#request({ op: "lookup", actor });
+  }
+
+  /**
+   * Moves to the gateway on the actor's node or machine, if that is another one. Pending requests
+   * end first, and watches continue there. Returns whether a move has begun.
+   *
+   * @param {string} actor
+   */
+  async moveNear(actor) {
+    const owner = /** @type {Outcome<{ gateway?: string }>} */ (await this.lookup(actor));
+    const url = owner.outcome === "ok" ? owner.value.gateway : undefined;
+    const connection = this.#readyConnection;
+    if (url === undefined || connection === undefined || !this.#gateways.tryPrefer(url)) {
+      return false;
+    }
+    this.#leaveConnection();
+    connection.closeWhenIdle();
+    return true;
   }
 
   /**
@@ -213,10 +228,21 @@ export class KinetraClient {
    */
   #sendWatch(actor, filter) {
     const isRequired = () => this.#filtersByActor.get(actor) === filter;
-    this.#sendUntilAccepted({ op: "watch", actor }, isRequired, (refusal) => {
+    this.#sendUntilAccepted({ op: "watch", actor }, isRequired, (refusal) =>
+      this.#endWatch(actor, refusal),
+    );
+  }
+
+  /**
+   * @param {string} actor
+   * @param {Refused} refusal
+   */
+  #endWatch(actor, refusal) {
+    const filter = this.#filtersByActor.get(actor);
+    if (filter !== undefined) {
       this.#filtersByActor.delete(actor);
       (filter.listener.onRefused ?? this.#options.onRefused)?.(refusal);
-    });
+    }
   }
 
   /**
@@ -255,13 +281,17 @@ export class KinetraClient {
       if (this.#isClosed) {
         return;
       }
-      const socket = new WebSocket(this.#urls[this.#urlIndex] ?? "");
+      const socket = new WebSocket(this.#gateways.currentUrl);
       const connection = new Connection(socket, silenceTimeoutMillis, {
         onOpen: () =>
           connection.sendRequest(hello, silenceTimeoutMillis, (outcome) =>
             this.#handleHelloResult(connection, outcome),
           ),
-        onWatchMessage: (message) => this.#handleWatchMessage(message),
+        onWatchMessage: (message) => {
+          if (this.isConnected) {
+            this.#handleWatchMessage(message);
+          }
+        },
         onRefused: (refusal) => this.#options.onRefused?.(refusal),
         onClose: () => this.#handleClose(),
       });
@@ -279,6 +309,9 @@ export class KinetraClient {
    */
   #handleHelloResult(connection, outcome) {
     if (outcome.outcome === "ok") {
+      const hello = /** @type {import("./types.js").Hello | undefined} */ (outcome.value);
+      const otherUrls = this.#options.discoversGateways === false ? [] : hello?.other_gateways;
+      this.#gateways.handleHello(hello?.gateway, otherUrls ?? []);
       this.#readyConnection = connection;
       this.#failureCount = 0;
       this.#filtersByActor.forEach((filter, actor) => this.#sendWatch(actor, filter));
@@ -299,38 +332,42 @@ export class KinetraClient {
       filter?.detach();
       return;
     }
+    if (message.op === "ended") {
+      const { outcome, reason } = message;
+      this.#endWatch(message.actor, { outcome, reason, message: message.message });
+      return;
+    }
     const fencingToken = BigInt(message.fencing_token);
     if (this.#fence.tryAccept(message.actor, fencingToken)) {
-      filter?.offerUpdate({ value: message.value, fencingToken, sequence: message.sequence });
+      filter?.offerUpdate(
+        addJsonForm({ value: message.value, fencingToken, sequence: message.sequence }),
+      );
     }
   }
 
   #handleClose() {
-    const wasConnected = this.isConnected;
     this.#connection = undefined;
-    this.#readyConnection = undefined;
     if (!this.#isClosed) {
       // The delay doubles once every gateway has been tried; jitter spreads a reconnecting crowd.
-      const roundCount = Math.floor(this.#failureCount++ / this.#urls.length);
+      const roundCount = Math.floor(this.#failureCount++ / this.#gateways.length);
       const delayMillis = Math.min(
         MAX_RECONNECT_DELAY_MILLIS,
         MIN_RECONNECT_DELAY_MILLIS * 2 ** roundCount,
       );
-      this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+      this.#gateways.selectNext();
       this.#reconnectTimer = setTimeout(
         () => this.#connect(),
         delayMillis * (0.5 + Math.random() / 2),
       );
     }
-    if (wasConnected) {
+    this.#leaveConnection();
+  }
+
+  #leaveConnection() {
+    if (this.isConnected) {
+      this.#readyConnection = undefined;
       this.#filtersByActor.forEach((filter) => filter.detach());
       this.#options.onConnectionChange?.(false);
     }
   }
-}
-
-/** @param {string} gatewayUrl */
-function toWebSocketUrl(gatewayUrl) {
-  const url = new URL("v1/websocket", gatewayUrl.replace(/\/?$/, "/"));
-  return url.href.replace(/^http/, "ws");
 }

@@ -59,6 +59,8 @@
 /**
  * @typedef {object} ClientOptions
  * @property {string[]} urls The gateways, such as `https://game.example`; one is used at a time.
+ * @property {boolean} [discoversGateways] Whether the client also fails over to the gateways that
+ *   a gateway names. Default true.
  * @property {string | (() => string | Promise<string>)} [token] A function is called for every
  *   connection, so it can supply a new token after the previous one has expired.
  * @property {string} [player] The player id, for a gateway on loopback that requires no tokens.
@@ -75,7 +77,8 @@
  *   & ({ outcome: "ok", value?: unknown, fencing_token?: string } | Refused | Unknown)
  * } ResultMessage
  * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
- *   | { op: "detached", actor: string }} WatchMessage
+ *   | { op: "detached", actor: string } | { op: "ended", actor: string } & Refused} WatchMessage
+ * @typedef {{ caller: string, gateway?: string, other_gateways?: string[] }} Hello
  */
 
 export {};

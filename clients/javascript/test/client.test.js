@@ -17,6 +17,8 @@ class ScriptedGateway {
   requests = [];
   isSilent = false;
   url = "";
+  /** @type {object} */
+  helloValue = {};
 
   /** @param {import("node:test").TestContext} context */
   static async start(context) {
@@ -39,7 +41,7 @@ class ScriptedGateway {
     if (request.op === "hello" && request.token === "expired") {
       this.sendResult(request, { outcome: "refused", reason: "unauthenticated", message: "" });
     } else if (request.op === "hello" || request.op === "ping") {
-      this.sendResult(request, { outcome: "ok" });
+      this.sendResult(request, { outcome: "ok", value: this.helloValue });
     } else {
       this.requests.push(request);
     }
@@ -194,4 +196,65 @@ test("repeats a watch after a transient refusal and ends it after a permanent on
   }
   await waitUntil(() => events.length > 0);
   assert.deepEqual(events, ["forbidden"]);
+});
+
+test("fails over to a gateway that the first one has named", async (context) => {
+  const first = await ScriptedGateway.start(context);
+  const second = await ScriptedGateway.start(context);
+  first.helloValue = { other_gateways: [second.url] };
+  const client = new KinetraClient({ urls: [first.url], WebSocket });
+  context.after(() => client.close());
+  recordWatch(client);
+  await first.takeRequest();
+  first.stop();
+  assert.equal((await second.takeRequest()).op, "watch");
+});
+
+test("moves near an actor once its pending calls have ended", async (context) => {
+  const { first, second, client } = await startFixture(context);
+  const pending = client.call("match/a", "slow");
+  const slowRequest = await first.takeRequest();
+  const move = client.moveNear("match/a");
+  first.sendResult(await first.takeRequest(), { outcome: "ok", value: { gateway: second.url } });
+  assert.equal(await move, true);
+  const repeatedMove = client.moveNear("match/a");
+  first.sendResult(slowRequest, { outcome: "ok", value: 1, fencing_token: "0" });
+
+  assert.equal((await pending).outcome, "ok");
+  second.sendResult(await second.takeRequest(), { outcome: "ok", value: { gateway: second.url } });
+  assert.equal(await repeatedMove, false);
+});
+
+test("reports a watch that the gateway has ended", async (context) => {
+  const { first, client } = await startFixture(context);
+  const events = recordWatch(client);
+  first.sendResult(await first.takeRequest(), { outcome: "ok" });
+  first.send({
+    op: "ended",
+    actor: "match/a",
+    outcome: "refused",
+    reason: "forbidden",
+    message: "",
+  });
+  await waitUntil(() => events.includes("forbidden"));
+});
+
+test("lets JSON.stringify write an outcome", async (context) => {
+  const { first, client } = await startFixture(context);
+  const outcome = client.call("match/a", "show");
+  first.sendResult(await first.takeRequest(), {
+    outcome: "ok",
+    value: 1,
+    fencing_token: `${TOKEN}`,
+  });
+  assert.equal(
+    JSON.stringify(await outcome),
+    `{"outcome":"ok","value":1,"fencingToken":"${TOKEN}"}`,
+  );
+});
+
+test("names a malformed gateway URL", () => {
+  for (const url of ["", "localhost:7402", "ftp://a", "http://a b"]) {
+    assert.throws(() => new KinetraClient({ urls: [url], WebSocket }), /must be a URL such as/);
+  }
 });

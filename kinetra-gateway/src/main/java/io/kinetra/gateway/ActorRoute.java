@@ -2,14 +2,14 @@ package io.kinetra.gateway;
 
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.kinetra.api.ActorKind;
+import io.kinetra.gateway.auth.Authorizer;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.protocol.Json;
 import io.kinetra.gateway.protocol.Payload;
-import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.gateway.route.Route;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class ActorRoute<M, R> {
   private final ActorKind<M, R> kind;
   private final Map<String, BiFunction<Caller, Payload, M>> methods = new HashMap<>();
-  private Function<? super R, ?> renderer = value -> value;
+  private Route.Renderer<R> renderer = new Route.Renderer<>((caller, value) -> value, false);
+  private @Nullable Authorizer authorizer;
+  private @Nullable Function<Caller, ? extends M> toConnectMessage;
+  private @Nullable Function<Caller, ? extends M> toDisconnectMessage;
+  private boolean connectsEachPlayer;
   private boolean isCreateAllowed;
   private boolean isWatchAllowed;
   private @Nullable M refreshMessage;
@@ -50,7 +54,7 @@ public final class ActorRoute<M, R> {
   }
 
   private ActorRoute<M, R> putMethod(String name, BiFunction<Caller, Payload, M> method) {
-    if (methods.putIfAbsent(Routes.checkName("name", name), method) != null) {
+    if (methods.putIfAbsent(checkName("name", name), method) != null) {
       throw new IllegalArgumentException("method name=" + name + " is already defined");
     }
     return this;
@@ -79,42 +83,70 @@ public final class ActorRoute<M, R> {
 
   /** Converts replies and updates before Jackson writes them; by default they are written as is. */
   public ActorRoute<M, R> renderWith(Function<? super R, ?> toJsonValue) {
-    renderer = toJsonValue;
+    renderer = new Route.Renderer<>((caller, value) -> toJsonValue.apply(value), false);
     return this;
   }
 
-  public ActorKind<M, R> getKind() {
-    return kind;
+  /**
+   * Converts replies and updates for each recipient, as for cards that only their holder sees. It
+   * replaces {@link #renderWith}, and costs one conversion per client instead of one per gateway.
+   */
+  public ActorRoute<M, R> renderForCaller(BiFunction<Caller, ? super R, ?> toJsonValue) {
+    renderer = new Route.Renderer<>(toJsonValue, true);
+    return this;
   }
 
-  public boolean isCreateAllowed() {
-    return isCreateAllowed;
+  /**
+   * Consults {@code hook} before a player reaches an actor: for each HTTP request, and on a
+   * WebSocket once per actor and {@code gateway.authorization_interval}. A refusal ends a watch.
+   */
+  public ActorRoute<M, R> authorizeWith(Authorizer hook) {
+    authorizer = hook;
+    return this;
   }
 
-  public boolean isWatchAllowed() {
-    return isWatchAllowed;
+  /**
+   * Tells an actor that a client has begun to watch it. The message is repeated to each new
+   * activation and every {@code gateway.presence_interval}, so it must be idempotent; when the
+   * repetitions stop, the client's gateway has failed.
+   */
+  public ActorRoute<M, R> sendOnConnect(Function<Caller, ? extends M> toMessage) {
+    toConnectMessage = toMessage;
+    return this;
   }
 
-  public @Nullable M getRefreshMessage() {
-    return refreshMessage;
+  /** Tells an actor that a client has ended its watch or closed its WebSocket. */
+  public ActorRoute<M, R> sendOnDisconnect(Function<Caller, ? extends M> toMessage) {
+    toDisconnectMessage = toMessage;
+    return this;
   }
 
-  /** Returns the message of one call, or throws a {@link RefusedException}. */
-  public M createMessage(String methodName, Caller caller, Payload body) {
-    BiFunction<Caller, Payload, M> method = methods.get(methodName);
-    if (method == null) {
-      throw new RefusedException(
-          Reason.UNKNOWN_METHOD, "method must be one of " + new TreeSet<>(methods.keySet()));
+  /**
+   * Also sends the connect and disconnect messages of each player's WebSocket to the actor whose
+   * name is the player's id, without a watch.
+   */
+  public ActorRoute<M, R> connectEachPlayer() {
+    connectsEachPlayer = true;
+    return this;
+  }
+
+  Route<M, R> build() {
+    return new Route<>(
+        kind,
+        Map.copyOf(methods),
+        isCreateAllowed,
+        isWatchAllowed,
+        refreshMessage,
+        renderer,
+        authorizer,
+        new Route.ConnectionEvents<>(toConnectMessage, toDisconnectMessage, connectsEachPlayer));
+  }
+
+  static String checkName(String parameter, String name) {
+    if (!name.matches("[\\w.-]{1,64}")) {
+      throw new IllegalArgumentException(
+          parameter + "='" + name + "' must be 1 to 64 letters, digits, '_', '.' or '-'");
     }
-    try {
-      return method.apply(caller, body);
-    } catch (IllegalArgumentException e) {
-      throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
-    }
-  }
-
-  /** Returns the value that Jackson writes for a reply or an update. */
-  public Object render(R value) {
-    return renderer.apply(value);
+    return name;
   }
 }

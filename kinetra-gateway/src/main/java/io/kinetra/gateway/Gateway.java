@@ -142,8 +142,8 @@ public final class Gateway implements Closeable {
           new Gateway(
               new GatewayServer(
                   node,
-                  routes,
-                  config,
+                  routes.build(),
+                  GatewayConfig.readLimits(config),
                   new Endpoints(
                       resolveAddress(clientAddress),
                       resolveAddress(monitoringAddress),

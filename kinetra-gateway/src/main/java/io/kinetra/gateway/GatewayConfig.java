@@ -1,6 +1,9 @@
 package io.kinetra.gateway;
 
+import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.gateway.server.Limits;
+import io.kinetra.node.NodeConfig;
 import java.util.List;
 
 /** The limits of a gateway. */
@@ -68,6 +71,21 @@ public final class GatewayConfig {
           "24h",
           "Time without a complete request or a pong after which a connection is closed.");
 
+  public static final ConfigKey<Long> AUTHORIZATION_INTERVAL =
+      ConfigKey.ofDuration(
+          "gateway.authorization_interval",
+          "10s",
+          "100ms",
+          "24h",
+          "Time after which a WebSocket's access to an actor is authorized again.");
+  public static final ConfigKey<Long> PRESENCE_INTERVAL =
+      ConfigKey.ofDuration(
+          "gateway.presence_interval",
+          "5s",
+          "1s",
+          "24h",
+          "Time between repetitions of a client's connect message.");
+
   /**
    * Lets {@code curl} create any actor and see its host. It is off because a reverse proxy would
    * give that right to everyone; see journal/gateway-defaults.md.
@@ -91,7 +109,27 @@ public final class GatewayConfig {
           SERVICE_REQUEST_RATE,
           REQUEST_TIMEOUT,
           IDLE_TIMEOUT,
+          AUTHORIZATION_INTERVAL,
+          PRESENCE_INTERVAL,
           ALLOW_ANONYMOUS_ADMIN);
 
   private GatewayConfig() {}
+
+  static Limits readLimits(Config config) {
+    return new Limits(
+        config.get(THREAD_COUNT),
+        Math.toIntExact(config.get(MAX_REQUEST_SIZE)),
+        config.get(MAX_CONNECTIONS),
+        config.get(MAX_CONNECTIONS_PER_PLAYER),
+        config.get(MAX_PENDING_REQUESTS),
+        config.get(MAX_WATCHES),
+        config.get(PLAYER_REQUEST_RATE),
+        config.get(SERVICE_REQUEST_RATE),
+        config.get(REQUEST_TIMEOUT),
+        config.get(IDLE_TIMEOUT),
+        config.get(AUTHORIZATION_INTERVAL),
+        config.get(PRESENCE_INTERVAL),
+        config.get(NodeConfig.KEY_RELOAD_INTERVAL),
+        config.get(ALLOW_ANONYMOUS_ADMIN));
+  }
 }

@@ -1,6 +1,8 @@
 package io.kinetra.gateway;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.gateway.route.Route;
+import io.kinetra.gateway.route.RouteTable;
 import java.net.URL;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +19,7 @@ public final class Routes {
   /** Returns the route of {@code kind}, which allows only lookups until more is added to it. */
   public <M, R> ActorRoute<M, R> expose(ActorKind<M, R> kind) {
     ActorRoute<M, R> route = new ActorRoute<>(kind);
-    if (routesByKind.putIfAbsent(checkName("kind", kind.name()), route) != null) {
+    if (routesByKind.putIfAbsent(ActorRoute.checkName("kind", kind.name()), route) != null) {
       throw new IllegalArgumentException("kind=" + kind.name() + " is already exposed");
     }
     return route;
@@ -37,21 +39,9 @@ public final class Routes {
     return this;
   }
 
-  /** Returns the route of the kind called {@code kindName}, or null. */
-  public @Nullable ActorRoute<?, ?> findRoute(String kindName) {
-    return routesByKind.get(kindName);
-  }
-
-  /** Returns the resource for a validated {@code path} that begins with a slash, or null. */
-  public @Nullable URL findStaticFile(String path) {
-    return staticFiles.apply(path);
-  }
-
-  static String checkName(String parameter, String name) {
-    if (!name.matches("[\\w.-]{1,64}")) {
-      throw new IllegalArgumentException(
-          parameter + "='" + name + "' must be 1 to 64 letters, digits, '_', '.' or '-'");
-    }
-    return name;
+  RouteTable build() {
+    Map<String, Route<?, ?>> routes = new HashMap<>();
+    routesByKind.forEach((kind, route) -> routes.put(kind, route.build()));
+    return new RouteTable(Map.copyOf(routes), staticFiles);
   }
 }

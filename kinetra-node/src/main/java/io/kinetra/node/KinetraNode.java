@@ -8,6 +8,7 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.node.admin.AdminHandler;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.Set;
@@ -161,6 +162,17 @@ public final class KinetraNode implements AutoCloseable {
   public boolean isLive() {
     return !runtime.stopRequest.isDone()
         && runtime.watchdog.getBlockedNanos() < MAX_BLOCKED_TIME.toNanos();
+  }
+
+  /** Returns the gateways that the members of the current view advertise. */
+  public GatewayUrls getGatewayUrls() {
+    ClusterState state = runtime.clusterState;
+    return new GatewayUrls(state.view(), state.isMember() ? state.selfSlot() : -1);
+  }
+
+  /** Serves {@code command} on the admin endpoint, to those who have the cluster key. */
+  public void addAdminCommand(String command, AdminHandler handler) {
+    runtime.adminServer.addCommand(command, handler);
   }
 
   /** Closes {@code resource} after the loops have stopped and before {@link #getTermination}. */

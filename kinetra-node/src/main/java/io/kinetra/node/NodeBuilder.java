@@ -38,6 +38,7 @@ public final class NodeBuilder {
   LongSupplier wallClock = System::currentTimeMillis;
   String machine = "";
   String zone = "";
+  String gatewayUrl = "";
   List<String> roles = MemberProfile.DEFAULT_ROLES;
   Config config = Config.DEFAULT;
   LongSupplier clock = createDefaultClock();
@@ -125,6 +126,16 @@ public final class NodeBuilder {
    */
   public NodeBuilder machine(String label) {
     machine = label;
+    return this;
+  }
+
+  /**
+   * Advertises the URL at which clients reach this node's gateway, so that other gateways can send
+   * clients here. In {@code template}, {@code {host}}, {@code {host_label}} (the host with hyphens
+   * for dots), {@code {port}} and {@code {port+N}} stand for the node's advertised address.
+   */
+  public NodeBuilder gatewayUrl(String template) {
+    gatewayUrl = GatewayUrls.checkTemplate(template);
     return this;
   }
 

@@ -103,7 +103,10 @@ final class NodeRuntime {
     adminServer = register(new AdminServer(settings.bindAddress(), settings.keyRing()));
     controlStack = createStack(builder, Channel.CONTROL);
     dataStack = createStack(builder, Channel.DATA);
-    NodeIdentity identity = settings.identity().withProfile(catalog.createProfile(builder.roles));
+    NodeIdentity identity =
+        settings
+            .identity()
+            .withProfile(catalog.createProfile(builder.roles).withGatewayUrl(builder.gatewayUrl));
     data =
         new DataDriver(
             dataStack,

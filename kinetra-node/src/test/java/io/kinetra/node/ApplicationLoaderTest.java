@@ -3,15 +3,23 @@ package io.kinetra.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.api.Application;
-import io.kinetra.example.BundledApplication;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.io.IOException;
-import java.io.InputStream;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 class ApplicationLoaderTest {
   @TempDir Path directory;
@@ -21,19 +29,47 @@ class ApplicationLoaderTest {
     Files.writeString(services.resolve(Application.class.getName()), className + "\r\n");
   }
 
+  @AfterEach
+  void restoreContextClassLoader() {
+    Thread.currentThread().setContextClassLoader(getClass().getClassLoader());
+  }
+
+  private static Path findJar(Class<?> type) throws URISyntaxException {
+    return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+  }
+
   @Test
-  void prefersAnEditedCopyOfTheExampleToTheBundledOne() throws IOException {
-    String classFile = "io/kinetra/example/BundledApplication.class";
-    Files.createDirectories(directory.resolve("io/kinetra/example"));
-    try (InputStream bytes = getClass().getResourceAsStream("/" + classFile)) {
-      Files.copy(bytes, directory.resolve(classFile));
+  void usesTheApplicationsOwnLibrariesButKinetrasApiAndLog() throws Exception {
+    Path source = directory.resolve("Game.java");
+    Files.writeString(
+        source,
+        "public class Game implements io.kinetra.api.Application {"
+            + " public void configure(io.kinetra.api.ApplicationBuilder builder) {} }");
+    String classPath = findJar(Application.class).toString();
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-cp", classPath, source.toString()))
+        .isZero();
+    declareService("Game");
+    List<Class<?>> isolatedTypes = List.of(ObjectMapper.class, JsonFactory.class, Int2IntMap.class);
+    List<Class<?>> sharedTypes =
+        List.of(Application.class, JsonProperty.class, LoggerFactory.class);
+    List<Path> jars = new ArrayList<>(List.of(directory));
+    for (Class<?> type : Stream.concat(isolatedTypes.stream(), sharedTypes.stream()).toList()) {
+      jars.add(findJar(type));
     }
-    declareService(BundledApplication.class.getName());
 
-    Class<?> loaded = ApplicationLoader.loadApplications(List.of(directory)).get(0).getClass();
+    ClassLoader loader =
+        ApplicationLoader.loadApplications(jars).get(0).getClass().getClassLoader();
 
-    assertThat(loaded).isNotEqualTo(BundledApplication.class);
-    assertThat(loaded.getResource("/" + classFile)).asString().contains(directory.toString());
+    for (Class<?> type : isolatedTypes) {
+      assertThat(loader.loadClass(type.getName()).getClassLoader()).isSameAs(loader);
+    }
+    for (Class<?> type : sharedTypes) {
+      assertThat(loader.loadClass(type.getName())).isSameAs(type);
+    }
+    assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(loader);
+    assertThat(loader.resources("META-INF/services/" + JsonFactory.class.getName())).hasSize(1);
   }
 
   @Test

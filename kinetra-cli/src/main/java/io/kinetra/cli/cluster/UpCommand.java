@@ -146,6 +146,10 @@ final class UpCommand implements Callable<Integer> {
     content.put(Setting.SEEDS.getKey(), seeds);
     content.put(Setting.SEEDS_COMPLETE.getKey(), true);
     content.putIfAbsent("config." + GatewayConfig.ALLOW_ANONYMOUS_ADMIN.name(), true);
+    String scheme = content.containsKey(Setting.GATEWAY_TLS_KEY_FILE.getKey()) ? "https" : "http";
+    content.putIfAbsent(
+        Setting.GATEWAY_PUBLIC_URL.getKey(),
+        scheme + "://{host}:{port+" + GATEWAY_PORT_OFFSET + "}");
     content.put(Setting.KEY_FILE.getKey(), cluster.getKeyFile().toString());
     PrivateFiles.createDirectories(cluster.getDirectory());
     if (!Files.exists(cluster.getKeyFile())) {

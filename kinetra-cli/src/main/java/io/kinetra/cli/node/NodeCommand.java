@@ -5,6 +5,7 @@ import io.kinetra.cli.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.node.ApplicationLoader;
+import io.kinetra.node.GatewayUrls;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.node.socket.HostPort;
@@ -210,6 +211,11 @@ public final class NodeCommand implements Callable<Integer> {
         .find(Setting.ADVERTISE, HostPort::parse)
         .ifPresent(address -> builder.advertise(address.toString()));
     settings.findPath(Setting.KEY_FILE).ifPresent(builder::keyFile);
+    if (settings.find(Setting.GATEWAY_BIND, HostPort::parse).isPresent()) {
+      settings
+          .find(Setting.GATEWAY_PUBLIC_URL, GatewayUrls::checkTemplate)
+          .ifPresent(builder::gatewayUrl);
+    }
     List<String> roles = settings.getList(Setting.ROLES, String::valueOf);
     if (!roles.isEmpty()) {
       builder.roles(roles);

@@ -16,6 +16,7 @@ public enum Setting {
   APP("app"),
   MONITORING_BIND("monitoring.bind"),
   GATEWAY_BIND("gateway.bind"),
+  GATEWAY_PUBLIC_URL("gateway.public_url"),
   GATEWAY_TLS_CERTIFICATE_FILE("gateway.tls_certificate_file"),
   GATEWAY_TLS_KEY_FILE("gateway.tls_key_file"),
   GATEWAY_TOKEN_KEY_FILE("gateway.token_key_file");

@@ -32,6 +32,7 @@ public final class MemberProfile {
   private final int[] sortedKindIds;
   private final String applicationVersion;
   private final List<String> roles;
+  private final String gatewayUrl;
   private final int minWireVersion;
   private final int maxWireVersion;
   private final byte[] encoded;
@@ -41,18 +42,20 @@ public final class MemberProfile {
       Collection<String> kinds,
       String applicationVersion,
       Collection<String> roles,
+      String gatewayUrl,
       int minWireVersion,
       int maxWireVersion) {
     this.kinds = List.copyOf(new TreeSet<>(kinds));
     sortedKindIds = this.kinds.stream().mapToInt(ActorKey::computeKindId).sorted().toArray();
     this.applicationVersion = applicationVersion;
     this.roles = List.copyOf(new TreeSet<>(roles));
+    this.gatewayUrl = gatewayUrl;
     this.minWireVersion = minWireVersion;
     this.maxWireVersion = maxWireVersion;
     WireWriter writer = new WireWriter().writeByte(minWireVersion).writeByte(maxWireVersion);
     writeStrings(this.kinds, writer.writeString(applicationVersion));
     writeStrings(this.roles, writer);
-    encoded = writer.toByteArray();
+    encoded = writer.writeString(gatewayUrl).toByteArray();
     hash = Arrays.hashCode(encoded);
   }
 
@@ -69,6 +72,7 @@ public final class MemberProfile {
             roles.contains(HOST_ROLE) ? kinds : List.of(),
             applicationVersion,
             roles,
+            "",
             DatagramHeader.WIRE_VERSION,
             DatagramHeader.WIRE_VERSION);
     if (profile.encoded.length > MAX_ENCODED_LENGTH) {
@@ -83,7 +87,13 @@ public final class MemberProfile {
 
   /** Returns this profile with another range of supported wire versions. */
   public MemberProfile withWireVersions(int minVersion, int maxVersion) {
-    return new MemberProfile(kinds, applicationVersion, roles, minVersion, maxVersion);
+    return new MemberProfile(kinds, applicationVersion, roles, gatewayUrl, minVersion, maxVersion);
+  }
+
+  /** Returns this profile with the template of the URL at which clients reach the member. */
+  public MemberProfile withGatewayUrl(String template) {
+    return new MemberProfile(
+        kinds, applicationVersion, roles, template, minWireVersion, maxWireVersion);
   }
 
   /** Reads a profile, and ignores the fields that a later build has appended to it. */
@@ -101,6 +111,7 @@ public final class MemberProfile {
         readStrings(reader),
         applicationVersion,
         readStrings(reader),
+        reader.readString(),
         minWireVersion,
         maxWireVersion);
   }
@@ -131,6 +142,11 @@ public final class MemberProfile {
   /** Returns the sorted roles. */
   public List<String> getRoles() {
     return roles;
+  }
+
+  /** Returns the template of the member's gateway URL, or an empty string. */
+  public String getGatewayUrl() {
+    return gatewayUrl;
   }
 
   public int getMinWireVersion() {

@@ -9,8 +9,15 @@ import java.util.Set;
  * @param id the subject of its token, such as a player id
  * @param actors the actors that a player may reach, each as {@code kind/name}
  * @param kinds the kinds of which a player may reach every actor; {@code *} stands for all kinds
+ * @param connectionId identifies its WebSocket in the whole cluster; empty over HTTP
  */
-public record Caller(String id, Role role, Set<String> actors, Set<String> kinds, Instant expiry) {
+public record Caller(
+    String id,
+    Role role,
+    Set<String> actors,
+    Set<String> kinds,
+    Instant expiry,
+    String connectionId) {
   public static final String ALL_KINDS = "*";
 
   private static final int MAX_ID_LENGTH = 255;
@@ -33,6 +40,15 @@ public record Caller(String id, Role role, Set<String> actors, Set<String> kinds
     }
     actors = Set.copyOf(actors);
     kinds = Set.copyOf(kinds);
+  }
+
+  /** Creates a caller without a WebSocket. */
+  public Caller(String id, Role role, Set<String> actors, Set<String> kinds, Instant expiry) {
+    this(id, role, actors, kinds, expiry, "");
+  }
+
+  public Caller withConnectionId(String newConnectionId) {
+    return new Caller(id, role, actors, kinds, expiry, newConnectionId);
   }
 
   /** Returns whether this caller may reach {@code actor}, which is {@code kindName/name}. */

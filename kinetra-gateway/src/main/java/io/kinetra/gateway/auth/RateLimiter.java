@@ -38,11 +38,14 @@ public final class RateLimiter {
         .build();
   }
 
-  /** Counts one request, or throws a {@link RefusedException}. */
-  public void admitRequest(String clientId) {
-    if (!buckets.get(clientId).tryConsume(1)) {
-      throw new RefusedException(
-          Reason.RATE_LIMITED, "the limit is " + ratePerSecond + " requests per second");
-    }
+  /** Returns a task that counts one request of the client, or throws a {@link RefusedException}. */
+  public Runnable getAdmission(String clientId) {
+    Bucket bucket = buckets.get(clientId);
+    return () -> {
+      if (!bucket.tryConsume(1)) {
+        throw new RefusedException(
+            Reason.RATE_LIMITED, "the limit is " + ratePerSecond + " requests per second");
+      }
+    };
   }
 }

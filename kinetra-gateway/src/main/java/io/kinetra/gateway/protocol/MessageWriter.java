@@ -54,6 +54,16 @@ public final class MessageWriter {
         });
   }
 
+  /** Returns the message that says that the gateway has ended a watch for good. */
+  public static byte[] writeWatchEnded(String actor, Result.Refused refusal) {
+    return writeObject(
+        generator -> {
+          generator.writeStringField("op", "ended");
+          generator.writeStringField("actor", actor);
+          writeResultFields(generator, refusal);
+        });
+  }
+
   private static void writeResultFields(JsonGenerator generator, Result result) throws IOException {
     if (result instanceof Result.Ok ok) {
       generator.writeStringField("outcome", "ok");

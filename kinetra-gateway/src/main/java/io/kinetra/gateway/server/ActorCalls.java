@@ -1,9 +1,11 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
+import io.kinetra.gateway.auth.AccessRequest;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.protocol.Payload;
 import io.kinetra.gateway.protocol.Reason;
@@ -11,9 +13,16 @@ import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.node.KinetraNode;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes clients' requests to the data loop. Each method either throws a {@link RefusedException}
@@ -27,17 +36,20 @@ final class ActorCalls {
   private final KinetraNode node;
   private final Executor ioThread;
   private final FailureLog failures;
+  private final long authorizationTimeoutNanos;
 
-  ActorCalls(KinetraNode node, Executor ioThread, FailureLog failures) {
-    this.node = node;
+  ActorCalls(GatewayContext gateway, Executor ioThread) {
     this.ioThread = ioThread;
-    this.failures = failures;
+    node = gateway.node;
+    failures = gateway.failures;
+    authorizationTimeoutNanos = gateway.limits.requestTimeoutNanos();
   }
 
   <M, R> void ask(
       Caller caller, Target<M, R> target, String method, Payload body, Consumer<Result> callback) {
     M message = target.route().createMessage(method, caller, body);
-    Consumer<Outcome<R>> handler = createHandler(callback, target.route()::render);
+    Consumer<Outcome<R>> handler =
+        createHandler(callback, value -> target.route().render(caller, value));
     submitTask(system -> system.ask(target.ref(), message, handler));
   }
 
@@ -78,8 +90,107 @@ final class ActorCalls {
     submitTask(system -> system.lookup(target.ref(), handler));
   }
 
-  private static Object describeOwner(Caller caller, Owner owner) {
-    return caller.role() == Caller.Role.ADMIN ? Map.of("host", owner.host()) : Map.of();
+  private Object describeOwner(Caller caller, Owner owner) {
+    Map<String, String> description = new TreeMap<>();
+    node.getGatewayUrls()
+        .findNearest(owner.host())
+        .ifPresent(url -> description.put("gateway", url));
+    if (caller.role() == Caller.Role.ADMIN) {
+      description.put("host", owner.host());
+    }
+    return description;
+  }
+
+  /** Sends a connect or disconnect message, also while the node drains. It may be lost. */
+  <M> void sendEvent(
+      Caller caller, Target<M, ?> target, @Nullable Function<Caller, ? extends M> toMessage) {
+    if (toMessage != null) {
+      try {
+        M message = toMessage.apply(caller);
+        boolean unused = node.execute(system -> system.tell(target.ref(), message));
+      } catch (RuntimeException e) {
+        failures.logFailure("A connect or disconnect message cannot be built", e);
+      }
+    }
+  }
+
+  /** Consults the route's hook; {@code callback} gets null if the caller may reach the actor. */
+  void authorize(Caller caller, Target<?, ?> target, Consumer<Result.@Nullable Refused> callback) {
+    checkReady();
+    CompletableFuture<Boolean> decision = new CompletableFuture<>();
+    var unusedStage =
+        Objects.requireNonNull(target.route().authorizer())
+            .authorize(new Access(caller, target.ref().getName()))
+            .whenComplete(
+                (isAllowed, failure) -> {
+                  if (failure == null) {
+                    decision.complete(isAllowed);
+                  } else {
+                    decision.completeExceptionally(failure);
+                  }
+                });
+    var unused =
+        decision
+            .orTimeout(authorizationTimeoutNanos, TimeUnit.NANOSECONDS)
+            .whenCompleteAsync(
+                (isAllowed, failure) -> callback.accept(convertDecision(isAllowed, failure)),
+                ioThread);
+  }
+
+  private Result.@Nullable Refused convertDecision(
+      @Nullable Boolean isAllowed, @Nullable Throwable failure) {
+    if (failure == null) {
+      return Boolean.TRUE.equals(isAllowed)
+          ? null
+          : new Result.Refused(
+              Reason.FORBIDDEN, "the application does not let this player reach this actor");
+    }
+    Throwable cause =
+        failure instanceof CompletionException
+            ? Objects.requireNonNullElse(failure.getCause(), failure)
+            : failure;
+    return cause instanceof TimeoutException
+        ? new Result.Refused(
+            Reason.UNAVAILABLE, "the authorization exceeded gateway.request_timeout")
+        : failures.toRefusal(cause);
+  }
+
+  private final class Access implements AccessRequest {
+    private final Caller caller;
+    private final String actorName;
+
+    Access(Caller caller, String actorName) {
+      this.caller = caller;
+      this.actorName = actorName;
+    }
+
+    @Override
+    public Caller getCaller() {
+      return caller;
+    }
+
+    @Override
+    public String getActorName() {
+      return actorName;
+    }
+
+    @Override
+    public <M, R> CompletableFuture<R> ask(ActorRef<M, R> target, M message) {
+      return node.ask(target, message)
+          .thenApplyAsync(
+              outcome -> {
+                if (outcome instanceof Outcome.Ok<R> ok) {
+                  return ok.value();
+                }
+                // Whatever became of the question, the client's own request has not been sent.
+                throw new RefusedException(
+                    outcome instanceof Outcome.Refused<R> refused
+                        ? Reason.of(refused.reason())
+                        : Reason.UNAVAILABLE,
+                    "the actor that authorizes this request gave no answer");
+              },
+              ioThread);
+    }
   }
 
   /** A draining node takes no new requests, so that none is pending when it stops. */

@@ -30,8 +30,8 @@ abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
     this.gateway = gateway;
     this.channel = channel;
     ioThread = new IoThread(channel.eventLoop());
-    calls = new ActorCalls(gateway.node, ioThread, gateway.failures);
-    deadlineNanos = System.nanoTime() + gateway.requestTimeoutNanos;
+    calls = new ActorCalls(gateway, ioThread);
+    deadlineNanos = System.nanoTime() + gateway.limits.requestTimeoutNanos();
   }
 
   @Override

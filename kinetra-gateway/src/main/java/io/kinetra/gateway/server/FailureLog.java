@@ -6,6 +6,8 @@ import io.kinetra.gateway.protocol.Result;
 import io.kinetra.node.log.LogQueue;
 import io.kinetra.node.log.LogText;
 import io.kinetra.node.log.LogThrottle;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +29,7 @@ final class FailureLog {
   }
 
   /** Converts an exception that was thrown before the request reached the data loop. */
-  Result.Refused toRefusal(RuntimeException failure) {
+  Result.Refused toRefusal(Throwable failure) {
     if (failure instanceof RefusedException refusal) {
       return refusal.toResult();
     }
@@ -39,5 +41,22 @@ final class FailureLog {
   Result reportUnwritableReply(RuntimeException failure) {
     logFailure("A reply cannot be written as JSON", failure);
     return new Result.Unknown("the reply cannot be written as JSON; see the node's log");
+  }
+
+  /**
+   * Passes {@code refusal} to {@code onRefused}, or else runs {@code action} and passes its
+   * failure.
+   */
+  void runUnlessRefused(
+      Result.@Nullable Refused refusal, Runnable action, Consumer<Result.Refused> onRefused) {
+    if (refusal != null) {
+      onRefused.accept(refusal);
+      return;
+    }
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      onRefused.accept(toRefusal(e));
+    }
   }
 }

@@ -23,7 +23,7 @@ final class FanOut {
   void addSubscription(Subscription subscription) {
     subscriptions.add(subscription);
     if (latestUpdate != null) {
-      subscription.offerMessage(latestUpdate.getMessage());
+      subscription.offerUpdate(latestUpdate);
     }
   }
 
@@ -44,9 +44,8 @@ final class FanOut {
     Update update = waitingUpdate.getAndSet(null);
     if (update != null) {
       latestUpdate = update;
-      byte[] message = update.getMessage();
       for (Subscription subscription : subscriptions) {
-        metrics.countUpdate(subscription.offerMessage(message));
+        metrics.countUpdate(subscription.offerUpdate(update));
       }
     }
   }

@@ -1,16 +1,13 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.core.config.Config;
-import io.kinetra.gateway.GatewayConfig;
-import io.kinetra.gateway.Routes;
 import io.kinetra.gateway.auth.Authenticator;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.auth.RateLimiter;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
+import io.kinetra.gateway.route.RouteTable;
 import io.kinetra.node.KinetraNode;
-import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +16,8 @@ import java.util.function.Function;
 /** The limits and thread-safe services that all connections of one gateway share. */
 final class GatewayContext {
   final KinetraNode node;
-  final Routes routes;
+  final RouteTable routes;
+  final Limits limits;
   final Authenticator authenticator;
 
   final GatewayMetrics metrics;
@@ -32,53 +30,37 @@ final class GatewayContext {
   private final Map<String, Integer> webSocketCountsByPlayer = new ConcurrentHashMap<>();
   final Topics topics;
 
-  final int maxRequestSize;
-  final int maxConnectionCount;
-  final int maxConnectionsPerPlayer;
-  final int maxPendingRequestCount;
-  final int maxWatchCount;
-  final long requestTimeoutNanos;
-  final long idleTimeoutNanos;
-
   volatile boolean isClosing;
 
   private final RateLimiter playerLimiter;
   private final RateLimiter serviceLimiter;
 
-  GatewayContext(KinetraNode node, Routes routes, Config config, Authenticator authenticator) {
+  GatewayContext(KinetraNode node, RouteTable routes, Limits limits, Authenticator authenticator) {
     this.node = node;
     this.routes = routes;
+    this.limits = limits;
     this.authenticator = authenticator;
-
     metrics = new GatewayMetrics();
-
     staticFiles = new StaticFiles(routes);
-    maxRequestSize = Math.toIntExact(config.get(GatewayConfig.MAX_REQUEST_SIZE));
-    maxConnectionCount = config.get(GatewayConfig.MAX_CONNECTIONS);
-    maxConnectionsPerPlayer = config.get(GatewayConfig.MAX_CONNECTIONS_PER_PLAYER);
-    maxPendingRequestCount = config.get(GatewayConfig.MAX_PENDING_REQUESTS);
-    maxWatchCount = config.get(GatewayConfig.MAX_WATCHES);
-    requestTimeoutNanos = config.get(GatewayConfig.REQUEST_TIMEOUT);
-    idleTimeoutNanos = config.get(GatewayConfig.IDLE_TIMEOUT);
-    playerLimiter = new RateLimiter(config.get(GatewayConfig.PLAYER_REQUEST_RATE));
-    serviceLimiter = new RateLimiter(config.get(GatewayConfig.SERVICE_REQUEST_RATE));
-    addressLimiter = new RateLimiter(config.get(GatewayConfig.SERVICE_REQUEST_RATE));
+    playerLimiter = new RateLimiter(limits.playerRequestRate());
+    serviceLimiter = new RateLimiter(limits.serviceRequestRate());
+    addressLimiter = new RateLimiter(limits.serviceRequestRate());
     topics = new Topics(this);
   }
 
-  /** Counts a request against its caller's rate, or throws a refusal. */
-  void admitRequest(Caller caller) {
-    (authenticator.isIdentifiedPlayer(caller) ? playerLimiter : serviceLimiter)
-        .admitRequest(caller.id());
+  /** Returns a task that counts a request against its caller's rate, or throws a refusal. */
+  Runnable getAdmission(Caller caller) {
+    return (authenticator.isIdentifiedPlayer(caller) ? playerLimiter : serviceLimiter)
+        .getAdmission(caller.id());
   }
 
   /** Counts a player's WebSocket, or throws a refusal. */
   void addWebSocket(String player) {
-    if (webSocketCountsByPlayer.merge(player, 1, Integer::sum) > maxConnectionsPerPlayer) {
+    if (webSocketCountsByPlayer.merge(player, 1, Integer::sum) > limits.maxConnectionsPerPlayer()) {
       removeWebSocket(player);
       throw new RefusedException(
           Reason.RATE_LIMITED,
-          "the limit is " + maxConnectionsPerPlayer + " connections per player");
+          "the limit is " + limits.maxConnectionsPerPlayer() + " connections per player");
     }
   }
 
@@ -93,7 +75,7 @@ final class GatewayContext {
       T encoded = encoder.apply(result);
       metrics.countResult(result);
       return encoded;
-    } catch (UncheckedIOException e) {
+    } catch (RuntimeException e) {
       return encodeResult(failures.reportUnwritableReply(e), encoder);
     }
   }

@@ -1,12 +1,9 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.core.config.Config;
-import io.kinetra.gateway.GatewayConfig;
-import io.kinetra.gateway.Routes;
 import io.kinetra.gateway.auth.Authenticator;
+import io.kinetra.gateway.route.RouteTable;
 import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.KinetraNode;
-import io.kinetra.node.NodeConfig;
 import io.kinetra.node.security.KeyFileWatcher;
 import io.kinetra.node.security.KeyRing;
 import io.netty.bootstrap.ServerBootstrap;
@@ -57,19 +54,18 @@ public final class GatewayServer {
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
 
   /** Binds the ports of {@code endpoints} and starts to serve. */
-  public GatewayServer(KinetraNode node, Routes routes, Config config, Endpoints endpoints)
+  public GatewayServer(KinetraNode node, RouteTable routes, Limits limits, Endpoints endpoints)
       throws IOException {
     TlsFiles tlsFiles = endpoints.tlsFiles();
     KeyFileWatcher tokenKeys = endpoints.tokenKeys();
     sslContext = tlsFiles == null ? null : tlsFiles.loadContext();
     boolean isAnonymousAdmin =
-        config.get(GatewayConfig.ALLOW_ANONYMOUS_ADMIN)
+        limits.allowsAnonymousAdmin()
             || node.getStatus().keys().equals(KeyRing.LOOPBACK.getFingerprints());
     ioGroup =
-        new IoThreadGroup(
-            endpoints.clientAddress() == null ? 1 : config.get(GatewayConfig.THREAD_COUNT));
+        IoThreadGroups.createGroup(endpoints.clientAddress() == null ? 1 : limits.threadCount());
     gateway =
-        new GatewayContext(node, routes, config, new Authenticator(tokenKeys, isAnonymousAdmin));
+        new GatewayContext(node, routes, limits, new Authenticator(tokenKeys, isAnonymousAdmin));
     if (endpoints.clientAddress() != null) {
       bindPort(endpoints.clientAddress(), /* isMonitoringPort= */ false);
       LOGGER.info(
@@ -86,7 +82,7 @@ public final class GatewayServer {
           "Health and metrics are on http://{}",
           NetUtil.toSocketAddressString(endpoints.monitoringAddress()));
     }
-    long reloadMillis = TimeUnit.NANOSECONDS.toMillis(config.get(NodeConfig.KEY_RELOAD_INTERVAL));
+    long reloadMillis = TimeUnit.NANOSECONDS.toMillis(limits.keyReloadIntervalNanos());
     if (tokenKeys != null) {
       scheduleTask(workers, tokenKeys::reload, reloadMillis);
     }
@@ -99,11 +95,13 @@ public final class GatewayServer {
   private void bindPort(InetSocketAddress address, boolean isMonitoringPort) throws IOException {
     ConnectionLimit limit =
         new ConnectionLimit(
-            isMonitoringPort ? MAX_MONITORING_CONNECTION_COUNT : gateway.maxConnectionCount);
+            isMonitoringPort
+                ? MAX_MONITORING_CONNECTION_COUNT
+                : gateway.limits.maxConnectionCount());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(ioGroup)
-            .channel(IoThreadGroup.getServerChannelType())
+            .channel(IoThreadGroups.getServerChannelType())
             .handler(limit)
             .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_SIZE)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)

@@ -48,7 +48,7 @@ public final class GatewayWarmUp {
         "{\"id\":1,\"body\":{\"number\":1,\"texts\":[\"a\"]}}".getBytes(StandardCharsets.UTF_8));
     MessageWriter.writeUpdate(
         "a", 1, 1, message.getBody().read(Json.MAPPER.readerFor(Sample.class)));
-    new RateLimiter(1).admitRequest("a");
+    new RateLimiter(1).getAdmission("a").run();
     if (requiresTokens) {
       KeyRing keys = KeyRing.generate();
       Caller caller =

@@ -65,7 +65,7 @@ final class HttpApi {
       handleAdminRequest(request.method() + " " + path, authenticate(request), responder);
     } else if (request.method().equals(HttpMethod.GET)
         || request.method().equals(HttpMethod.HEAD)) {
-      gateway.addressLimiter.admitRequest(client.getHostString());
+      gateway.addressLimiter.getAdmission(client.getHostString()).run();
       handlePublicRequest(path, responder);
     } else {
       throw new RefusedException(
@@ -116,7 +116,7 @@ final class HttpApi {
         gateway.authenticator.authenticate(
             isBearer ? authorization.substring(BEARER_PREFIX.length()).strip() : "",
             decodePlayer(request.headers().get(PLAYER_HEADER, "")));
-    gateway.admitRequest(caller);
+    gateway.getAdmission(caller).run();
     return caller;
   }
 
@@ -137,14 +137,25 @@ final class HttpApi {
               + "KIND/NAME");
     }
     Target<?, ?> target =
-        Target.authorize(gateway.routes, caller, segments[0] + "/" + decodeName(segments[1]));
-    if (isCall) {
-      byte[] body = ByteBufUtil.getBytes(request.content());
-      calls.ask(caller, target, segments[2], new Payload(body, 0, body.length), callback);
-    } else if (method.equals(HttpMethod.PUT)) {
-      calls.create(caller, target, callback);
+        Target.resolve(gateway.routes, caller, segments[0] + "/" + decodeName(segments[1]));
+    byte[] body = ByteBufUtil.getBytes(request.content());
+    Runnable action =
+        () -> {
+          if (isCall) {
+            calls.ask(caller, target, segments[2], new Payload(body, 0, body.length), callback);
+          } else if (method.equals(HttpMethod.PUT)) {
+            calls.create(caller, target, callback);
+          } else {
+            calls.lookup(caller, target, callback);
+          }
+        };
+    if (target.needsAuthorization(caller)) {
+      calls.authorize(
+          caller,
+          target,
+          refusal -> gateway.failures.runUnlessRefused(refusal, action, callback::accept));
     } else {
-      calls.lookup(caller, target, callback);
+      action.run();
     }
   }
 

@@ -49,7 +49,8 @@ final class HttpConnection extends Connection<FullHttpRequest> {
 
   /** Returns the handler that precedes this one, and answers an oversized body in JSON. */
   HttpObjectAggregator createAggregator() {
-    return new HttpObjectAggregator(gateway.maxRequestSize, /* closeOnExpectationFailed= */ true) {
+    return new HttpObjectAggregator(
+        gateway.limits.maxRequestSize(), /* closeOnExpectationFailed= */ true) {
       @Override
       protected Object newContinueResponse(
           HttpMessage message, int maxLength, ChannelPipeline pipeline) {
@@ -67,7 +68,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
             () -> {
               var unused = channel.writeAndFlush(createOversizeResponse());
               isClosing = true;
-              setTimeout(gateway.requestTimeoutNanos);
+              setTimeout(gateway.limits.requestTimeoutNanos());
             });
       }
     };
@@ -77,7 +78,8 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     FullHttpResponse response =
         api.createResponse(
             new Result.Refused(
-                Reason.TOO_LARGE, "the limit is " + gateway.maxRequestSize + " bytes per request"));
+                Reason.TOO_LARGE,
+                "the limit is " + gateway.limits.maxRequestSize() + " bytes per request"));
     HttpUtil.setKeepAlive(response, false);
     return response;
   }
@@ -112,7 +114,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
         HttpUtil.isKeepAlive(request) && request.decoderResult().isSuccess() && !isOverLimit;
     boolean needsKeepAliveHeader = !request.protocolVersion().isKeepAliveDefault();
     isBusy = true;
-    setTimeout(gateway.idleTimeoutNanos);
+    setTimeout(gateway.limits.idleTimeoutNanos());
     try {
       Consumer<FullHttpResponse> responder =
           response -> sendResponse(response, isKeptAlive, needsKeepAliveHeader);
@@ -147,7 +149,8 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     // A full gateway is still live, and must not be restarted for it.
     if (isOverLimit && !target.path().equals(HttpApi.LIVENESS_PATH)) {
       throw new RefusedException(
-          Reason.OVERLOADED, "the limit is " + gateway.maxConnectionCount + " connections");
+          Reason.OVERLOADED,
+          "the limit is " + gateway.limits.maxConnectionCount() + " connections");
     }
     if (!isMonitoringPort) {
       gateway.authenticator.checkAuthority(target.authority());
@@ -174,7 +177,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     }
     WebSocketDecoderConfig config =
         WebSocketDecoderConfig.newBuilder()
-            .maxFramePayloadLength(gateway.maxRequestSize)
+            .maxFramePayloadLength(gateway.limits.maxRequestSize())
             .closeOnProtocolViolation(false)
             .build();
     try {
@@ -187,7 +190,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     channel
         .pipeline()
         .addLast(
-            new WebSocketFrameAggregator(gateway.maxRequestSize),
+            new WebSocketFrameAggregator(gateway.limits.maxRequestSize()),
             new WebSocketConnection(gateway, channel))
         .remove(this);
   }

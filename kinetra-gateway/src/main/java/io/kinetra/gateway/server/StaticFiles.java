@@ -1,9 +1,8 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.gateway.Gateway;
-import io.kinetra.gateway.Routes;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.gateway.route.RouteTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -52,10 +51,10 @@ final class StaticFiles {
     }
   }
 
-  private final Routes routes;
+  private final RouteTable routes;
   private final Map<String, File> filesByPath = new ConcurrentHashMap<>();
 
-  StaticFiles(Routes routes) {
+  StaticFiles(RouteTable routes) {
     this.routes = routes;
   }
 
@@ -70,8 +69,9 @@ final class StaticFiles {
     if (SAFE_PATH.matcher(path).matches()) {
       resource =
           path.startsWith(CLIENT_PREFIX)
-              ? Gateway.class.getResource("client/" + path.substring(CLIENT_PREFIX.length()))
-              : routes.findStaticFile(path);
+              ? StaticFiles.class.getResource(
+                  "/io/kinetra/gateway/client/" + path.substring(CLIENT_PREFIX.length()))
+              : routes.staticFiles().apply(path);
     }
     if (resource == null) {
       throw new RefusedException(Reason.NOT_FOUND, "no such file; the API is below /v1/");

@@ -1,30 +1,29 @@
 package io.kinetra.gateway.server;
 
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One connection's watch of one actor. It holds at most one unsent message: the latest. */
+/** One connection's watch of one actor. It holds at most one unsent update: the latest. */
 final class Subscription {
-  private final Consumer<Subscription> onMessageWaiting;
-  private byte @Nullable [] waitingMessage;
+  private final Runnable onUpdateWaiting;
+  private @Nullable Update waitingUpdate;
 
-  Subscription(Consumer<Subscription> onMessageWaiting) {
-    this.onMessageWaiting = onMessageWaiting;
+  Subscription(Runnable onUpdateWaiting) {
+    this.onUpdateWaiting = onUpdateWaiting;
   }
 
-  /** Offers {@code message}; returns whether it replaced one that the client was too slow for. */
-  boolean offerMessage(byte[] message) {
-    boolean isReplacement = waitingMessage != null;
-    waitingMessage = message;
+  /** Offers {@code update}; returns whether it replaced one that the client was too slow for. */
+  boolean offerUpdate(Update update) {
+    boolean isReplacement = waitingUpdate != null;
+    waitingUpdate = update;
     if (!isReplacement) {
-      onMessageWaiting.accept(this);
+      onUpdateWaiting.run();
     }
     return isReplacement;
   }
 
-  byte @Nullable [] takeMessage() {
-    byte[] message = waitingMessage;
-    waitingMessage = null;
-    return message;
+  @Nullable Update takeUpdate() {
+    Update update = waitingUpdate;
+    waitingUpdate = null;
+    return update;
   }
 }

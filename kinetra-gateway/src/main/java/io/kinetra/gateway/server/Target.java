@@ -1,16 +1,16 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.api.ActorRef;
-import io.kinetra.gateway.ActorRoute;
-import io.kinetra.gateway.Routes;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.gateway.route.Route;
+import io.kinetra.gateway.route.RouteTable;
 
 /** An exposed actor that a caller may reach; every request for an actor begins with one. */
-record Target<M, R>(String actor, ActorRoute<M, R> route, ActorRef<M, R> ref) {
+record Target<M, R>(String actor, Route<M, R> route, ActorRef<M, R> ref) {
   /** Checks {@code actor}, which is {@code kind/name}, or throws a {@link RefusedException}. */
-  static Target<?, ?> authorize(Routes routes, Caller caller, String actor) {
+  static Target<?, ?> resolve(RouteTable routes, Caller caller, String actor) {
     int slashIndex = actor.indexOf('/');
     if (slashIndex < 0) {
       throw new RefusedException(Reason.MALFORMED, "actor must have the form KIND/NAME");
@@ -19,7 +19,7 @@ record Target<M, R>(String actor, ActorRoute<M, R> route, ActorRef<M, R> ref) {
     if (!caller.canReach(kindName, actor)) {
       throw new RefusedException(Reason.FORBIDDEN, "the token does not name this actor");
     }
-    ActorRoute<?, ?> route = routes.findRoute(kindName);
+    Route<?, ?> route = routes.routesByKind().get(kindName);
     if (route == null) {
       throw new RefusedException(
           Reason.UNKNOWN_KIND, "the application does not expose this actor kind");
@@ -27,9 +27,19 @@ record Target<M, R>(String actor, ActorRoute<M, R> route, ActorRef<M, R> ref) {
     return create(actor, route, actor.substring(slashIndex + 1));
   }
 
-  private static <M, R> Target<M, R> create(String actor, ActorRoute<M, R> route, String name) {
+  /** Returns the actor of {@code route} called {@code name}, whoever the caller is. */
+  static Target<?, ?> of(Route<?, ?> route, String name) {
+    return create(route.kind().name() + "/" + name, route, name);
+  }
+
+  /** Returns whether the route's hook must be consulted for {@code caller}. */
+  boolean needsAuthorization(Caller caller) {
+    return route.authorizer() != null && caller.role() == Caller.Role.PLAYER;
+  }
+
+  private static <M, R> Target<M, R> create(String actor, Route<M, R> route, String name) {
     try {
-      return new Target<>(actor, route, route.getKind().getRef(name));
+      return new Target<>(actor, route, route.kind().getRef(name));
     } catch (IllegalArgumentException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
     }

@@ -4,13 +4,13 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Watcher;
+import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.protocol.MessageWriter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,16 +63,15 @@ final class Topic<M, R> {
     return fanOutsByThread.isEmpty();
   }
 
-  private synchronized void publishUpdate(Supplier<byte[]> writer) {
-    Update update = new Update(writer);
+  private synchronized void publishUpdate(Update update) {
     latestUpdate = update;
     fanOutsByThread.values().forEach(fanOut -> fanOut.offerUpdate(update));
   }
 
-  private byte[] writeUpdate(long fencingToken, long sequence, R value) {
+  private byte[] writeUpdate(Caller caller, long fencingToken, long sequence, R value) {
     try {
       return MessageWriter.writeUpdate(
-          target.actor(), fencingToken, sequence, target.route().render(value));
+          target.actor(), fencingToken, sequence, target.route().render(caller, value));
     } catch (RuntimeException e) {
       gateway.failures.logFailure("An update cannot be written as JSON", e);
       return MessageWriter.writeDetached(target.actor());
@@ -95,7 +94,7 @@ final class Topic<M, R> {
     @Override
     public void onAttached(Owner owner) {
       retryDelayNanos = MIN_RETRY_DELAY_NANOS;
-      M message = target.route().getRefreshMessage();
+      M message = target.route().refreshMessage();
       if (message != null && !system.tell(target.ref().pinTo(owner.fencingToken()), message)) {
         watchOrTimer.cancel();
         onTerminated();
@@ -108,7 +107,11 @@ final class Topic<M, R> {
         watchOrTimer.cancel();
       } else {
         isDetached = false;
-        publishUpdate(() -> writeUpdate(fencingToken, sequence, value));
+        publishUpdate(
+            new Update(
+                fencingToken,
+                target.route().renderer().isPerCaller(),
+                caller -> writeUpdate(caller, fencingToken, sequence, value)));
       }
     }
 
@@ -116,7 +119,11 @@ final class Topic<M, R> {
     public void onTerminated() {
       if (!isDetached) {
         isDetached = true;
-        publishUpdate(() -> MessageWriter.writeDetached(target.actor()));
+        publishUpdate(
+            new Update(
+                0,
+                /* isPerCaller= */ false,
+                caller -> MessageWriter.writeDetached(target.actor())));
       }
       long delayNanos = ThreadLocalRandom.current().nextLong(retryDelayNanos / 2, retryDelayNanos);
       retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, retryDelayNanos * 3 / 2);

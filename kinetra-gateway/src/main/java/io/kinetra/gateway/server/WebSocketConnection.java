@@ -1,6 +1,5 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.protocol.ClientMessage;
 import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.gateway.protocol.Reason;
@@ -19,19 +18,11 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One client's WebSocket: a hello, then requests in any number, and the updates that it watches.
- */
-final class WebSocketConnection extends Connection<WebSocketFrame> {
+/** One client's WebSocket: its frames, its hello, and how it ends. */
+final class WebSocketConnection extends Connection<WebSocketFrame> implements ClientSession.Output {
   /** A refusal closes a WebSocket with this number plus the refusal's HTTP status. */
   private static final int CLOSE_CODE_BASE = 4_000;
 
@@ -40,11 +31,8 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
   /** A client that ignores this many refusals for its rate within a second is disconnected. */
   private static final int MAX_RATE_REFUSAL_COUNT = 1_000;
 
-  private final Map<String, Subscription> subscriptionsByActor = new HashMap<>();
-  private final Queue<Subscription> waitingSubscriptions = new ArrayDeque<>();
-  private @Nullable Caller caller;
+  private @Nullable ClientSession session;
   private String token = "";
-  private int pendingRequestCount;
   private int rateRefusalCount;
   private boolean isPingOutstanding;
   private boolean isLeaving;
@@ -80,9 +68,9 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
     } catch (RuntimeException e) {
       refuseMessage(message.getId(), gateway.failures.toRefusal(e));
     }
-    if (caller != null && !isClosing) {
+    if (session != null && !isClosing) {
       isPingOutstanding = false;
-      setTimeout(gateway.idleTimeoutNanos);
+      setTimeout(gateway.limits.idleTimeoutNanos());
     }
   }
 
@@ -91,15 +79,15 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
     try {
       message.read(ByteBufUtil.getBytes(frame.content()));
     } finally {
-      if (caller != null) {
-        gateway.admitRequest(caller);
+      if (session != null) {
+        session.admitRequest();
       }
     }
   }
 
   private void refuseMessage(long id, Result.Refused refusal) {
     sendResult(id, refusal);
-    if (caller == null
+    if (session == null
         || (refusal.reason() == Reason.RATE_LIMITED
             && ++rateRefusalCount > MAX_RATE_REFUSAL_COUNT)) {
       sendClose(refusal.reason());
@@ -109,139 +97,34 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
   }
 
   private void handleMessage(ClientMessage message) {
-    Caller sender = caller;
-    if (sender == null) {
-      handleHello(message);
-      return;
-    }
-    switch (message.getOperation()) {
-      case "call", "tell", "create", "lookup" -> startRequest(sender, message);
-      case "watch" -> watchActor(sender, message);
-      case "unwatch" -> {
-        unwatchActor(message.getActor());
-        sendResult(message.getId(), Result.DONE);
-      }
-      case "ping" -> sendResult(message.getId(), Result.DONE);
-      default ->
-          throw new RefusedException(
-              Reason.MALFORMED,
-              "op must be one of call, tell, create, lookup, watch, unwatch, ping");
-    }
-  }
-
-  private void handleHello(ClientMessage message) {
-    if (!message.getOperation().equals("hello")) {
+    if (session != null) {
+      session.handleMessage(message);
+    } else if (message.getOperation().equals("hello")) {
+      session = ClientSession.open(this, this, message);
+      token = message.getToken();
+    } else {
       throw new RefusedException(
           Reason.UNAUTHENTICATED, "the first message must have the op hello");
-    }
-    Caller candidate = gateway.authenticator.authenticate(message.getToken(), message.getPlayer());
-    gateway.admitRequest(candidate);
-    calls.checkReady();
-    if (gateway.authenticator.isIdentifiedPlayer(candidate)) {
-      gateway.addWebSocket(candidate.id());
-    }
-    caller = candidate;
-    token = message.getToken();
-    sendResult(message.getId(), new Result.Ok(Map.of("caller", candidate.id()), 0));
-  }
-
-  private void startRequest(Caller sender, ClientMessage message) {
-    Target<?, ?> target = Target.authorize(gateway.routes, sender, message.getActor());
-    long id = message.getId();
-    if (id == ClientMessage.NO_ID && message.getOperation().equals("tell")) {
-      calls.tell(
-          sender,
-          target,
-          message.getMethod(),
-          message.getBody(),
-          /* reportsAcceptance= */ false,
-          refusal -> sendResult(id, refusal));
-      return;
-    }
-    if (pendingRequestCount >= gateway.maxPendingRequestCount) {
-      throw new RefusedException(
-          Reason.OVERLOADED,
-          "the limit is " + gateway.maxPendingRequestCount + " pending requests per connection");
-    }
-    Consumer<Result> callback =
-        result -> {
-          pendingRequestCount--;
-          sendResult(id, result);
-          closeIfLeaving();
-        };
-    switch (message.getOperation()) {
-      case "call" -> calls.ask(sender, target, message.getMethod(), message.getBody(), callback);
-      case "tell" ->
-          calls.tell(
-              sender,
-              target,
-              message.getMethod(),
-              message.getBody(),
-              /* reportsAcceptance= */ true,
-              callback);
-      case "create" -> calls.create(sender, target, callback);
-      default -> calls.lookup(sender, target, callback);
-    }
-    pendingRequestCount++;
-  }
-
-  private void watchActor(Caller sender, ClientMessage message) {
-    Target<?, ?> target = Target.authorize(gateway.routes, sender, message.getActor());
-    if (!target.route().isWatchAllowed()) {
-      throw new RefusedException(Reason.FORBIDDEN, "actors of this kind cannot be watched");
-    }
-    if (!subscriptionsByActor.containsKey(target.actor())) {
-      if (subscriptionsByActor.size() >= gateway.maxWatchCount) {
-        throw new RefusedException(
-            Reason.FORBIDDEN, "the limit is " + gateway.maxWatchCount + " watches per connection");
-      }
-      // Without a lease, the topic's latest state may be that of a replaced activation.
-      calls.checkReady();
-      Subscription subscription = new Subscription(this::queueSubscription);
-      gateway.topics.getFanOut(target, ioThread).addSubscription(subscription);
-      subscriptionsByActor.put(target.actor(), subscription);
-    }
-    sendResult(message.getId(), Result.DONE);
-  }
-
-  private void unwatchActor(String actor) {
-    Subscription subscription = subscriptionsByActor.remove(actor);
-    if (subscription != null) {
-      waitingSubscriptions.remove(subscription);
-      gateway.topics.unsubscribe(actor, ioThread, subscription);
-    }
-  }
-
-  private void queueSubscription(Subscription subscription) {
-    waitingSubscriptions.add(subscription);
-    sendWaitingUpdates();
-  }
-
-  /**
-   * Checks the lease for each update, because this process may have been paused since it arrived.
-   */
-  private void sendWaitingUpdates() {
-    while (!waitingSubscriptions.isEmpty() && channel.isWritable() && gateway.node.isLeased()) {
-      byte[] message = waitingSubscriptions.remove().takeMessage();
-      if (message != null) {
-        sendText(message);
-      }
     }
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     super.channelWritabilityChanged(context);
-    sendWaitingUpdates();
+    if (session != null) {
+      session.sendWaitingUpdates();
+    }
   }
 
-  private void sendResult(long id, Result result) {
+  @Override
+  public void sendResult(long id, Result result) {
     if (id != ClientMessage.NO_ID || !(result instanceof Result.Ok)) {
       sendText(gateway.encodeResult(result, value -> MessageWriter.writeResult(id, value)));
     }
   }
 
-  private void sendText(byte[] message) {
+  @Override
+  public void sendText(byte[] message) {
     sendFrame(new TextWebSocketFrame(Unpooled.wrappedBuffer(message)));
   }
 
@@ -263,13 +146,15 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
       sendFrame(new CloseWebSocketFrame(code, explanation));
       isClosing = true;
       setTimeout(CLOSE_TIMEOUT_NANOS);
+      // After this task, because it may be iterating over the watches that the session ends.
+      ioThread.execute(this::closeSession);
     }
   }
 
   @Override
   void handleNodeUnavailable() {
     // A connection without a hello stays open, so that its hello gets an explicit refusal.
-    isLeaving |= caller != null;
+    isLeaving |= session != null;
     closeIfLeaving();
   }
 
@@ -279,8 +164,13 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
     closeIfLeaving();
   }
 
+  @Override
+  public void handleIdle() {
+    closeIfLeaving();
+  }
+
   private void closeIfLeaving() {
-    if (isLeaving && pendingRequestCount == 0) {
+    if (isLeaving && (session == null || !session.hasPendingRequests())) {
       sendClose(Reason.UNAVAILABLE);
     }
   }
@@ -289,7 +179,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
   void checkDeadline(long nowNanos) {
     super.checkDeadline(nowNanos);
     rateRefusalCount = 0;
-    if (caller == null || isClosing) {
+    if (session == null || isClosing) {
       return;
     }
     try {
@@ -299,9 +189,11 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
       sendResult(ClientMessage.NO_ID, e.toResult());
       sendClose(e.getReason());
     }
-    sendWaitingUpdates();
+    if (!isClosing) {
+      session.runPeriodicTasks(nowNanos);
+    }
     // A browser answers pings even while it throttles the timers of a hidden page.
-    if (!isPingOutstanding && getRemainingNanos(nowNanos) < gateway.idleTimeoutNanos / 2) {
+    if (!isPingOutstanding && getRemainingNanos(nowNanos) < gateway.limits.idleTimeoutNanos() / 2) {
       isPingOutstanding = true;
       sendFrame(new PingWebSocketFrame());
     }
@@ -315,7 +207,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
       gateway.metrics.countResult(new Result.Refused(Reason.TOO_LARGE));
       sendClose(
           WebSocketCloseStatus.MESSAGE_TOO_BIG.code(),
-          "the limit is " + gateway.maxRequestSize + " bytes per message");
+          "the limit is " + gateway.limits.maxRequestSize() + " bytes per message");
     } else if (failure instanceof CorruptedWebSocketFrameException corrupted) {
       gateway.metrics.countResult(new Result.Refused(Reason.MALFORMED));
       sendClose(corrupted.closeStatus().code(), corrupted.closeStatus().reasonText());
@@ -328,9 +220,12 @@ final class WebSocketConnection extends Connection<WebSocketFrame> {
   public void handlerRemoved(ChannelHandlerContext context) {
     super.handlerRemoved(context);
     isClosing = true;
-    List.copyOf(subscriptionsByActor.keySet()).forEach(this::unwatchActor);
-    if (caller != null && gateway.authenticator.isIdentifiedPlayer(caller)) {
-      gateway.removeWebSocket(caller.id());
+    closeSession();
+  }
+
+  private void closeSession() {
+    if (session != null) {
+      session.close();
     }
   }
 }

@@ -3,7 +3,15 @@ package io.kinetra.gateway.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.math.BigDecimal;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,5 +132,25 @@ class JsonTest {
     assertThat(MessageWriter.writeResult(new Result.Ok(value, 0)))
         .asString(StandardCharsets.UTF_8)
         .contains("[1,null,\"1970-01-01T00:00:00Z\",\"PT2S\"]");
+  }
+
+  @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+  record Renamed(int hitCount) {}
+
+  @Test
+  void writesTreesOfAnApplicationsOwnJacksonAndRejectsItsAnnotations() throws Exception {
+    URL[] urls =
+        Stream.of(JsonTest.class, JsonNode.class, JsonFactory.class, JsonProperty.class)
+            .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
+            .toArray(URL[]::new);
+    try (URLClassLoader loader = new URLClassLoader(urls, ClassLoader.getPlatformClassLoader())) {
+      Object mapper = loader.loadClass(ObjectMapper.class.getName()).getConstructor().newInstance();
+      Object tree =
+          mapper.getClass().getMethod("readTree", String.class).invoke(mapper, "{\"a\":[1]}");
+      assertThat(Json.MAPPER.writeValueAsString(List.of(tree))).isEqualTo("[{\"a\":[1]}]");
+      Class<?> annotatedType = loader.loadClass(Renamed.class.getName());
+      assertThatThrownBy(() -> Json.MAPPER.readerFor(annotatedType))
+          .hasMessageContaining("@JsonNaming");
+    }
   }
 }

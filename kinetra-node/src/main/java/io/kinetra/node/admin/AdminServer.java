@@ -14,8 +14,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -37,7 +37,7 @@ public final class AdminServer implements Closeable {
 
   private final ServerSocket serverSocket = new ServerSocket();
   private final Supplier<KeyRing> keyRing;
-  private final SortedMap<String, AdminHandler> handlers = new TreeMap<>();
+  private final SortedMap<String, AdminHandler> handlers = new ConcurrentSkipListMap<>();
   private final Map<Socket, Long> deadlinesBySocket = new ConcurrentHashMap<>();
   private final ThreadPoolExecutor workers =
       DaemonThreads.createPool("admin", MAX_CONNECTION_COUNT, new SynchronousQueue<>());
@@ -59,6 +59,11 @@ public final class AdminServer implements Closeable {
   public void start(Map<String, AdminHandler> handlersByCommand) {
     handlers.putAll(handlersByCommand);
     DaemonThreads.createFactory("admin-accept").newThread(this::acceptConnections).start();
+  }
+
+  /** Adds a command, also while the server runs. */
+  public void addCommand(String command, AdminHandler handler) {
+    handlers.put(command, handler);
   }
 
   /** Closes the connections that are past their deadline; the owner calls it periodically. */

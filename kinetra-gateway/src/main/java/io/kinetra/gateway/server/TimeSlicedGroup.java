@@ -1,36 +1,36 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.node.DaemonThreads;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
 
-/** The gateway's I/O threads, on epoll where Netty's native library loads and on NIO elsewhere. */
-final class IoThreadGroup extends MultiThreadIoEventLoopGroup {
+/**
+ * The I/O threads on Netty 4.2. Netty 4.1 cannot load this class, and balances its tasks by itself.
+ */
+final class TimeSlicedGroup extends MultiThreadIoEventLoopGroup {
   /**
    * Netty's default lets queued tasks keep a thread from its sockets for a second, so that a steady
    * stream of updates starves requests and handshakes.
    */
   private static final long MAX_TASK_PHASE_MILLIS = 2;
 
-  IoThreadGroup(int threadCount) {
+  private TimeSlicedGroup(int threadCount, ThreadFactory factory) {
     super(
         threadCount,
-        DaemonThreads.createFactory("gateway"),
+        factory,
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  static Class<? extends ServerChannel> getServerChannelType() {
-    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  static EventLoopGroup create(int threadCount, ThreadFactory factory) {
+    return new TimeSlicedGroup(threadCount, factory);
   }
 
   @Override

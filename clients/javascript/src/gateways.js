@@ -1,0 +1,95 @@
+/** The gateways that a client tries in turn: the configured ones, and those that they name. */
+export class GatewayList {
+  #configuredUrls;
+  #urls;
+  #index = 0;
+  /** @type {string | undefined} */
+  #preferredUrl;
+  /** @type {string | undefined} The URL that the current gateway advertises for itself. */
+  #advertisedUrl;
+  /** @type {Set<string>} The preferred gateways that have not accepted this client. */
+  #failedUrls = new Set();
+
+  /** @param {string[]} urls */
+  constructor(urls) {
+    if (urls.length === 0) {
+      throw new RangeError("options.urls must contain at least one gateway");
+    }
+    this.#configuredUrls = urls.map(toWebSocketUrl);
+    this.#urls = this.#configuredUrls;
+  }
+
+  get length() {
+    return this.#urls.length;
+  }
+
+  get currentUrl() {
+    return this.#urls[this.#index] ?? "";
+  }
+
+  selectNext() {
+    if (this.#preferredUrl === undefined) {
+      this.#index = (this.#index + 1) % this.#urls.length;
+    } else {
+      this.#setUrls([...this.#urls, this.#preferredUrl], this.#preferredUrl);
+      this.#failedUrls.add(this.#preferredUrl);
+      this.#preferredUrl = undefined;
+    }
+  }
+
+  /**
+   * Notes that the current gateway has accepted the client.
+   *
+   * @param {string | undefined} advertisedUrl
+   * @param {string[]} otherUrls
+   */
+  handleHello(advertisedUrl, otherUrls) {
+    const { currentUrl } = this;
+    this.#failedUrls.delete(currentUrl);
+    this.#advertisedUrl = advertisedUrl && toWebSocketUrl(advertisedUrl);
+    const discoveredUrls = otherUrls.map(toWebSocketUrl).filter((url) => this.#isAsSecure(url));
+    this.#setUrls([...this.#configuredUrls, ...discoveredUrls, currentUrl], currentUrl);
+  }
+
+  /**
+   * Makes `gatewayUrl` the next one. Returns false if it is the current one or cannot be used.
+   *
+   * @param {string} gatewayUrl
+   */
+  tryPrefer(gatewayUrl) {
+    const url = toWebSocketUrl(gatewayUrl);
+    const isCurrent = url === this.#advertisedUrl || url === this.currentUrl;
+    if (isCurrent || this.#failedUrls.has(url) || !this.#isAsSecure(url)) {
+      return false;
+    }
+    this.#preferredUrl = url;
+    return true;
+  }
+
+  /**
+   * A token that travels under TLS must not follow a gateway's advice to plain text.
+   *
+   * @param {string} url
+   */
+  #isAsSecure(url) {
+    return url.startsWith("wss:") || !this.currentUrl.startsWith("wss:");
+  }
+
+  /**
+   * @param {string[]} urls
+   * @param {string} currentUrl
+   */
+  #setUrls(urls, currentUrl) {
+    this.#urls = [...new Set(urls)];
+    this.#index = this.#urls.indexOf(currentUrl);
+  }
+}
+
+/** @param {string} gatewayUrl */
+function toWebSocketUrl(gatewayUrl) {
+  const baseUrl = gatewayUrl.trim().replace(/\/?$/, "/");
+  if (!/^(http|ws)s?:\/\//i.test(baseUrl) || !URL.canParse(baseUrl)) {
+    throw new RangeError(`gateway "${gatewayUrl}" must be a URL such as https://game.example:7402`);
+  }
+  return new URL("v1/websocket", baseUrl).href.replace(/^http/, "ws");
+}

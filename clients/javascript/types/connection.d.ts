@@ -1,0 +1,44 @@
+import type { Outcome, Refused, Socket, WatchMessage } from "./types.js";
+export type ConnectionListener = {
+    onOpen: () => void;
+    onWatchMessage: (message: WatchMessage) => void;
+    /**
+     * A refusal that belongs to no pending request.
+     */
+    onRefused: (refusal: Refused) => void;
+    /**
+     * Runs once, last.
+     */
+    onClose: () => void;
+};
+/** One WebSocket: it matches results to requests, and closes itself when the gateway is silent. */
+export declare class Connection {
+    #private;
+    /**
+     * @param {Socket} socket
+     * @param {number} silenceTimeoutMillis
+     * @param {ConnectionListener} listener
+     */
+    constructor(socket: Socket, silenceTimeoutMillis: number, listener: ConnectionListener);
+    /**
+     * Sends a message that has no result unless it is refused.
+     *
+     * @param {object} message
+     */
+    send(message: object): void;
+    /**
+     * Sends a request. `callback` runs once, in the order of the gateway's messages.
+     *
+     * @param {object} message
+     * @param {number} timeoutMillis
+     * @param {(outcome: Outcome<unknown>) => void} callback
+     */
+    sendRequest(message: object, timeoutMillis: number, callback: (outcome: Outcome<unknown>) => void): void;
+    /** Closes once every pending request has its result. */
+    closeWhenIdle(): void;
+    /**
+     * @param {string} cause
+     * @param {boolean} [areRequestsRefused] Whether the pending requests were certainly not handled.
+     */
+    close(cause: string, areRequestsRefused?: boolean): void;
+}

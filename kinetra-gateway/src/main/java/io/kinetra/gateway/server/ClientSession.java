@@ -1,0 +1,246 @@
+package io.kinetra.gateway.server;
+
+import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.protocol.ClientMessage;
+import io.kinetra.gateway.protocol.MessageWriter;
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
+import io.kinetra.gateway.protocol.Result;
+import io.kinetra.node.GatewayUrls;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of one WebSocket after its hello. */
+final class ClientSession {
+  private static final int MAX_ALTERNATIVE_GATEWAY_COUNT = 8;
+
+  /** Where a session's messages go. */
+  interface Output {
+    void sendResult(long id, Result result);
+
+    void sendText(byte[] message);
+
+    /** Runs when the last pending request has its result. */
+    void handleIdle();
+  }
+
+  private final GatewayContext gateway;
+  private final ActorCalls calls;
+  private final Output output;
+  private final Caller caller;
+  private final boolean isPlayer;
+  private final Runnable admission;
+  private final Grants grants;
+  private final Watches watches;
+  private int pendingRequestCount;
+  private boolean isClosed;
+
+  /** The latest target, because most messages of a client go to one actor. */
+  private @Nullable Target<?, ?> cachedTarget;
+
+  private ClientSession(Connection<?> connection, Output output, Caller identity) {
+    this.output = output;
+    gateway = connection.gateway;
+    calls = connection.calls;
+    caller = identity.withConnectionId(UUID.randomUUID().toString());
+    isPlayer = gateway.authenticator.isIdentifiedPlayer(identity);
+    admission = gateway.getAdmission(identity);
+    grants = new Grants(caller, calls, gateway.limits.authorizationIntervalNanos());
+    watches = new Watches(connection, caller, output::sendText);
+  }
+
+  /** Answers {@code hello} and returns its session, or throws a refusal. */
+  static ClientSession open(Connection<?> connection, Output output, ClientMessage hello) {
+    GatewayContext gateway = connection.gateway;
+    ClientSession session =
+        new ClientSession(
+            connection,
+            output,
+            gateway.authenticator.authenticate(hello.getToken(), hello.getPlayer()));
+    session.admitRequest();
+    connection.calls.checkReady();
+    if (session.isPlayer) {
+      gateway.addWebSocket(session.caller.id());
+      try {
+        session.watches.connectPlayer();
+      } catch (RefusedException e) {
+        session.close();
+        throw e;
+      }
+    }
+    GatewayUrls urls = gateway.node.getGatewayUrls();
+    Map<String, Object> value = new TreeMap<>();
+    value.put("caller", session.caller.id());
+    urls.findOwn().ifPresent(url -> value.put("gateway", url));
+    value.put("other_gateways", urls.chooseAlternatives(MAX_ALTERNATIVE_GATEWAY_COUNT));
+    output.sendResult(hello.getId(), new Result.Ok(value, 0));
+    return session;
+  }
+
+  /** Counts a request against the caller's rate, or throws a refusal. */
+  void admitRequest() {
+    admission.run();
+  }
+
+  boolean hasPendingRequests() {
+    return pendingRequestCount > 0;
+  }
+
+  /** Handles {@code message}, or throws a refusal. */
+  void handleMessage(ClientMessage message) {
+    switch (message.getOperation()) {
+      case "call", "tell", "create", "lookup", "watch" -> {
+        Target<?, ?> target = resolveTarget(message.getActor());
+        if (grants.isGranted(target)) {
+          runOperation(target, message);
+        } else {
+          waitForGrant(target, message);
+        }
+      }
+      case "unwatch" -> {
+        Target<?, ?> target =
+            grants.isPending(message.getActor()) ? resolveTarget(message.getActor()) : null;
+        if (target == null || grants.isGranted(target)) {
+          unwatchActor(message);
+        } else {
+          // It must not overtake a watch that waits for its grant.
+          waitForGrant(target, message);
+        }
+      }
+      case "ping" -> output.sendResult(message.getId(), Result.DONE);
+      default ->
+          throw new RefusedException(
+              Reason.MALFORMED,
+              "op must be one of call, tell, create, lookup, watch, unwatch, ping");
+    }
+  }
+
+  private Target<?, ?> resolveTarget(String actor) {
+    if (cachedTarget == null || !cachedTarget.actor().equals(actor)) {
+      cachedTarget = Target.resolve(gateway.routes, caller, actor);
+    }
+    return cachedTarget;
+  }
+
+  private void waitForGrant(Target<?, ?> target, ClientMessage message) {
+    checkPendingLimit();
+    grants.requestGrant(
+        target,
+        refusal -> {
+          pendingRequestCount--;
+          if (!isClosed) {
+            gateway.failures.runUnlessRefused(
+                refusal,
+                () -> runOperation(target, message),
+                cause -> output.sendResult(message.getId(), cause));
+          }
+          reportIfIdle();
+        });
+    pendingRequestCount++;
+  }
+
+  private void runOperation(Target<?, ?> target, ClientMessage message) {
+    long id = message.getId();
+    if (message.getOperation().equals("watch")) {
+      watches.addWatch(target);
+      output.sendResult(id, Result.DONE);
+    } else if (message.getOperation().equals("unwatch")) {
+      unwatchActor(message);
+    } else if (id == ClientMessage.NO_ID && message.getOperation().equals("tell")) {
+      calls.tell(
+          caller,
+          target,
+          message.getMethod(),
+          message.getBody(),
+          /* reportsAcceptance= */ false,
+          refusal -> output.sendResult(id, refusal));
+    } else {
+      startRequest(target, message);
+    }
+  }
+
+  private void startRequest(Target<?, ?> target, ClientMessage message) {
+    checkPendingLimit();
+    long id = message.getId();
+    Consumer<Result> callback =
+        result -> {
+          pendingRequestCount--;
+          output.sendResult(id, result);
+          reportIfIdle();
+        };
+    switch (message.getOperation()) {
+      case "call" -> calls.ask(caller, target, message.getMethod(), message.getBody(), callback);
+      case "tell" ->
+          calls.tell(
+              caller,
+              target,
+              message.getMethod(),
+              message.getBody(),
+              /* reportsAcceptance= */ true,
+              callback);
+      case "create" -> calls.create(caller, target, callback);
+      default -> calls.lookup(caller, target, callback);
+    }
+    pendingRequestCount++;
+  }
+
+  private void checkPendingLimit() {
+    if (pendingRequestCount >= gateway.limits.maxPendingRequestCount()) {
+      throw new RefusedException(
+          Reason.OVERLOADED,
+          "the limit is "
+              + gateway.limits.maxPendingRequestCount()
+              + " pending requests per connection");
+    }
+  }
+
+  private void reportIfIdle() {
+    if (pendingRequestCount == 0) {
+      output.handleIdle();
+    }
+  }
+
+  private void unwatchActor(ClientMessage message) {
+    watches.removeWatch(message.getActor());
+    output.sendResult(message.getId(), Result.DONE);
+  }
+
+  void sendWaitingUpdates() {
+    watches.sendWaitingUpdates();
+  }
+
+  /** Runs about once a second. */
+  void runPeriodicTasks(long nowNanos) {
+    watches.sendWaitingUpdates();
+    watches.renewPresences(nowNanos);
+    for (String actor : grants.expireGrants(nowNanos, name -> watches.findTarget(name) != null)) {
+      Target<?, ?> target = Objects.requireNonNull(watches.findTarget(actor));
+      gateway.failures.runUnlessRefused(
+          null,
+          () -> grants.requestGrant(target, refusal -> endWatchIfRefused(actor, refusal)),
+          refusal -> endWatchIfRefused(actor, refusal));
+    }
+  }
+
+  private void endWatchIfRefused(String actor, Result.@Nullable Refused refusal) {
+    if (refusal != null && !refusal.reason().isTransient() && watches.findTarget(actor) != null) {
+      grants.revokeGrant(actor);
+      watches.removeWatch(actor);
+      output.sendText(MessageWriter.writeWatchEnded(actor, refusal));
+    }
+  }
+
+  void close() {
+    if (!isClosed) {
+      isClosed = true;
+      watches.removeAll();
+      if (isPlayer) {
+        gateway.removeWebSocket(caller.id());
+      }
+    }
+  }
+}
