@@ -30,11 +30,20 @@ public interface Actor<M, R> {
   default void onStop(ActorContext<M, R> context, StopReason reason, @Nullable Owner winner) {}
 
   /**
-   * Returns the state that moves to another node when this node drains, or null to stop with {@link
-   * StopReason#SHUTDOWN} instead. Timers and subscriptions do not move.
+   * Returns the state that moves to another node, or null if this actor cannot move; a drain then
+   * stops it with {@link StopReason#SHUTDOWN}. It runs when the actor owes no reply and awaits no
+   * outcome. Timers and subscriptions do not move.
    */
   default byte @Nullable [] saveState() {
     return null;
+  }
+
+  /**
+   * Returns whether a later activation can restore everything in {@link #saveState} from a store. A
+   * drain that cannot move such an actor stops it without reporting a loss.
+   */
+  default boolean isStateDurable() {
+    return false;
   }
 
   /** Receives the result of {@link #saveState} on the new host, before {@link #onStart}. */

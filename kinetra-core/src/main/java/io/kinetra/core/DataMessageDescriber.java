@@ -4,6 +4,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.MessageType;
+import io.kinetra.core.migration.Arrivals;
 import io.kinetra.core.routing.Envelope;
 import java.util.List;
 import java.util.Locale;
@@ -31,7 +32,7 @@ final class DataMessageDescriber {
     } else if (type.isEnvelope()) {
       describeEnvelope(Envelope.read(type, reader), fields);
     } else if (type == MessageType.MIGRATED) {
-      fields.put("accepted", reader.readBoolean());
+      fields.put("accepted", reader.readChoice(Arrivals.Answer.VALUES) != Arrivals.Answer.REJECTED);
       fields.put("name", ActorKey.read(reader).getName());
     } else {
       fields.put("id", reader.readVarLong());

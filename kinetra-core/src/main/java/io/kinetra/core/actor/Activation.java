@@ -10,11 +10,14 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
-import io.kinetra.core.registry.Registration;
+import io.kinetra.core.migration.HandOverRequest;
+import io.kinetra.core.migration.MovableActor;
+import io.kinetra.core.migration.MoveResult;
+import io.kinetra.core.migration.PendingStart;
 import io.kinetra.core.routing.Envelope;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -24,52 +27,58 @@ import org.jspecify.annotations.Nullable;
  * One life of an actor on this node. Application code runs only through this class.
  *
  * <p>Transitions: NEW to RUNNING when registered and leased; RUNNING to SUSPENDED when the lease
- * lapses; SUSPENDED to RUNNING when registered and leased; any of these to STOPPED; STOPPED to
- * MIGRATING when the saved state has been sent.
+ * lapses; SUSPENDED to RUNNING when registered and leased; any of these to STOPPED.
  */
-final class Activation<M, R> extends Registration implements ActorContext<M, R>, Scope {
+final class Activation<M, R> extends MovableActor implements ActorContext<M, R>, Scope {
   private enum Phase {
     NEW,
     RUNNING,
     SUSPENDED,
-    STOPPED,
-    MIGRATING
+    STOPPED
   }
 
   private final ActorRuntime runtime;
   private final ActorKind<M, R> kind;
   private @Nullable Actor<M, R> actor;
-  private @Nullable LocalCreation creation;
+  private @Nullable PendingStart pendingStart;
+  private @Nullable HandOver handOver;
 
   /** Callbacks that became due during a suspension. */
   private @Nullable ArrayDeque<Runnable> backlog;
-
-  /** For each calling node, the first id of its last message in the migrated mailbox. */
-  private @Nullable Long2LongOpenHashMap mailboxIds;
 
   private Phase phase = Phase.NEW;
   private boolean canSend;
   private boolean isStopRequested;
   private int pendingOutcomeCount;
 
+  /** The requests whose handler returned without a reply, and when the last of them expires. */
+  private int openReplyCount;
+
+  private long replyDeadlineNanos;
+
   Activation(
-      ActorRuntime runtime, ActorKind<M, R> kind, ActorKey key, @Nullable LocalCreation creation) {
+      ActorRuntime runtime,
+      ActorKind<M, R> kind,
+      ActorKey key,
+      @Nullable PendingStart pendingStart) {
     super(key);
     this.runtime = runtime;
     this.kind = kind;
-    this.creation = creation;
+    this.pendingStart = pendingStart;
   }
 
   ActorKind<M, R> getKind() {
     return kind;
   }
 
-  boolean isRunning() {
-    return phase == Phase.RUNNING;
+  @Override
+  public String getKindName() {
+    return kind.name();
   }
 
-  boolean isMigrating() {
-    return phase == Phase.MIGRATING;
+  @Override
+  public boolean isRunning() {
+    return phase == Phase.RUNNING;
   }
 
   /** Returns whether a request or effect of this actor has no outcome yet. */
@@ -77,18 +86,18 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
     return pendingOutcomeCount > 0;
   }
 
-  /** Notes that {@code envelope} from {@code slot} came with the migrated state. */
-  void noteMailboxMessage(int slot, Envelope envelope) {
-    mailboxIds = mailboxIds == null ? new Long2LongOpenHashMap(2) : mailboxIds;
-    mailboxIds.put(getCallerKey(slot), envelope.firstId());
+  /** Returns whether a caller may still wait for a reply of this actor. */
+  boolean isOwingReply() {
+    return openReplyCount > 0 && runtime.plane.getNowNanos() < replyDeadlineNanos;
   }
 
-  /**
-   * Returns whether a later message of this caller came with the migrated state. That happens if
-   * the caller gave up on this node, and sent later messages to the previous host.
-   */
-  boolean isOvertaken(int slot, Envelope envelope) {
-    return mailboxIds != null && envelope.firstId() < mailboxIds.get(getCallerKey(slot));
+  void addOpenReply(long timeoutNanos) {
+    openReplyCount++;
+    replyDeadlineNanos = Math.max(replyDeadlineNanos, runtime.plane.getNowNanos() + timeoutNanos);
+  }
+
+  void removeOpenReply() {
+    openReplyCount--;
   }
 
   /** Creates the actor; the activation is no longer running afterwards if that failed. */
@@ -111,6 +120,7 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
     runtime.setRunningActivation(this);
     try {
       getActor().onMessage(this, message, reply);
+      reply.handleReturn();
     } catch (Throwable failure) {
       reply.fail();
       fail(failure);
@@ -132,8 +142,9 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
       return;
     }
     if (phase == Phase.NEW) {
-      start(StartReason.CREATED, null);
-      completeCreation(isRunning() ? null : Refusal.START_FAILED);
+      PendingStart cause = Objects.requireNonNull(pendingStart);
+      start(cause.getReason(), cause.getState());
+      completeStart(isRunning() ? null : Refusal.START_FAILED);
     } else if (phase == Phase.SUSPENDED) {
       setPhase(Phase.RUNNING, ActorEvent.RESUMED);
       invoke(() -> getActor().onResume(this));
@@ -147,33 +158,32 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
 
   /** Drops the record unless it holds a suspended actor, which the next generation reclaims. */
   void handleGenerationEnd() {
+    cancelHandOver();
     if (phase != Phase.SUSPENDED) {
-      completeCreation(Refusal.UNAVAILABLE);
+      completeStart(Refusal.UNAVAILABLE);
       runtime.registrar.release(this);
     }
   }
 
-  /**
-   * Stops the actor for a drain; returns its state if it moves, in which case it stays registered.
-   */
-  byte @Nullable [] stopForDrain(boolean canMigrate) {
-    byte[] state = null;
-    try {
-      state = canMigrate ? getActor().saveState() : null;
-      if (state != null && runtime.plane.isOversized(state.length)) {
-        throw new IllegalStateException(
-            "state length=" + state.length + " exceeds actor.max_message_size");
-      }
-    } catch (Throwable failure) {
-      fail(failure);
-      return null;
-    }
-    end(state == null ? StopReason.SHUTDOWN : StopReason.MIGRATED, null);
-    return state;
+  @Override
+  protected void requestHandOver(HandOverRequest request) {
+    handOver = new HandOver(this, runtime.plane, request);
+    runCallback(() -> {});
   }
 
-  void setMigrating(boolean isMigrating) {
-    phase = isMigrating ? Phase.MIGRATING : Phase.STOPPED;
+  /** Stops the actor for a move; without a {@code state}, it is shut down. */
+  void completeHandOver(byte @Nullable [] state, @Nullable String loss) {
+    end(state == null ? StopReason.SHUTDOWN : StopReason.MIGRATED, null, state, loss);
+  }
+
+  void declineHandOver(MoveResult result) {
+    cancelHandOver();
+    reportDecline(result);
+  }
+
+  @Override
+  protected void deliverBuffered(int slot, Envelope envelope, WireReader payload) {
+    runtime.deliveries.dispatch(this, slot, envelope, payload);
   }
 
   @Override
@@ -193,7 +203,7 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
   @Override
   protected void onDenied(@Nullable Owner winner) {
     if (phase == Phase.NEW) {
-      completeCreation(Refusal.ALREADY_EXISTS);
+      completeStart(Refusal.ALREADY_EXISTS);
     } else {
       end(StopReason.LOST, winner);
     }
@@ -212,7 +222,7 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
 
   @Override
   public boolean isEnded() {
-    return phase == Phase.STOPPED || phase == Phase.MIGRATING;
+    return phase == Phase.STOPPED;
   }
 
   @Override
@@ -243,7 +253,7 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
   @Override
   public void publish(R update) {
     if (canSend()) {
-      runtime.subscriptions.publish(getKey(), getFencingToken(), kind.replyCodec(), update);
+      runtime.subscriptions.publish(this, kind.replyCodec(), update);
     }
   }
 
@@ -260,8 +270,11 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
     return getSelf().toString();
   }
 
-  private long getCallerKey(int slot) {
-    return (long) runtime.plane.getView().getGeneration(slot) << Integer.SIZE | slot;
+  private void cancelHandOver() {
+    if (handOver != null) {
+      handOver.cancel();
+      handOver = null;
+    }
   }
 
   private Actor<M, R> getActor() {
@@ -281,6 +294,8 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
   private void finishCallback() {
     if (isStopRequested) {
       end(StopReason.FINISHED, null);
+    } else if (handOver != null && isRunning()) {
+      handOver.poll(getActor());
     }
     runtime.setRunningActivation(null);
   }
@@ -291,9 +306,15 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
   }
 
   private void end(StopReason reason, @Nullable Owner winner) {
+    end(reason, winner, null, null);
+  }
+
+  private void end(
+      StopReason reason, @Nullable Owner winner, byte @Nullable [] state, @Nullable String loss) {
     if (isEnded()) {
       return;
     }
+    cancelHandOver();
     phase = Phase.STOPPED;
     canSend &= reason != StopReason.LOST;
     backlog = null;
@@ -312,19 +333,20 @@ final class Activation<M, R> extends Registration implements ActorContext<M, R>,
         runtime.plane.getEvents(),
         reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED,
         reason);
-    runtime.subscriptions.terminate(getKey());
-    if (reason != StopReason.MIGRATED && isRegistered()) {
+    runtime.subscriptions.terminate(this);
+    if (!reportStop(state, loss) && isRegistered()) {
       runtime.releases.add(this);
     }
   }
 
-  private void completeCreation(@Nullable Refusal refusal) {
-    if (creation != null && refusal != null) {
-      creation.refuse(refusal);
-    } else if (creation != null) {
-      creation.reportSuccess(getFencingToken());
+  private void completeStart(@Nullable Refusal refusal) {
+    PendingStart cause = pendingStart;
+    pendingStart = null;
+    if (cause != null && refusal != null) {
+      cause.onRefused(refusal);
+    } else if (cause != null) {
+      cause.onStarted(getFencingToken());
     }
-    creation = null;
   }
 
   private void setPhase(Phase next, ActorEvent event) {

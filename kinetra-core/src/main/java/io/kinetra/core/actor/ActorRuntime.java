@@ -2,8 +2,10 @@ package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.cluster.DataOutput;
 import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataConfig;
@@ -12,19 +14,28 @@ import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.migration.ActorHost;
+import io.kinetra.core.migration.Arrivals;
+import io.kinetra.core.migration.Departures;
+import io.kinetra.core.migration.Drain;
+import io.kinetra.core.migration.HostSelector;
+import io.kinetra.core.migration.MovableActor;
+import io.kinetra.core.migration.PendingStart;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.registry.Directory;
+import io.kinetra.core.registry.Predecessor;
 import io.kinetra.core.registry.Registrar;
 import io.kinetra.core.registry.RegistrationPrefetcher;
 import io.kinetra.core.registry.TransferQueue;
 import io.kinetra.core.routing.Responder;
 import io.kinetra.core.routing.Router;
 import io.kinetra.core.transport.Addresses;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The actors of one node, and the parts that serve them. It runs them only while it is leased. */
-public final class ActorRuntime {
+public final class ActorRuntime implements ActorHost {
   private static final long RANDOM_STREAM_LABEL = 0xAC7025;
   private static final long MAX_DURATION_NANOS = 1L << 60;
 
@@ -39,6 +50,9 @@ public final class ActorRuntime {
   final Subscriptions subscriptions;
   final Releases releases;
   final Deliveries deliveries;
+  final HostSelector hosts;
+  final Arrivals arrivals;
+  final Departures departures;
   final Drain drain;
   final SeededRandom random;
   final String nodeAddress;
@@ -80,7 +94,12 @@ public final class ActorRuntime {
     releases = new Releases(this);
     nodeScope = new NodeScope(this);
     deliveries = new Deliveries(this, plane, responder);
-    drain = new Drain(this, plane, output);
+    hosts = new HostSelector(plane);
+    arrivals = new Arrivals(plane, this, directory, registrar, responder);
+    departures =
+        new Departures(plane, this, router, responder, directory, registrar, hosts, arrivals);
+    drain =
+        new Drain(plane, this, router, registrar, hosts, departures, output, requestTimeoutNanos);
   }
 
   /** Runs {@code task} outside any actor; an exception is reported and has no other effect. */
@@ -96,8 +115,8 @@ public final class ActorRuntime {
       case UNWATCH -> subscriptions.remove(slot, reader.readVarLong());
       case GRANT -> registrar.handleGrant(slot, reader);
       case DENY -> registrar.handleDeny(slot, reader);
-      case MIGRATE -> drain.handleMigrate(slot, reader);
-      case MIGRATED -> drain.handleMigrated(slot, reader);
+      case MIGRATE -> arrivals.handleMigrate(slot, reader);
+      case MIGRATED -> departures.handleMigrated(slot, reader);
       default -> deliveries.handleEnvelope(type, slot, reader);
     }
   }
@@ -133,9 +152,10 @@ public final class ActorRuntime {
     if (plane.getState().isMember()) {
       lastGeneration = plane.getState().generation();
       registrar.handleView(previous, hasLostShards);
-      drain.handleView(previous);
+      departures.handleView();
     } else {
       registrar.handleGenerationEnd();
+      departures.handleGenerationEnd();
       drain.handleGenerationEnd();
       checkLease();
       registrar.listAll().forEach(Activation::handleGenerationEnd);
@@ -145,11 +165,14 @@ public final class ActorRuntime {
   public void poll() {
     releases.poll();
     drain.poll();
+    departures.poll();
   }
 
   public long getNextDeadlineNanos() {
     return isRunning
-        ? Math.min(plane.getState().leaseExpiryNanos(), drain.getNextDeadlineNanos())
+        ? Math.min(
+            plane.getState().leaseExpiryNanos(),
+            Math.min(drain.getNextDeadlineNanos(), departures.getNextDeadlineNanos()))
         : Long.MAX_VALUE;
   }
 
@@ -206,8 +229,42 @@ public final class ActorRuntime {
     return lastGeneration;
   }
 
-  boolean isFull() {
-    return registrar.getCount() >= maxActorCount;
+  /** Returns whether this member advertises the kind of {@code key}. */
+  boolean canHost(ActorKey key) {
+    return plane.getState().isMember()
+        && plane.getView().getProfile(plane.getSelfSlot()).canHost(key.getKindId());
+  }
+
+  Activation<?, ?> createActivation(ActorKey key, @Nullable PendingStart start) {
+    return new Activation<>(this, Objects.requireNonNull(catalog.findKind(key)), key, start);
+  }
+
+  @Override
+  public @Nullable Refusal checkAdmission(ActorKey key) {
+    if (!plane.isLeased() || plane.isDraining()) {
+      return Refusal.UNAVAILABLE;
+    }
+    if (!canHost(key)) {
+      return Refusal.UNKNOWN_KIND;
+    }
+    return registrar.getCount() >= maxActorCount ? Refusal.OVERLOADED : null;
+  }
+
+  @Override
+  public boolean isActivatedOnDemand(ActorKey key) {
+    return Objects.requireNonNull(catalog.findKind(key)).isActivatedOnDemand();
+  }
+
+  @Override
+  public MovableActor claim(ActorKey key, @Nullable Predecessor predecessor, PendingStart start) {
+    Activation<?, ?> activation = createActivation(key, start);
+    registrar.claim(activation, predecessor);
+    return activation;
+  }
+
+  @Override
+  public boolean areEffectsComplete() {
+    return effects.getPendingCount() == 0;
   }
 
   <T> void deferOutcome(Consumer<Outcome<T>> callback, Outcome<T> outcome) {

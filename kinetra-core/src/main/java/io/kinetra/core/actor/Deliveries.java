@@ -1,6 +1,5 @@
 package io.kinetra.core.actor;
 
-import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
@@ -34,68 +33,95 @@ final class Deliveries {
     Envelope envelope = Envelope.read(type, reader);
     Activation<?, ?> activation = runtime.registrar.find(envelope.key());
     boolean isBlocked = responder.isBlocked(slot, envelope.key());
-    if (activation != null && activation.isRunning() && !isBlocked) {
+    if (activation != null
+        && activation.isRunning()
+        && !isBlocked
+        && !activation.isHoldingMessages()) {
       dispatch(activation, slot, envelope, reader);
     } else if (!plane.isLeased()) {
       responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
-    } else if (activation != null && activation.isRegistered()) {
-      if (!isBlocked && runtime.drain.tryBuffer(slot, envelope, reader)) {
-        return;
+    } else if (activation != null && (activation.isRegistered() || activation.isInTransit())) {
+      if (isBlocked || !activation.tryBuffer(plane.getView(), slot, envelope, reader)) {
+        int target = activation.getRedirectSlot();
+        responder.bounce(slot, envelope, reader, target < 0 ? plane.getSelfSlot() : target);
       }
-      int primary = plane.getShards().getPrimary(ShardTable.getShard(envelope.key()));
-      responder.bounce(
-          slot, envelope, reader, activation.isMigrating() ? primary : plane.getSelfSlot());
     } else {
       handleUnhosted(slot, envelope, reader, isBlocked || activation != null);
-    }
-  }
-
-  /** Handles a message that moved here with the state of {@code activation}. */
-  void handleBuffered(
-      Activation<?, ?> activation, int slot, Envelope envelope, WireReader payload) {
-    if (activation.isRunning()) {
-      activation.noteMailboxMessage(slot, envelope);
-      dispatch(activation, slot, envelope, payload);
-    } else {
-      responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
     }
   }
 
   /** Handles a name that is not registered here; {@code mustWait} forbids starting it now. */
   private void handleUnhosted(int slot, Envelope envelope, WireReader reader, boolean mustWait) {
     Resolution resolution = runtime.directory.resolve(envelope.key());
-    if (resolution.status() == Resolution.Status.ELSEWHERE) {
+    if (envelope.isNameFree()
+        && !mustWait
+        && !isPrimary(envelope)
+        && runtime.canHost(envelope.key())) {
+      Refusal refusal = checkStart(envelope);
+      refuseIfSet(
+          slot,
+          envelope,
+          refusal != null ? refusal : runtime.arrivals.tryStart(slot, envelope, reader));
+    } else if (resolution.status() == Resolution.Status.ELSEWHERE) {
       responder.bounce(slot, envelope, reader, resolution.slot());
     } else if (resolution.status() == Resolution.Status.UNAVAILABLE) {
       responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
+    } else if (!runtime.canHost(envelope.key())) {
+      delegateStart(slot, envelope, reader, mustWait);
     } else if (mustWait) {
       responder.bounce(slot, envelope, reader, plane.getSelfSlot());
     } else {
-      Refusal refusal = tryStart(slot, envelope, reader);
-      if (refusal != null) {
-        responder.refuse(slot, envelope, refusal);
-      }
+      refuseIfSet(slot, envelope, tryStart(slot, envelope, reader));
     }
   }
 
-  /** Starts the actor of a free name and answers; returns null, or why it did not. */
+  private boolean isPrimary(Envelope envelope) {
+    return plane.getShards().getPrimary(ShardTable.getShard(envelope.key())) == plane.getSelfSlot();
+  }
+
+  private void refuseIfSet(int slot, Envelope envelope, @Nullable Refusal refusal) {
+    if (refusal != null) {
+      responder.refuse(slot, envelope, refusal);
+    }
+  }
+
+  /** Handles a free name whose kind this node does not run. */
+  private void delegateStart(int slot, Envelope envelope, WireReader reader, boolean mustWait) {
+    int host =
+        runtime.hosts.selectHost(envelope.key(), candidate -> !plane.isUnresponsive(candidate));
+    if (!runtime.hosts.hasHost(envelope.key().getKindId())) {
+      responder.refuse(slot, envelope, Refusal.UNKNOWN_KIND);
+    } else if (mustWait) {
+      responder.bounce(slot, envelope, reader, host);
+    } else if (envelope.type() != MessageType.CREATE && !envelope.isActivating()) {
+      responder.refuse(slot, envelope, Refusal.NOT_FOUND);
+    } else if (host < 0) {
+      responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
+    } else {
+      responder.delegateStart(slot, envelope, reader, host);
+    }
+  }
+
+  /**
+   * Returns null if {@code envelope} may start an actor for its free name here, or else why not.
+   */
+  private @Nullable Refusal checkStart(Envelope envelope) {
+    return envelope.type() == MessageType.CREATE
+            || (envelope.isActivating() && runtime.isActivatedOnDemand(envelope.key()))
+        ? runtime.checkAdmission(envelope.key())
+        : Refusal.NOT_FOUND;
+  }
+
+  /**
+   * Starts the actor of a free name in an own shard and answers; returns null, or why it did not.
+   */
   private @Nullable Refusal tryStart(int slot, Envelope envelope, WireReader reader) {
-    ActorKind<?, ?> kind = runtime.catalog.findKind(envelope.key());
-    if (kind == null) {
-      return Refusal.UNKNOWN_KIND;
+    Refusal refusal = checkStart(envelope);
+    if (refusal != null) {
+      return refusal;
     }
     boolean isCreation = envelope.type() == MessageType.CREATE;
-    boolean isMessage = envelope.type() == MessageType.TELL || envelope.type() == MessageType.ASK;
-    if (envelope.pinnedToken() != 0 || !(isCreation || (isMessage && kind.isActivatedOnDemand()))) {
-      return Refusal.NOT_FOUND;
-    }
-    if (plane.isDraining()) {
-      return Refusal.UNAVAILABLE;
-    }
-    if (runtime.isFull()) {
-      return Refusal.OVERLOADED;
-    }
-    Activation<?, ?> activation = new Activation<>(runtime, kind, envelope.key(), null);
+    Activation<?, ?> activation = runtime.createActivation(envelope.key(), null);
     runtime.registrar.addGranted(activation, runtime.directory.grantLocally(envelope.key()));
     activation.start(isCreation ? StartReason.CREATED : StartReason.ON_DEMAND, null);
     if (!activation.isRunning()) {
@@ -109,13 +135,13 @@ final class Deliveries {
     return null;
   }
 
-  private void dispatch(
-      Activation<?, ?> activation, int slot, Envelope envelope, WireReader reader) {
+  /** Handles a message for an activation that is running. */
+  void dispatch(Activation<?, ?> activation, int slot, Envelope envelope, WireReader reader) {
     if (envelope.pinnedToken() != 0 && envelope.pinnedToken() != activation.getFencingToken()) {
       responder.refuse(slot, envelope, Refusal.NOT_FOUND);
       return;
     }
-    if (activation.isOvertaken(slot, envelope)) {
+    if (activation.isOvertaken(plane.getView(), slot, envelope)) {
       responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
       return;
     }
@@ -152,11 +178,13 @@ final class Deliveries {
     }
     handledCount++;
     activation.deliver(
-        message, new ReplyChannel<>(activation, slot, isRequest ? envelope.id() : 0));
+        message,
+        new ReplyChannel<>(
+            activation, slot, isRequest ? envelope.id() : 0, envelope.timeoutMillis()));
   }
 
   private void sendOwner(Activation<?, ?> activation, int slot, Envelope envelope) {
-    responder.beginReply(envelope.id(), activation.getFencingToken());
-    plane.sendMessage(slot);
+    responder.sendOwner(slot, envelope, activation.getFencingToken());
+    activation.noteOutput(slot);
   }
 }

@@ -1,19 +1,21 @@
 package io.kinetra.core.actor;
 
-import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
+import io.kinetra.api.StartReason;
 import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.migration.PendingStart;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code create} with local placement. A claim is never withdrawn, so after a timeout
  * the outcome is unknown and the actor may still start.
  */
-final class LocalCreation {
+final class LocalCreation implements PendingStart {
   private static final long RETRY_NANOS = 5_000_000;
 
   private final ActorRuntime runtime;
@@ -41,14 +43,26 @@ final class LocalCreation {
     new LocalCreation(runtime, target, callback).tryClaim();
   }
 
-  void reportSuccess(long token) {
+  @Override
+  public StartReason getReason() {
+    return StartReason.CREATED;
+  }
+
+  @Override
+  public byte @Nullable [] getState() {
+    return null;
+  }
+
+  @Override
+  public void onStarted(long token) {
     DataPlane plane = runtime.plane;
     complete(
         OwnerRequest.createOutcome(
             plane.createOwner(plane.getSelfSlot(), plane.getState().refutation(), token)));
   }
 
-  void refuse(Refusal refusal) {
+  @Override
+  public void onRefused(Refusal refusal) {
     complete(new Outcome.Refused<>(refusal));
   }
 
@@ -56,24 +70,20 @@ final class LocalCreation {
     if (isComplete) {
       return;
     }
-    ActorKind<?, ?> kind = runtime.catalog.findKind(target.key());
     Activation<?, ?> existing = runtime.registrar.find(target.key());
-    if (kind == null) {
-      refuse(Refusal.UNKNOWN_KIND);
-    } else if (!runtime.plane.isLeased() || runtime.plane.isDraining()) {
-      refuse(Refusal.UNAVAILABLE);
+    Refusal refusal = runtime.checkAdmission(target.key());
+    if (existing == null && refusal == null) {
+      hasClaimed = true;
+      runtime.claim(target.key(), null, this);
     } else if (existing != null && existing.isRunning()) {
-      refuse(Refusal.ALREADY_EXISTS);
-    } else if (existing != null) {
+      onRefused(Refusal.ALREADY_EXISTS);
+    } else if (refusal != null) {
+      onRefused(refusal);
+    } else {
       runtime
           .plane
           .getTimers()
           .scheduleAt(runtime.plane.getNowNanos() + RETRY_NANOS, this::tryClaim);
-    } else if (runtime.isFull()) {
-      refuse(Refusal.OVERLOADED);
-    } else {
-      hasClaimed = true;
-      runtime.registrar.claim(new Activation<>(runtime, kind, target.key(), this));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.api.Outcome;
+import io.kinetra.core.codec.ActorKey;
 import java.util.function.Consumer;
 
 /** The scope of code that belongs to no actor, such as a gateway. Its callbacks always run. */
@@ -34,6 +35,9 @@ final class NodeScope implements Scope {
   public <T> Consumer<Outcome<T>> bindCallback(Consumer<Outcome<T>> callback) {
     return callback;
   }
+
+  @Override
+  public void noteOutput(ActorKey target) {}
 
   @Override
   public boolean isEnded() {

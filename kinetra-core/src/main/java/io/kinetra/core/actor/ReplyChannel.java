@@ -14,11 +14,17 @@ final class ReplyChannel<R> implements Reply<R> {
   /** The request's id, or 0 if no answer is expected any more. */
   private long id;
 
-  ReplyChannel(Activation<?, R> activation, int callerSlot, long id) {
+  private final int timeoutMillis;
+
+  /** Whether the activation counts this request as one that it owes a reply. */
+  private boolean isDeferred;
+
+  ReplyChannel(Activation<?, R> activation, int callerSlot, long id, int timeoutMillis) {
     DataPlane plane = activation.getRuntime().plane;
     this.activation = activation;
     this.callerSlot = callerSlot;
     this.id = id;
+    this.timeoutMillis = timeoutMillis;
     callerGeneration = plane.getView().getGeneration(callerSlot);
     hostGeneration = plane.getState().generation();
   }
@@ -26,14 +32,18 @@ final class ReplyChannel<R> implements Reply<R> {
   @Override
   public void send(R value) {
     ActorRuntime runtime = activation.getRuntime();
-    if (!isOpen() || !activation.canSend() || runtime.plane.getLinks().isBacklogged(callerSlot)) {
+    if (!activation.canSend()) {
+      return;
+    }
+    if (!isOpen() || runtime.plane.getLinks().isBacklogged(callerSlot)) {
+      close();
       return;
     }
     runtime.responder.beginReply(id, activation.getFencingToken());
     Refusal refusal = runtime.plane.appendPayload(activation.getKind().replyCodec(), value);
     if (refusal == null) {
       runtime.plane.sendMessage(callerSlot);
-      id = 0;
+      close();
     } else {
       runtime.plane.reportFailure(
           activation.toString(),
@@ -46,7 +56,26 @@ final class ReplyChannel<R> implements Reply<R> {
   void fail() {
     if (isOpen()) {
       activation.getRuntime().responder.reportFailure(callerSlot, id);
+    }
+    close();
+  }
+
+  /** Notes that the handler has returned, so that a move waits for a later reply. */
+  void handleReturn() {
+    if (id != 0) {
+      isDeferred = true;
+      activation.addOpenReply(
+          Math.max(timeoutMillis * 1_000_000L, activation.getRuntime().requestTimeoutNanos));
+    }
+  }
+
+  private void close() {
+    if (id != 0) {
       id = 0;
+      activation.noteOutput(callerSlot);
+      if (isDeferred) {
+        activation.removeOpenReply();
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Tick;
 import io.kinetra.api.Watcher;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.routing.Router;
@@ -32,6 +33,9 @@ interface Scope extends ActorSystem {
 
   /** Returns whether no callback of this scope will run again. */
   boolean isEnded();
+
+  /** Notes that this scope sends a message or request to {@code target}. */
+  void noteOutput(ActorKey target);
 
   @Override
   default long getNanoTime() {
@@ -56,6 +60,7 @@ interface Scope extends ActorSystem {
 
   @Override
   default <M> boolean tell(ActorRef<M, ?> target, M message) {
+    noteOutput(target.key());
     return canSend() && getRuntime().router.sendOneWay(target, message);
   }
 
@@ -74,7 +79,10 @@ interface Scope extends ActorSystem {
   @Override
   default void create(
       ActorRef<?, ?> target, Placement placement, Consumer<Outcome<Owner>> callback) {
-    if (placement == Placement.LOCAL && isReady() && canSend()) {
+    if (placement == Placement.LOCAL
+        && isReady()
+        && canSend()
+        && getRuntime().canHost(target.key())) {
       LocalCreation.start(getRuntime(), target, bindCallback(callback));
     } else {
       requestOwner(MessageType.CREATE, target, callback);
@@ -114,6 +122,7 @@ interface Scope extends ActorSystem {
       ActorRef<M, R> target, M message, long timeoutNanos, Consumer<Outcome<R>> callback) {
     if (checkCanSend(callback)) {
       ActorRuntime runtime = getRuntime();
+      noteOutput(target.key());
       runtime.router.sendRequest(
           new ReplyRequest<>(runtime.plane, target, timeoutNanos, bindCallback(callback)),
           target.kind().messageCodec(),
@@ -125,6 +134,7 @@ interface Scope extends ActorSystem {
       MessageType type, ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
     if (checkCanSend(callback)) {
       ActorRuntime runtime = getRuntime();
+      noteOutput(target.key());
       runtime.router.sendRequest(
           new OwnerRequest(runtime, type, target, bindCallback(callback)), Router.NO_PAYLOAD, true);
     }

@@ -64,8 +64,8 @@ final class Subscriptions {
   }
 
   /** Sends {@code update}, encoded once, to each watcher whose link has room. */
-  <R> void publish(ActorKey key, long token, Codec<R> codec, R update) {
-    Topic topic = topics.get(key);
+  <R> void publish(Activation<?, R> publisher, Codec<R> codec, R update) {
+    Topic topic = topics.get(publisher.getKey());
     if (topic == null) {
       return;
     }
@@ -73,7 +73,12 @@ final class Subscriptions {
     if (topic.subscribers.isEmpty()) {
       return;
     }
-    WireWriter writer = plane.getMessage().clear().writeVarLong(token).writeVarLong(topic.sequence);
+    WireWriter writer =
+        plane
+            .getMessage()
+            .clear()
+            .writeVarLong(publisher.getFencingToken())
+            .writeVarLong(topic.sequence);
     Refusal refusal = plane.appendPayload(codec, update);
     if (refusal != null) {
       throw new IllegalArgumentException("the update cannot be published: " + refusal);
@@ -86,18 +91,20 @@ final class Subscriptions {
             .writeVarLong(subscriber.watchId())
             .writeRawBytes(body, 0, body.length);
         plane.sendMessage(subscriber.slot());
+        publisher.noteOutput(subscriber.slot());
       }
     }
   }
 
-  /** Tells the watchers of {@code key} that its activation has ended. */
-  void terminate(ActorKey key) {
-    Topic topic = topics.isEmpty() ? null : topics.remove(key);
+  /** Tells the watchers of {@code publisher} that it has ended. */
+  void terminate(Activation<?, ?> publisher) {
+    Topic topic = topics.isEmpty() ? null : topics.remove(publisher.getKey());
     if (topic != null) {
       for (Subscriber subscriber : topic.subscribers) {
         topicsBySubscriber.remove(subscriber);
         plane.beginMessage(MessageType.TERMINATED).writeVarLong(subscriber.watchId());
         plane.sendMessage(subscriber.slot());
+        publisher.noteOutput(subscriber.slot());
       }
     }
   }

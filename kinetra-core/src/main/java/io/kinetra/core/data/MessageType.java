@@ -7,7 +7,7 @@ import java.util.List;
  * Appending a constant keeps the wire format; reordering does not.
  */
 public enum MessageType {
-  /** An envelope: id, attempt, first id if attempt &gt; 0, pinned token, key, payload. */
+  /** An envelope, then its payload. */
   TELL,
   /** An envelope that expects a {@link #REPLY} with a payload. */
   ASK,
@@ -41,9 +41,9 @@ public enum MessageType {
   TERMINATED,
   /** Watch id. */
   UNWATCH,
-  /** Whether the primary started the actor, key. */
+  /** The target's answer, key. */
   MIGRATED,
-  /** View, key, token (0 unless reclaiming), view of the eviction. */
+  /** View, key, token (0 unless reclaiming), view of the eviction, optional predecessor. */
   CLAIM,
   /** View, key, token, view of the claim. */
   GRANT,
@@ -59,7 +59,7 @@ public enum MessageType {
   UNHINT,
   /** View, then grant history segments. */
   HAND_OFF,
-  /** View, key, token, length-prefixed state, buffered messages. */
+  /** View, key, token, optional length-prefixed state, buffered messages. */
   MIGRATE,
   /** View, shard, id of the view that moved it, 32-bit hashes of names: to a new primary. */
   TAKEN_NAMES;

@@ -3,12 +3,13 @@ package io.kinetra.core.data;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.view.View;
+import java.util.function.IntPredicate;
 
 /**
  * The primary and backup of each shard, as a function of one view. Each shard has a fixed sequence
- * of candidate slots, and the first candidate that is a member and not draining is its primary.
- * With no vacant slot the members' shard counts differ by at most one, and a join or removal moves
- * only the shards of the member concerned.
+ * of candidate slots, and the first candidate that is a member, not draining and runs some kind is
+ * its primary. With no vacant slot the members' shard counts differ by at most one, and a join or
+ * removal moves only the shards of the member concerned.
  */
 public final class ShardTable {
   public static final int SHARD_COUNT = 16_384;
@@ -29,8 +30,11 @@ public final class ShardTable {
     this.view = view;
     this.firstCandidates = firstCandidates;
     eligibleSlots = new boolean[view.getSlotCount()];
-    int servingCount = markEligibleSlots(false);
-    eligibleCount = servingCount > 0 ? servingCount : markEligibleSlots(true);
+    int count =
+        markEligibleSlots(
+            slot -> !view.isDraining(slot) && !view.getProfile(slot).getKinds().isEmpty());
+    count = count > 0 ? count : markEligibleSlots(slot -> !view.isDraining(slot));
+    eligibleCount = count > 0 ? count : markEligibleSlots(slot -> true);
     primaries = eligibleCount == eligibleSlots.length ? firstCandidates : computePrimaries();
   }
 
@@ -95,10 +99,10 @@ public final class ShardTable {
     return hasSameMember(primaries[shard], other) && primaries[shard] == other.primaries[shard];
   }
 
-  private int markEligibleSlots(boolean isDrainingEligible) {
+  private int markEligibleSlots(IntPredicate filter) {
     int count = 0;
     for (int slot = 0; slot < eligibleSlots.length; slot++) {
-      eligibleSlots[slot] = view.isOccupied(slot) && (isDrainingEligible || !view.isDraining(slot));
+      eligibleSlots[slot] = view.isOccupied(slot) && filter.test(slot);
       count += eligibleSlots[slot] ? 1 : 0;
     }
     return count;

@@ -2,6 +2,7 @@ package io.kinetra.core.event;
 
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.view.Member;
 import io.kinetra.core.view.View;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,22 @@ public final class CompositeEventSink implements EventSink {
       @Nullable StopReason stopReason) {
     for (EventSink sink : sinks) {
       sink.onActor(nowNanos, kindName, key, fencingToken, generation, event, stopReason);
+    }
+  }
+
+  @Override
+  public void onMove(
+      long nowNanos, ActorKey key, long fencingToken, Member target, MoveCause cause) {
+    for (EventSink sink : sinks) {
+      sink.onMove(nowNanos, key, fencingToken, target, cause);
+    }
+  }
+
+  @Override
+  public void onMoveFailure(
+      long nowNanos, String kindName, ActorKey key, long fencingToken, String reason) {
+    for (EventSink sink : sinks) {
+      sink.onMoveFailure(nowNanos, kindName, key, fencingToken, reason);
     }
   }
 

@@ -2,6 +2,7 @@ package io.kinetra.core.event;
 
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.view.Member;
 import io.kinetra.core.view.View;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,14 @@ public interface EventSink {
       int generation,
       ActorEvent event,
       @Nullable StopReason stopReason) {}
+
+  /** Reports that {@code target} has started the successor of this node's stopped activation. */
+  default void onMove(
+      long nowNanos, ActorKey key, long fencingToken, Member target, MoveCause cause) {}
+
+  /** Reports that a move or a drain has lost an actor's state, or replies that callers await. */
+  default void onMoveFailure(
+      long nowNanos, String kindName, ActorKey key, long fencingToken, String reason) {}
 
   /** Reports that this node now sends messages for {@code key} to {@code host}. */
   default void onRoute(long nowNanos, ActorKey key, long host) {}

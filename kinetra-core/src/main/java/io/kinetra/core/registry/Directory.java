@@ -30,7 +30,12 @@ public final class Directory {
   private static final long HISTORY_WAIT_NANOS = 3_000_000_000L;
 
   /** A request for a name; {@code entry} has token 0 unless it is a reclaim. */
-  private record Claim(ActorKey key, Entry entry, int claimView, int evictionView) {}
+  private record Claim(
+      ActorKey key,
+      Entry entry,
+      int claimView,
+      int evictionView,
+      @Nullable Predecessor predecessor) {}
 
   private final DataPlane plane;
   private final OwnedShards shards;
@@ -79,18 +84,13 @@ public final class Directory {
     return grant(key, plane.getSelfSlot(), 0);
   }
 
-  /**
-   * Moves a name that its host has stopped using from the activation with {@code previousToken} to
-   * this node. The host still holds the registration, so the shard need not be ready.
-   *
-   * @return the new token, or 0 if this node is not the primary or knows a different owner
-   */
-  public long transferLocally(ActorKey key, long previousToken) {
-    Entry entry = entries.get(key);
-    boolean isAllowed =
-        shards.find(ShardTable.getShard(key)) != null
-            && (entry == null || entry.token() <= previousToken);
-    return isAllowed && tokens.canIssue() ? grantLocally(key) : 0;
+  /** Sends this node's callers of {@code key} to the member in {@code slot} for a short time. */
+  public void addMoveHint(ActorKey key, int slot) {
+    hints.addMove(key, slot);
+  }
+
+  public void removeMoveHint(ActorKey key) {
+    hints.removeMove(key);
   }
 
   /** Handles a message from a host or a former primary. */
@@ -197,7 +197,8 @@ public final class Directory {
         history.addOwnership(key);
       }
     } else {
-      Claim claim = new Claim(key, entry, senderView, reader.readVarInt());
+      Claim claim =
+          new Claim(key, entry, senderView, reader.readVarInt(), Predecessor.read(reader));
       if (!tryDecide(claim)) {
         waitingClaims.add(claim);
         scheduleRetry();
@@ -228,6 +229,9 @@ public final class Directory {
       return true;
     }
     Entry existing = entries.get(key);
+    if (claim.predecessor() != null) {
+      return tryTransfer(claim, claim.predecessor(), shard, existing);
+    }
     if (existing != null && existing.hasHostIn(plane.getView())) {
       sendDeny(key, claim.entry(), claim.claimView(), existing);
       return true;
@@ -246,10 +250,47 @@ public final class Directory {
         return true;
       }
     }
-    long token = grant(key, claim.entry().slot(), claim.entry().token());
-    beginAnswer(MessageType.GRANT, key, token, claim.claimView());
-    plane.sendMessage(claim.entry().slot());
+    grantClaim(claim);
     return true;
+  }
+
+  /** Decides a claim on the name of a stopped activation; returns false if it has to wait. */
+  private boolean tryTransfer(
+      Claim claim, Predecessor predecessor, Shard shard, @Nullable Entry existing) {
+    Entry previous = predecessor.toEntry();
+    boolean isCurrent = previous.equals(existing);
+    boolean isAllowed;
+    if (predecessor.offerViewNumber() != 0) {
+      // A grant to the evicted target would have replaced the entry.
+      isAllowed =
+          isCurrent
+              && shard.acquisition.viewNumber <= predecessor.offerViewNumber()
+              && !shard.hasEarlyTransfer;
+    } else {
+      isAllowed =
+          isCurrent
+              || (previous.hasHostIn(plane.getView())
+                  && (existing == null || existing.token() < previous.token()));
+    }
+    if (!isAllowed) {
+      sendDeny(claim.key(), claim.entry(), claim.claimView(), existing);
+      return true;
+    }
+    if (!isCurrent) {
+      shard.hasEarlyTransfer = true;
+      handlePublish(claim.key(), previous);
+    }
+    if (!tokens.canIssue()) {
+      return false;
+    }
+    grantClaim(claim);
+    return true;
+  }
+
+  private void grantClaim(Claim claim) {
+    long token = grant(claim.key(), claim.entry().slot(), claim.entry().token());
+    beginAnswer(MessageType.GRANT, claim.key(), token, claim.claimView());
+    plane.sendMessage(claim.entry().slot());
   }
 
   /** Adds an entry. A reclaim keeps its token and is no new owner, so it is not recorded. */

@@ -4,6 +4,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 
 /**
@@ -12,6 +13,11 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
  * every delivery, so a stale hint costs a round trip and nothing else.
  */
 final class HintStore {
+  /** A move hint saves callers a round trip to the primary while they still use the old route. */
+  private static final long MOVE_HINT_NANOS = 2_000_000_000;
+
+  private record Move(int slot, int generation, long expiryNanos) {}
+
   private final DataPlane plane;
   private final OwnedShards shards;
   private final Object2ObjectOpenHashMap<ActorKey, Entry> hints = new Object2ObjectOpenHashMap<>();
@@ -19,6 +25,10 @@ final class HintStore {
   /** The entries of lost shards, for callers that their new primaries redirect here. */
   private final Object2ObjectOpenHashMap<ActorKey, Entry> formerEntries =
       new Object2ObjectOpenHashMap<>(0);
+
+  /** The targets of the actors that have just left this node, oldest first. */
+  private final Object2ObjectLinkedOpenHashMap<ActorKey, Move> moves =
+      new Object2ObjectLinkedOpenHashMap<>(0);
 
   private int lastLossViewNumber;
 
@@ -29,6 +39,11 @@ final class HintStore {
 
   /** Returns the slot of the member that probably hosts {@code key}, or -1. */
   int findHost(ActorKey key) {
+    removeExpiredMoves();
+    Move move = moves.get(key);
+    if (move != null && plane.getView().getGeneration(move.slot()) == move.generation()) {
+      return move.slot();
+    }
     Entry hint = hints.get(key);
     hint = hint == null ? formerEntries.get(key) : hint;
     return hint == null || !hint.hasHostIn(plane.getView()) ? -1 : hint.slot();
@@ -38,6 +53,17 @@ final class HintStore {
   void addFormerEntry(ActorKey key, Entry entry) {
     formerEntries.put(key, entry);
     lastLossViewNumber = plane.getView().getNumber();
+  }
+
+  void addMove(ActorKey key, int slot) {
+    removeExpiredMoves();
+    moves.putAndMoveToLast(
+        key,
+        new Move(slot, plane.getView().getGeneration(slot), plane.getNowNanos() + MOVE_HINT_NANOS));
+  }
+
+  void removeMove(ActorKey key) {
+    moves.remove(key);
   }
 
   void handleHint(int slot, WireReader reader) {
@@ -65,6 +91,13 @@ final class HintStore {
           .object2ObjectEntrySet()
           .removeIf(
               hint -> !hint.getValue().hasHostIn(plane.getView()) || !isNeeded(hint.getKey()));
+    }
+  }
+
+  private void removeExpiredMoves() {
+    while (!moves.isEmpty()
+        && moves.values().iterator().next().expiryNanos() <= plane.getNowNanos()) {
+      moves.removeFirst();
     }
   }
 

@@ -43,6 +43,9 @@ final class OwnedShards {
     /** The first view from which the grant history of this shard is complete. */
     int historyStartView;
 
+    /** Whether a name was granted to a successor before its predecessor's entry had arrived. */
+    boolean hasEarlyTransfer;
+
     private Shard(int index, Acquisition acquisition, int formerPrimary) {
       this.index = index;
       this.acquisition = acquisition;

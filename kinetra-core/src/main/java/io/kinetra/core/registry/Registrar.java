@@ -51,22 +51,27 @@ public final class Registrar<T extends Registration> {
     registrations.put(registration.key, registration);
   }
 
-  /** Adds a record and asks the shard's primary for its name. */
-  public void claim(T registration) {
-    registrations.put(registration.key, registration);
+  /**
+   * Adds a record and asks the shard's primary for its name. If {@code predecessor} is on this
+   * node, its record is replaced without freeing the name.
+   */
+  public void claim(T registration, @Nullable Predecessor predecessor) {
+    T replaced = registrations.put(registration.key, registration);
+    if (replaced != null) {
+      replaced.isRegistered = false;
+      sendUnhint(replaced);
+    }
+    registration.predecessor = predecessor;
     hasRemoteState = true;
     sendClaim(registration);
   }
 
   /** Removes a record and frees its name; a record that was already removed is ignored. */
-  public void release(T registration) {
+  public void release(Registration registration) {
     if (registrations.remove(registration.key, registration) && registration.isRegistered) {
       registration.isRegistered = false;
-      int shard = ShardTable.getShard(registration.key);
-      send(MessageType.RELEASE, registration, plane.getShards().getPrimary(shard));
-      if (registration.isRemote) {
-        send(MessageType.UNHINT, registration, plane.getShards().findBackup(shard));
-      }
+      sendRelease(registration.key, registration.token);
+      sendUnhint(registration);
     }
   }
 
@@ -115,6 +120,7 @@ public final class Registrar<T extends Registration> {
     registration.token = token;
     registration.isRegistered = true;
     registration.claimView = 0;
+    registration.predecessor = null;
     registration.isRemote = slot != plane.getSelfSlot();
     if (registration.isRemote) {
       sendHint(registration);
@@ -136,6 +142,10 @@ public final class Registrar<T extends Registration> {
         ? registration.isRegistered
         : isAnswerToClaim(registration, slot, claimView)) {
       release(registration);
+      if (registration.predecessor != null
+          && registration.predecessor.slot() == plane.getSelfSlot()) {
+        sendRelease(registration.key, registration.predecessor.token());
+      }
       Owner winner =
           plane.getView().isOccupied(ownerSlot)
               ? plane.createOwner(ownerSlot, 0, ownerToken)
@@ -206,8 +216,10 @@ public final class Registrar<T extends Registration> {
 
   private void sendClaim(Registration registration) {
     registration.claimView = plane.getView().getNumber();
-    beginMessage(MessageType.CLAIM, registration)
-        .writeVarLong(Math.max(0, registration.evictionView));
+    Predecessor.write(
+        registration.predecessor,
+        beginMessage(MessageType.CLAIM, registration.key, registration.token)
+            .writeVarLong(Math.max(0, registration.evictionView)));
     plane.sendMessage(plane.getShards().getPrimary(ShardTable.getShard(registration.key)));
   }
 
@@ -216,16 +228,28 @@ public final class Registrar<T extends Registration> {
     send(MessageType.HINT, registration, backup);
   }
 
+  private void sendUnhint(Registration registration) {
+    if (registration.isRemote) {
+      int backup = plane.getShards().findBackup(ShardTable.getShard(registration.key));
+      send(MessageType.UNHINT, registration, backup);
+    }
+  }
+
+  private void sendRelease(ActorKey key, long token) {
+    beginMessage(MessageType.RELEASE, key, token);
+    plane.sendMessage(plane.getShards().getPrimary(ShardTable.getShard(key)));
+  }
+
   private void send(MessageType type, Registration registration, int slot) {
     if (slot >= 0) {
-      beginMessage(type, registration);
+      beginMessage(type, registration.key, registration.token);
       plane.sendMessage(slot);
     }
   }
 
-  private WireWriter beginMessage(MessageType type, Registration registration) {
+  private WireWriter beginMessage(MessageType type, ActorKey key, long token) {
     WireWriter writer = plane.beginMessage(type);
-    registration.key.write(writer);
-    return writer.writeVarLong(registration.token);
+    key.write(writer);
+    return writer.writeVarLong(token);
   }
 }

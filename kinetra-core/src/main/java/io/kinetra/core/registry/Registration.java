@@ -27,6 +27,9 @@ public abstract class Registration {
   /** The first view in which another node may have been granted this name. */
   int evictionView = UNKNOWN_VIEW;
 
+  /** The activation whose name the outstanding claim takes over, or null. */
+  @Nullable Predecessor predecessor;
+
   protected Registration(ActorKey key) {
     this.key = key;
   }

@@ -10,8 +10,9 @@ import io.kinetra.core.data.MessageType;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the messages of names whose route is changing, and sends them again in order. */
@@ -53,7 +54,7 @@ final class Detours {
   private final DataPlane plane;
   private final RouteTable routes;
   private final PendingRequests requests;
-  private final LongConsumer resendListener;
+  private final ObjIntConsumer<Envelope> resendListener;
   private final long maxHeldBytes;
   private final Object2ObjectOpenHashMap<ActorKey, Detour> detours =
       new Object2ObjectOpenHashMap<>();
@@ -61,13 +62,13 @@ final class Detours {
   private long bounceCount;
   private long droppedTellCount;
 
-  /** Creates the table; {@code resendListener} receives the first id of each message sent again. */
+  /** Creates the table; {@code resendListener} receives each held message as it is sent. */
   Detours(
       DataPlane plane,
       RouteTable routes,
       PendingRequests requests,
       long maxHeldBytes,
-      LongConsumer resendListener) {
+      ObjIntConsumer<Envelope> resendListener) {
     this.plane = plane;
     this.routes = routes;
     this.requests = requests;
@@ -87,12 +88,24 @@ final class Detours {
     return droppedTellCount;
   }
 
-  /** Returns whether a message that was submitted before {@code id} is held. */
-  boolean holdsMessageBefore(long id) {
-    for (Detour detour : detours.values()) {
-      List<Held> oldest = detour.bounced.isEmpty() ? detour.unsent : detour.bounced;
-      if (!oldest.isEmpty() && oldest.get(0).envelope().firstId() < id) {
-        return true;
+  /** Returns the node that {@code key} is being routed away from, or -1 if it has no detour. */
+  int findOldSlot(ActorKey key) {
+    Detour detour = detours.get(key);
+    return detour == null ? -1 : detour.oldSlot;
+  }
+
+  /**
+   * Returns whether a message submitted before {@code id} is held for {@code names} or, if null,
+   * any.
+   */
+  boolean holdsMessageBefore(long id, @Nullable Set<ActorKey> names) {
+    for (ActorKey key : names == null || detours.isEmpty() ? detours.keySet() : names) {
+      Detour detour = detours.get(key);
+      if (detour != null) {
+        List<Held> oldest = detour.bounced.isEmpty() ? detour.unsent : detour.bounced;
+        if (!oldest.isEmpty() && oldest.get(0).envelope().firstId() < id) {
+          return true;
+        }
       }
     }
     return false;
@@ -258,7 +271,7 @@ final class Detours {
     writer.writeRawBytes(message.payload(), 0, message.payload().length);
     plane.sendMessage(slot);
     routes.noteSent(slot, retry);
-    resendListener.accept(retry.firstId());
+    resendListener.accept(retry, slot);
   }
 
   private boolean tryAdd(List<Held> queue, Held message) {

@@ -11,6 +11,9 @@ public abstract class Request<T> {
   /** The value of {@link #slot} while the message is held here, so certainly not handled. */
   static final int NOT_IN_FLIGHT = -1;
 
+  /** The value of {@link #slot} after the member that received the message has passed it on. */
+  static final int UNKNOWN_SLOT = -2;
+
   final MessageType type;
   final ActorRef<?, ?> target;
   final Consumer<Outcome<T>> callback;

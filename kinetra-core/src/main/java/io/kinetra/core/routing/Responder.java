@@ -38,6 +38,12 @@ public final class Responder {
     plane.beginMessage(MessageType.REPLY).writeVarLong(id).writeVarLong(token);
   }
 
+  /** Answers a creation, lookup or watch with the token of the activation on this node. */
+  public void sendOwner(int slot, Envelope envelope, long token) {
+    beginReply(envelope.id(), token);
+    plane.sendMessage(slot);
+  }
+
   public void refuse(int slot, Envelope envelope, Refusal refusal) {
     if (envelope.type() != MessageType.TELL) {
       plane
@@ -56,6 +62,15 @@ public final class Responder {
 
   /** Returns an unhandled message to its caller, naming {@code suggestedSlot} or -1. */
   public void bounce(int slot, Envelope envelope, WireReader payload, int suggestedSlot) {
+    sendBounce(slot, envelope.withNameFree(false), payload, suggestedSlot);
+  }
+
+  /** Returns a message for a free name to its caller, to start the actor on {@code hostSlot}. */
+  public void delegateStart(int slot, Envelope envelope, WireReader payload, int hostSlot) {
+    sendBounce(slot, envelope.withNameFree(true), payload, hostSlot);
+  }
+
+  private void sendBounce(int slot, Envelope envelope, WireReader payload, int suggestedSlot) {
     if (plane.getLinks().isBacklogged(slot)) {
       refuse(slot, envelope, Refusal.OVERLOADED);
       return;

@@ -4,9 +4,11 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /** Chooses the node for each message, and knows where earlier messages may still be in flight. */
 final class RouteTable {
@@ -109,6 +111,21 @@ final class RouteTable {
     return slot == (cached >= 0 ? cached : defaults.selectSlot(ShardTable.getShard(key)));
   }
 
+  /** Returns the member to which messages for {@code key} may be in flight, or -1. */
+  int findLastSlot(ActorKey key) {
+    int cached = cache.findSlot(key, nextId);
+    return cached >= 0 ? cached : Math.abs(shardTargets[ShardTable.getShard(key)]) - 1;
+  }
+
+  /** Passes on the members that a message with at least {@code id} may have been abandoned at. */
+  void forEachSlotAbandonedSince(long id, IntConsumer action) {
+    for (Int2LongMap.Entry entry : abandonedBeforeIds.int2LongEntrySet()) {
+      if (entry.getLongValue() > id) {
+        action.accept(entry.getIntKey());
+      }
+    }
+  }
+
   /** Notes that all that was sent to {@code slot} before {@code flushId} is handled or bounced. */
   void handleFlushed(ActorKey key, int slot, long flushId) {
     int shard = ShardTable.getShard(key);
@@ -154,7 +171,7 @@ final class RouteTable {
     return id < abandonedBeforeIds.get(slot) || cache.mayHaveForgotten(id);
   }
 
-  private boolean isLeaving(int slot) {
+  boolean isLeaving(int slot) {
     return !leavingSlots.isEmpty() && leavingSlots.contains(slot);
   }
 }

@@ -11,6 +11,8 @@ import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -35,7 +37,8 @@ public final class Router {
   private final PendingRequests requests;
   private final Detours detours;
   private final int maxPendingCount;
-  private @Nullable SendBarrier barrier;
+  private final long defaultTimeoutNanos;
+  private final Barriers barriers;
   private boolean isLeaving;
 
   public Router(Config config, DataPlane plane) {
@@ -45,15 +48,9 @@ public final class Router {
     requests = new PendingRequests(plane);
     detours =
         new Detours(
-            plane,
-            routes,
-            requests,
-            config.get(DataConfig.MAX_HELD_SIZE),
-            firstId -> {
-              if (barrier != null) {
-                barrier.handleResend(firstId);
-              }
-            });
+            plane, routes, requests, config.get(DataConfig.MAX_HELD_SIZE), this::handleResend);
+    defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
+    barriers = new Barriers(plane, routes, detours, requests);
   }
 
   /** Sends a one-way message; returns false if it is refused. */
@@ -68,15 +65,37 @@ public final class Router {
   }
 
   /**
-   * Starts a barrier in place of the previous one, which must be complete.
+   * Starts a barrier over everything that this node has sent.
    *
    * @param isLastBarrier whether to refuse all further messages and tell every peer to stop sending
    */
   public SendBarrier startBarrier(boolean isLastBarrier) {
-    isLeaving = isLastBarrier;
-    long sinceId = barrier == null ? 1 : barrier.getBoundId();
-    barrier = new SendBarrier(plane, routes, detours, requests, sinceId, isLastBarrier);
-    return barrier;
+    isLeaving |= isLastBarrier;
+    return barriers.startForNode(isLastBarrier);
+  }
+
+  /** Starts a barrier over the output in {@code log}. */
+  public SendBarrier startBarrier(OutputLog log) {
+    return barriers.startFor(log);
+  }
+
+  /** Returns a log for the output from now on, which the caller adds to it. */
+  public OutputLog createOutputLog() {
+    return new OutputLog(routes.peekId());
+  }
+
+  /** Returns whether every member that a barrier over {@code log} would wait for is responsive. */
+  public boolean isFlushable(OutputLog log) {
+    IntList slots = new IntArrayList();
+    barriers.forEachPeer(log, slots::add);
+    return slots
+        .intStream()
+        .noneMatch(slot -> plane.getView().isOccupied(slot) && plane.isUnresponsive(slot));
+  }
+
+  /** Returns whether the member in {@code slot} has told this node to stop sending. */
+  public boolean isLeaving(int slot) {
+    return routes.isLeaving(slot);
   }
 
   /** Handles an answer, a bounce or a barrier message. */
@@ -85,11 +104,7 @@ public final class Router {
       case BOUNCE -> detours.handleBounce(slot, reader);
       case FLUSHED -> detours.handleFlushed(slot, reader);
       case SYNC -> handleSync(slot, reader);
-      case SYNCED -> {
-        if (barrier != null) {
-          barrier.handleSynced(slot, reader.readVarLong());
-        }
-      }
+      case SYNCED -> barriers.handleSynced(slot, reader.readVarLong());
       default -> requests.handleAnswer(type, slot, refutation, reader);
     }
   }
@@ -112,15 +127,12 @@ public final class Router {
     retryLookups(lookup -> isRemoved.test(lookup.slot));
     requests
         .findAll(request -> request.slot >= 0 && isRemoved.test(request.slot))
-        .forEach(
-            request -> requests.completeAsUnknown(request, "the host or the caller left the view"));
-    if (barrier != null) {
-      barrier.handleView();
-    }
+        .forEach(request -> handleHostRemoval(request, previous));
+    barriers.handleView();
   }
 
   public void handleGenerationEnd() {
-    barrier = null;
+    barriers.clear();
     isLeaving = false;
   }
 
@@ -147,6 +159,25 @@ public final class Router {
 
   PendingRequests getRequests() {
     return requests;
+  }
+
+  private void handleResend(Envelope envelope, int slot) {
+    barriers.handleResend(envelope, slot);
+  }
+
+  /** A request to a member that has drained may have moved with its actor, which then answers. */
+  private void handleHostRemoval(Request<?> request, ShardTable previous) {
+    if (plane.getState().isMember() && previous.getView().isDraining(request.slot)) {
+      request.slot = Request.UNKNOWN_SLOT;
+    } else {
+      requests.completeAsUnknown(request, "the host or the caller left the view");
+    }
+  }
+
+  private int getTimeoutMillis(@Nullable Request<?> request) {
+    return request == null || request.timeoutNanos <= defaultTimeoutNanos
+        ? 0
+        : (int) Math.min(Integer.MAX_VALUE, request.timeoutNanos / 1_000_000 + 1);
   }
 
   private void handleSync(int slot, WireReader reader) {
@@ -198,7 +229,8 @@ public final class Router {
       return Refusal.UNAVAILABLE;
     }
     long id = routes.allocateId();
-    Envelope envelope = new Envelope(type, id, 0, id, target.pinnedToken(), key);
+    Envelope envelope =
+        new Envelope(type, id, 0, id, getTimeoutMillis(request), false, target.pinnedToken(), key);
     WireWriter writer = plane.beginMessage(type);
     envelope.write(writer);
     int payloadOffset = writer.getLength();

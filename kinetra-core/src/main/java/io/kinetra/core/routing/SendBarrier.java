@@ -1,16 +1,20 @@
 package io.kinetra.core.routing;
 
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.link.AckFence;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Completes when everything that this node submitted before the barrier has been handled or
- * refused. A link acknowledgement is not enough, because the message may bounce. So each round
- * exchanges {@code SYNC} with the peers that got a one-way message or have not answered a request,
- * and another round follows if an old message was sent again.
+ * Completes when the covered messages that this node submitted before the barrier have been handled
+ * or refused. A link acknowledgement is not enough, because the message may bounce. So each round
+ * exchanges {@code SYNC} with the peers that may still return one, and another round follows with
+ * the peers to which one was sent again.
  */
 public final class SendBarrier {
   /** Thirty nodes that drain together must not overflow the queue of their machine's link. */
@@ -21,55 +25,71 @@ public final class SendBarrier {
   private final DataPlane plane;
   private final RouteTable routes;
   private final Detours detours;
-  private final PendingRequests requests;
   private final boolean isLeaving;
   private final long boundId;
+
+  /** The targets of the covered messages, or null for all. */
+  private final @Nullable Set<ActorKey> names;
+
   private final AckFence replyFence;
 
   /** The generations, by slot, that have yet to answer the current round. */
-  private final Int2IntOpenHashMap awaited = new Int2IntOpenHashMap();
+  private final Int2IntOpenHashMap awaited = new Int2IntOpenHashMap(0);
 
+  private final IntOpenHashSet nextRoundSlots = new IntOpenHashSet(0);
   private final IntArrayFIFOQueue unsentSlots = new IntArrayFIFOQueue();
-  private long nextBurstNanos;
+  private long nextBurstNanos = Long.MIN_VALUE;
   private long roundId;
-  private boolean needsRound;
+  private boolean isComplete;
 
-  /** Starts a barrier; messages with ids below {@code sinceId} are covered by an earlier one. */
+  /** Creates a barrier, to which the caller adds the peers of the first round. */
   SendBarrier(
       DataPlane plane,
       RouteTable routes,
       Detours detours,
-      PendingRequests requests,
-      long sinceId,
+      @Nullable Set<ActorKey> names,
       boolean isLeaving) {
     this.plane = plane;
     this.routes = routes;
     this.detours = detours;
-    this.requests = requests;
+    this.names = names;
     this.isLeaving = isLeaving;
     boundId = routes.peekId();
-    replyFence = plane.getLinks().createFence();
-    startRound(isLeaving ? 0 : sinceId);
+    replyFence = names == null ? plane.getLinks().createFence() : () -> true;
   }
 
   /** Returns whether the barrier is complete, and starts another round if one is needed. */
   public boolean pollCompletion() {
-    sendBurstIfDue();
-    if (!awaited.isEmpty() || detours.holdsMessageBefore(boundId)) {
-      return false;
+    if (!isComplete) {
+      if (awaited.isEmpty() && !nextRoundSlots.isEmpty()) {
+        startRound();
+      }
+      sendBurstIfDue();
+      isComplete =
+          awaited.isEmpty()
+              && !detours.holdsMessageBefore(boundId, names)
+              && replyFence.isComplete();
     }
-    if (needsRound) {
-      startRound(roundId);
-    }
-    return awaited.isEmpty() && replyFence.isComplete();
+    return isComplete;
   }
 
-  long getBoundId() {
-    return boundId;
+  boolean isComplete() {
+    return isComplete;
   }
 
-  void handleResend(long firstId) {
-    needsRound |= firstId < boundId;
+  /** Returns the id below which every message of the node is covered, or 0. */
+  long getCoveredId() {
+    return names == null ? boundId : 0;
+  }
+
+  void addPeer(int slot) {
+    nextRoundSlots.add(slot);
+  }
+
+  void handleResend(Envelope envelope, int slot) {
+    if (envelope.firstId() < boundId && (names == null || names.contains(envelope.key()))) {
+      addPeer(slot);
+    }
   }
 
   void handleSynced(int slot, long id) {
@@ -84,38 +104,32 @@ public final class SendBarrier {
         .removeIf(peer -> plane.getView().getGeneration(peer.getIntKey()) != peer.getIntValue());
   }
 
-  /** Selects the peers that may still return a message with an id of at least {@code sinceId}. */
-  private void startRound(long sinceId) {
-    needsRound = false;
+  private void startRound() {
     roundId = routes.allocateId();
     unsentSlots.clear();
-    for (int slot = 0; slot < plane.getView().getSlotCount(); slot++) {
-      if (routes.getLastOneWayId(slot) >= sinceId) {
-        addPeer(slot);
-      }
-    }
-    requests.findAll(request -> request.id >= sinceId).forEach(request -> addPeer(request.slot));
-    sendBurstIfDue();
-  }
-
-  private void addPeer(int slot) {
-    if (plane.getView().isOccupied(slot) && !awaited.containsKey(slot)) {
-      awaited.put(slot, plane.getView().getGeneration(slot));
-      unsentSlots.enqueue(slot);
-    }
+    nextRoundSlots.forEach(
+        (int slot) -> {
+          if (plane.getView().isOccupied(slot)) {
+            awaited.put(slot, plane.getView().getGeneration(slot));
+            unsentSlots.enqueue(slot);
+          }
+        });
+    nextRoundSlots.clear();
   }
 
   private void sendBurstIfDue() {
     if (unsentSlots.isEmpty() || plane.getNowNanos() < nextBurstNanos) {
       return;
     }
-    nextBurstNanos = plane.getNowNanos() + BURST_INTERVAL_NANOS;
     plane.beginMessage(MessageType.SYNC).writeVarLong(roundId).writeBoolean(isLeaving);
     for (int count = 0; count < BURST_PEER_COUNT && !unsentSlots.isEmpty(); count++) {
       int slot = unsentSlots.dequeueInt();
       if (awaited.containsKey(slot)) {
         plane.sendMessage(slot);
       }
+    }
+    if (!unsentSlots.isEmpty()) {
+      nextBurstNanos = plane.getNowNanos() + BURST_INTERVAL_NANOS;
     }
   }
 }

@@ -15,7 +15,9 @@ class EnvelopeTest {
   void readsTheHashOfTheWrittenKey(int attempt) {
     ActorKey key = ActorKey.of("match", "eu-west/12345");
     WireWriter writer = new WireWriter();
-    new Envelope(MessageType.ASK, 70_000, attempt, 60_000, 1L << 40, key).write(writer);
+    new Envelope(
+            MessageType.ASK, 70_000, attempt, 60_000, attempt * 5_000, attempt > 0, 1L << 40, key)
+        .write(writer);
 
     assertThat(Envelope.readKeyHash(new WireReader().wrap(writer.toByteArray())))
         .isEqualTo(key.getHash());

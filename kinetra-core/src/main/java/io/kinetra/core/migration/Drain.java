@@ -1,0 +1,179 @@
+package io.kinetra.core.migration;
+
+import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.cluster.DataOutput;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.event.MoveCause;
+import io.kinetra.core.link.AckFence;
+import io.kinetra.core.migration.HandOverRequest.Mode;
+import io.kinetra.core.migration.HandOverRequest.Urgency;
+import io.kinetra.core.registry.Registrar;
+import io.kinetra.core.routing.Router;
+import io.kinetra.core.routing.SendBarrier;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves every actor off a draining node, and then asks to leave.
+ *
+ * <p>A busy actor gets no messages for a time that doubles with each attempt, and gets them again
+ * in between, because a reply that it owes may depend on one. When no actor is left, a last barrier
+ * tells all peers to stop sending.
+ */
+public final class Drain {
+  private static final int MAX_PENDING_COUNT = 1_024;
+  private static final long POLL_INTERVAL_NANOS = 2_000_000;
+  private static final long LISTING_INTERVAL_NANOS = 20_000_000;
+  private static final long FIRST_WAIT_NANOS = 50_000_000;
+  private static final int MAX_WAIT_SHIFT = 8;
+
+  /** From this time after its first attempt, an actor stops although it awaits an outcome. */
+  private static final long OUTCOME_TIMEOUT_NANOS = 3_000_000_000L;
+
+  /** From this time, it stops although callers wait for it or every target has rejected it. */
+  private static final long MOVE_TIMEOUT_NANOS = 15_000_000_000L;
+
+  /** The failed attempts to move one name. */
+  private static final class Attempts {
+    final long firstNanos;
+    int count;
+    long retryNanos;
+    boolean wasRejected;
+
+    Attempts(long firstNanos) {
+      this.firstNanos = firstNanos;
+    }
+  }
+
+  private final DataPlane plane;
+  private final ActorHost host;
+  private final Router router;
+  private final Registrar<? extends MovableActor> registrar;
+  private final HostSelector hosts;
+  private final Departures departures;
+  private final DataOutput output;
+  private final long maxWaitNanos;
+  private final ArrayDeque<MovableActor> candidates = new ArrayDeque<>();
+  private final Object2ObjectOpenHashMap<ActorKey, Attempts> attemptsByName =
+      new Object2ObjectOpenHashMap<>(0);
+  private long nextListingNanos = Long.MIN_VALUE;
+  private @Nullable SendBarrier lastBarrier;
+  private @Nullable AckFence lastFence;
+  private boolean hasAskedToLeave;
+
+  /** Creates the drain; a busy actor's messages wait for 40% of {@code requestTimeoutNanos}. */
+  public Drain(
+      DataPlane plane,
+      ActorHost host,
+      Router router,
+      Registrar<? extends MovableActor> registrar,
+      HostSelector hosts,
+      Departures departures,
+      DataOutput output,
+      long requestTimeoutNanos) {
+    this.plane = plane;
+    this.host = host;
+    this.router = router;
+    this.registrar = registrar;
+    this.hosts = hosts;
+    this.departures = departures;
+    this.output = output;
+    maxWaitNanos = requestTimeoutNanos / 5 * 2;
+  }
+
+  public long getNextDeadlineNanos() {
+    return isActive() ? plane.getNowNanos() + POLL_INTERVAL_NANOS : Long.MAX_VALUE;
+  }
+
+  public void poll() {
+    if (!isActive()) {
+      return;
+    }
+    if (registrar.getCount() == 0 && departures.getPendingCount() == 0) {
+      leave();
+      return;
+    }
+    if (candidates.isEmpty() && plane.getNowNanos() >= nextListingNanos) {
+      nextListingNanos = plane.getNowNanos() + LISTING_INTERVAL_NANOS;
+      candidates.addAll(registrar.listAll());
+    }
+    while (!candidates.isEmpty() && departures.getPendingCount() < MAX_PENDING_COUNT) {
+      MovableActor actor = candidates.remove();
+      if (actor.isRunning() && !actor.isInTransit()) {
+        startMoveIfDue(actor);
+      }
+    }
+  }
+
+  public void handleGenerationEnd() {
+    candidates.clear();
+    attemptsByName.clear();
+    lastBarrier = null;
+    lastFence = null;
+    hasAskedToLeave = false;
+  }
+
+  private boolean isActive() {
+    return plane.isDraining() && plane.isLeased() && !hasAskedToLeave;
+  }
+
+  private void startMoveIfDue(MovableActor actor) {
+    long nowNanos = plane.getNowNanos();
+    ActorKey key = actor.getKey();
+    Attempts earlier = attemptsByName.get(key);
+    Attempts attempts = earlier == null ? new Attempts(nowNanos) : earlier;
+    if (earlier != null && nowNanos < earlier.retryNanos) {
+      return;
+    }
+    long elapsedNanos = nowNanos - attempts.firstNanos;
+    boolean isOverdue = elapsedNanos >= MOVE_TIMEOUT_NANOS;
+    Urgency urgency = Urgency.FORCED;
+    if (!isOverdue) {
+      urgency = elapsedNanos < OUTCOME_TIMEOUT_NANOS ? Urgency.NORMAL : Urgency.IGNORE_OUTCOMES;
+    }
+    long waitNanos =
+        Math.min(maxWaitNanos, FIRST_WAIT_NANOS << Math.min(attempts.count, MAX_WAIT_SHIFT));
+    departures.startMove(
+        actor,
+        -1,
+        MoveCause.DRAIN,
+        new HandOverRequest(selectMode(key, isOverdue && attempts.wasRejected), urgency, waitNanos),
+        result -> {
+          if (result == MoveResult.MOVED || result == MoveResult.ENDED) {
+            attemptsByName.remove(key);
+          } else {
+            attempts.count += result == MoveResult.POSTPONED ? 0 : 1;
+            attempts.wasRejected = result == MoveResult.REJECTED;
+            attempts.retryNanos = plane.getNowNanos() + waitNanos;
+            attemptsByName.put(key, attempts);
+          }
+        });
+  }
+
+  private Mode selectMode(ActorKey key, boolean isRejectedForGood) {
+    if (hosts.isClusterStopping()) {
+      return Mode.SHUT_DOWN_WITH_CLUSTER;
+    }
+    return hosts.hasHost(key.getKindId()) && !isRejectedForGood
+        ? Mode.MOVE_OR_SHUT_DOWN
+        : Mode.SHUT_DOWN_WITHOUT_HOST;
+  }
+
+  private void leave() {
+    if (lastBarrier == null) {
+      lastBarrier = router.startBarrier(true);
+    }
+    if (lastFence == null) {
+      if (lastBarrier.pollCompletion()
+          && router.getStatus().pendingRequestCount() == 0
+          && host.areEffectsComplete()) {
+        lastFence = plane.getLinks().createFence();
+      }
+    } else if (lastFence.isComplete()) {
+      hasAskedToLeave = true;
+      output.sendCommand(new ControlCommand.Leave());
+    }
+  }
+}

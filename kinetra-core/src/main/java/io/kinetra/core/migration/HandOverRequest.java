@@ -1,0 +1,30 @@
+package io.kinetra.core.migration;
+
+/**
+ * Asks an activation to stop for a move as soon as it is idle.
+ *
+ * @param maxWaitNanos how long it may take to become idle before it declines
+ */
+public record HandOverRequest(Mode mode, Urgency urgency, long maxWaitNanos) {
+  /** What happens to an idle actor. */
+  public enum Mode {
+    /** It stops if its state can move, and declines otherwise. */
+    MOVE,
+    /** It stops even if its state cannot move. */
+    MOVE_OR_SHUT_DOWN,
+    /** It stops, and no member can run its kind, so its state is lost. */
+    SHUT_DOWN_WITHOUT_HOST,
+    /** It stops because every member drains. */
+    SHUT_DOWN_WITH_CLUSTER
+  }
+
+  /** What counts as idle. */
+  public enum Urgency {
+    /** No caller waits for its reply, and it awaits no reply or effect. */
+    NORMAL,
+    /** No caller waits for its reply. */
+    IGNORE_OUTCOMES,
+    /** As above, but it stops after {@code maxWaitNanos} in any case. */
+    FORCED
+  }
+}

@@ -1,0 +1,70 @@
+package io.kinetra.core.migration;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.view.View;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Finds the members that can take an actor: those that run its kind and do not drain. */
+public final class HostSelector {
+  /** Kind ids come from the network, so the cache is bounded. */
+  private static final int MAX_CACHED_KIND_COUNT = 1_024;
+
+  private final DataPlane plane;
+  private final Int2ObjectOpenHashMap<int[]> slotsByKindId = new Int2ObjectOpenHashMap<>();
+  private ShardTable cachedShards = ShardTable.EMPTY;
+
+  public HostSelector(DataPlane plane) {
+    this.plane = plane;
+  }
+
+  /** Returns whether the member in {@code slot} can take an actor of the kind {@code kindId}. */
+  public boolean canHost(int slot, int kindId) {
+    View view = plane.getView();
+    return view.isOccupied(slot) && !view.isDraining(slot) && view.getProfile(slot).canHost(kindId);
+  }
+
+  public boolean hasHost(int kindId) {
+    return getHosts(kindId).length > 0;
+  }
+
+  /** Returns whether every member drains. */
+  boolean isClusterStopping() {
+    return plane.getView().isDraining(plane.getShards().getPrimary(0));
+  }
+
+  /**
+   * Returns the name's primary if it qualifies, and otherwise a member that the name's hash
+   * selects, or -1 if none passes {@code filter}.
+   */
+  public int selectHost(ActorKey key, IntPredicate filter) {
+    int primary = plane.getShards().getPrimary(ShardTable.getShard(key));
+    if (canHost(primary, key.getKindId()) && filter.test(primary)) {
+      return primary;
+    }
+    int[] hosts = getHosts(key.getKindId());
+    for (int i = 0; i < hosts.length; i++) {
+      int slot = hosts[Math.floorMod((key.getHash() >>> 1) + i, hosts.length)];
+      if (filter.test(slot)) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
+  private int[] getHosts(int kindId) {
+    if (!cachedShards.equals(plane.getShards()) || slotsByKindId.size() > MAX_CACHED_KIND_COUNT) {
+      cachedShards = plane.getShards();
+      slotsByKindId.clear();
+    }
+    return slotsByKindId.computeIfAbsent(
+        kindId,
+        unused ->
+            IntStream.range(0, plane.getView().getSlotCount())
+                .filter(slot -> canHost(slot, kindId))
+                .toArray());
+  }
+}

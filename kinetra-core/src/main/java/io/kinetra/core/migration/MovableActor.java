@@ -1,0 +1,104 @@
+package io.kinetra.core.migration;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.registry.Registration;
+import io.kinetra.core.routing.Envelope;
+import io.kinetra.core.view.View;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The data loop's record of an activation, as far as moves are concerned. */
+public abstract class MovableActor extends Registration {
+  @Nullable Transit transit;
+
+  /** For each calling node, the first id of its last message that came with the actor's state. */
+  private @Nullable Long2LongOpenHashMap carriedIds;
+
+  protected MovableActor(ActorKey key) {
+    super(key);
+  }
+
+  public abstract String getKindName();
+
+  public abstract boolean isRunning();
+
+  /**
+   * Asks the running actor to stop after the messages that it has received. It answers through
+   * {@link #reportStop} or {@link #reportDecline}.
+   */
+  protected abstract void requestHandOver(HandOverRequest request);
+
+  /** Passes a message that was buffered to the running actor. */
+  protected abstract void deliverBuffered(int slot, Envelope envelope, WireReader payload);
+
+  public final boolean isInTransit() {
+    return transit != null;
+  }
+
+  /** Returns whether a message must go to {@link #tryBuffer} although the actor may be running. */
+  public final boolean isHoldingMessages() {
+    return transit != null && transit.isHoldingMessages();
+  }
+
+  /** Keeps a message until the move is over; returns false if it has to be returned instead. */
+  public final boolean tryBuffer(View view, int slot, Envelope envelope, WireReader payload) {
+    return transit != null
+        && !isOvertaken(view, slot, envelope)
+        && transit.tryBuffer(slot, envelope, payload);
+  }
+
+  /** Returns the member that has been sent this actor's state, or -1. */
+  public final int getRedirectSlot() {
+    return transit == null ? -1 : transit.getRedirectSlot();
+  }
+
+  /** Notes that the actor sends a message or request to {@code target}. */
+  public final void noteOutput(ActorKey target) {
+    if (transit instanceof Departure departure) {
+      departure.outputs.addName(target);
+    }
+  }
+
+  /** Notes that the actor sends a reply or an update to the member in {@code slot}. */
+  public final void noteOutput(int slot) {
+    if (transit instanceof Departure departure) {
+      departure.outputs.addSlot(slot);
+    }
+  }
+
+  /**
+   * Returns whether a later message of this caller came with the actor's state. That happens if the
+   * caller gave up on this node, and sent later messages to the previous host.
+   */
+  public final boolean isOvertaken(View view, int slot, Envelope envelope) {
+    return carriedIds != null && envelope.firstId() < carriedIds.get(getCallerKey(view, slot));
+  }
+
+  /**
+   * Reports the end of the activation, for any reason and after its last output.
+   *
+   * @param state its saved state if it stopped with {@code MIGRATED}
+   * @param loss what a stop for a move has lost, or null
+   * @return whether a move releases the name; otherwise the caller must
+   */
+  protected final boolean reportStop(byte @Nullable [] state, @Nullable String loss) {
+    return transit instanceof Departure departure && departure.handleStop(state, loss);
+  }
+
+  /** Reports that the actor keeps running; {@code result} is {@code BUSY} or {@code IMMOVABLE}. */
+  protected final void reportDecline(MoveResult result) {
+    if (transit instanceof Departure departure) {
+      departure.handleDecline(result);
+    }
+  }
+
+  final void noteCarriedMessage(View view, int slot, Envelope envelope) {
+    carriedIds = carriedIds == null ? new Long2LongOpenHashMap(2) : carriedIds;
+    carriedIds.put(getCallerKey(view, slot), envelope.firstId());
+  }
+
+  private static long getCallerKey(View view, int slot) {
+    return (long) view.getGeneration(slot) << Integer.SIZE | slot;
+  }
+}

@@ -1,0 +1,17 @@
+package io.kinetra.core.migration;
+
+/** How an attempt to move an actor ended. */
+public enum MoveResult {
+  /** The target has started the actor. */
+  MOVED,
+  /** The actor still runs here, because it awaited an outcome or owed a reply. */
+  BUSY,
+  /** The actor still runs here, because its state is null or too large. */
+  IMMOVABLE,
+  /** The actor still runs here, because a member that the move needs does not answer. */
+  POSTPONED,
+  /** No target accepted the actor, which starts here again with its state. */
+  REJECTED,
+  /** The actor has ended, and has no successor with its state. */
+  ENDED
+}

@@ -1,0 +1,18 @@
+package io.kinetra.core.migration;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.api.StartReason;
+import org.jspecify.annotations.Nullable;
+
+/** The cause of an activation that waits for its name; exactly one of its callbacks runs. */
+public interface PendingStart {
+  StartReason getReason();
+
+  /** Returns the state to restore, or null. */
+  byte @Nullable [] getState();
+
+  void onStarted(long token);
+
+  /** Runs with {@code START_FAILED} if the name was granted, and with another reason if not. */
+  void onRefused(Refusal refusal);
+}

@@ -1,0 +1,16 @@
+package io.kinetra.core.migration;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.routing.Envelope;
+
+/** An actor's way out of this node or into it. */
+interface Transit {
+  /** Returns whether messages must not reach the actor now. */
+  boolean isHoldingMessages();
+
+  /** Keeps a message for later delivery; returns false if it has to be returned to its caller. */
+  boolean tryBuffer(int slot, Envelope envelope, WireReader payload);
+
+  /** Returns the member that a returned message should try next, or -1 for this node. */
+  int getRedirectSlot();
+}
