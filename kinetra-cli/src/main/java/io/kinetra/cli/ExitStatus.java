@@ -1,5 +1,7 @@
 package io.kinetra.cli;
 
+import io.kinetra.verify.report.Verdict;
+
 /** The exit statuses of every command. */
 public final class ExitStatus {
   public static final int SUCCESS = 0;
@@ -12,5 +14,16 @@ public final class ExitStatus {
   /** The command failed for another reason, such as an I/O error or a bug. */
   public static final int FAILURE = 3;
 
+  /** No invariant is violated, but the run could not test its promises. */
+  public static final int INCONCLUSIVE = 4;
+
   private ExitStatus() {}
+
+  public static int of(Verdict verdict) {
+    return switch (verdict) {
+      case PASS -> SUCCESS;
+      case FAIL -> VIOLATION;
+      case INCONCLUSIVE -> INCONCLUSIVE;
+    };
+  }
 }

@@ -22,6 +22,7 @@ import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioWriter;
 import io.kinetra.verify.scenario.TimelineEvent;
+import io.kinetra.verify.trace.CheckSettings;
 import io.kinetra.verify.trace.RunDirectory;
 import io.kinetra.verify.trace.RunManifest;
 import java.io.IOException;
@@ -235,6 +236,7 @@ public final class SocketRun {
             isExclusive)
         .withNetwork(
             scenario.network().lossRate(), InjectedFaults.getBaseDelayNanos(scenario.network()))
+        .withChecks(CheckSettings.of(scenario, 1))
         .withHost(hostIndex, 0, coordination.getClockErrorNanos());
   }
 

@@ -89,8 +89,9 @@ public final class Replay {
     new TraceMerger(history, inferred, divergences).writeTo(directory);
     directory.writeManifest(manifest.withUsage((System.nanoTime() - startNanos) / 1e9, 0));
     if (outputDirectory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      Files.setPosixFilePermissions(
-          directory.getManifestPath(), PosixFilePermissions.fromString("rw-------"));
+      for (Path file : List.of(directory.getManifestPath(), directory.getLengthsPath())) {
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+      }
     }
     return new ReplayReport(
         RunChecker.check(List.of(outputDirectory)),

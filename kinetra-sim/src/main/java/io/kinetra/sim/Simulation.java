@@ -11,6 +11,7 @@ import io.kinetra.verify.check.TraceSession;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.scenario.NetworkSpec;
 import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.trace.CheckSettings;
 import io.kinetra.verify.trace.RunManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -176,6 +177,7 @@ final class Simulation implements AutoCloseable {
             scenario.cluster().nodeCount(),
             scenario.cluster().machineCount(),
             scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.EXCLUSIVE)
-        .withNetwork(network.lossRate(), network.latencyNanos() + network.jitterNanos());
+        .withNetwork(network.lossRate(), network.latencyNanos() + network.jitterNanos())
+        .withChecks(CheckSettings.of(scenario, 1));
   }
 }

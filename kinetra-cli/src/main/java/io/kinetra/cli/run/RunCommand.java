@@ -122,14 +122,14 @@ public final class RunCommand implements Callable<Integer> {
     printProgress("checking the output in " + directory);
     int status = printReport(RunChecker.check(result.directories()));
     result.failures().forEach(failure -> printProgress("kinetra: " + failure));
-    return status == ExitStatus.SUCCESS && !result.failures().isEmpty()
+    return status != ExitStatus.VIOLATION && !result.failures().isEmpty()
         ? ExitStatus.FAILURE
         : status;
   }
 
   private int printReport(Report report) {
     spec.commandLine().getOut().print(isJson ? report.toJson() + "\n" : report.toText());
-    return report.violationCount() == 0 ? ExitStatus.SUCCESS : ExitStatus.VIOLATION;
+    return ExitStatus.of(report.verdict());
   }
 
   private void printProgress(String line) {

@@ -5,6 +5,7 @@ import io.kinetra.demo.Demo;
 import io.kinetra.harness.SocketRun;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -50,8 +51,8 @@ public final class DemoCommand implements Callable<Integer> {
         "%nStep through what happened:%n  ./kinetra trace explain %s --actor bravo%n  ./kinetra trace view %s%n",
         directory,
         directory);
-    return report.violationCount() > 0
-        ? ExitStatus.VIOLATION
-        : result.failures().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+    return report.verdict() != Verdict.FAIL && !result.failures().isEmpty()
+        ? ExitStatus.FAILURE
+        : ExitStatus.of(report.verdict());
   }
 }

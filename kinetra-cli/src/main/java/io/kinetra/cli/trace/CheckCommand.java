@@ -44,7 +44,7 @@ public final class CheckCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Report report = RunChecker.check(input.directories, parseWindow());
     spec.commandLine().getOut().print(isJson ? report.toJson() + "\n" : report.toText());
-    return report.violationCount() == 0 ? ExitStatus.SUCCESS : ExitStatus.VIOLATION;
+    return ExitStatus.of(report.verdict());
   }
 
   private FigureWindow parseWindow() {

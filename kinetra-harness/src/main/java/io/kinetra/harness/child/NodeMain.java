@@ -116,7 +116,6 @@ public final class NodeMain {
     builder
         .bind(seeds.get(plan.node()))
         .seeds(seeds)
-        .completeSeedList(true)
         .machine("machine-" + scenario.cluster().getMachine(plan.node()))
         .keyFile(plan.files().keyFile())
         .config(scenario.config())

@@ -95,14 +95,16 @@ final class SetupGenerator {
         draws.drawChance(isHot ? 60 : 90)
             ? 100
             : draws.drawLogUniform(1_000, isHot ? 3_000 : 20_000);
-    return new WorkloadSpec(
-        draws.drawLogUniform(nodeCount, (isHot ? 3 : 100) * nodeCount),
-        draws.drawChance(50) ? 0 : draws.drawLogUniform(5, 300) * SECOND,
-        computeNodeRate(clusterRate, nodeCount),
-        computeNodeRate(clusterRate / (isHot ? 10 : draws.drawInteger(1, 4)), nodeCount),
-        draws.drawElement(List.of(0.0, 0.8, 1.2)),
-        payloadBytes,
-        draws.drawChance(80) ? 0 : draws.drawInteger(1, 2),
-        draws.drawElement(List.of(0.0, 0.3, 1.0)));
+    return WorkloadSpec.NONE.toBuilder()
+        .setActorCount(draws.drawLogUniform(nodeCount, (isHot ? 3 : 100) * nodeCount))
+        .setLifetimeNanos(draws.drawChance(50) ? 0 : draws.drawLogUniform(5, 300) * SECOND)
+        .setRequestRate(computeNodeRate(clusterRate, nodeCount))
+        .setLookupRate(
+            computeNodeRate(clusterRate / (isHot ? 10 : draws.drawInteger(1, 4)), nodeCount))
+        .setZipfExponent(draws.drawElement(List.of(0.0, 0.8, 1.2)))
+        .setPayloadBytes(payloadBytes)
+        .setFanOut(draws.drawChance(80) ? 0 : draws.drawInteger(1, 2))
+        .setLocalShare(draws.drawElement(List.of(0.0, 0.3, 1.0)))
+        .build();
   }
 }

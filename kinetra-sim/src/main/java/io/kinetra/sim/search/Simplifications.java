@@ -99,45 +99,20 @@ final class Simplifications {
 
   private static List<Scenario> simplifySetup(Scenario scenario) {
     WorkloadSpec load = scenario.workload();
-    int actorCount = load.actorCount();
-    long lifetime = load.lifetimeNanos();
-    double rate = load.requestRate();
-    double lookupRate = load.lookupRate();
-    double zipf = load.zipfExponent();
-    int payload = load.payloadBytes();
-    int fanOut = load.fanOut();
-    double localShare = load.localShare();
-    Stream<WorkloadSpec> workloads =
+    Stream<WorkloadSpec.Builder> workloads =
         Stream.of(
-            WorkloadSpec.NONE,
-            new WorkloadSpec(
-                actorCount / 4, lifetime, rate, lookupRate, zipf, payload, fanOut, localShare),
-            new WorkloadSpec(actorCount, 0, rate, lookupRate, zipf, payload, fanOut, localShare),
-            new WorkloadSpec(
-                actorCount,
-                lifetime,
-                Math.floor(rate / 4),
-                lookupRate,
-                zipf,
-                payload,
-                fanOut,
-                localShare),
-            new WorkloadSpec(actorCount, lifetime, rate, 0, zipf, payload, fanOut, localShare),
-            new WorkloadSpec(
-                actorCount, lifetime, rate, lookupRate, 0, payload, fanOut, localShare),
-            new WorkloadSpec(
-                actorCount,
-                lifetime,
-                rate,
-                lookupRate,
-                zipf,
-                WorkloadSpec.NONE.payloadBytes(),
-                0,
-                localShare),
-            new WorkloadSpec(actorCount, lifetime, rate, lookupRate, zipf, payload, fanOut, 0));
+            WorkloadSpec.NONE.toBuilder(),
+            load.toBuilder().setActorCount(load.actorCount() / 4),
+            load.toBuilder().setLifetimeNanos(0),
+            load.toBuilder().setRequestRate(Math.floor(load.requestRate() / 4)),
+            load.toBuilder().setLookupRate(0),
+            load.toBuilder().setZipfExponent(0),
+            load.toBuilder().setPayloadBytes(WorkloadSpec.NONE.payloadBytes()).setFanOut(0),
+            load.toBuilder().setLocalShare(0),
+            load.toBuilder().setDurableShare(0));
     return Stream.concat(
             Stream.of(scenario.withNetwork(NetworkSpec.DEFAULT)),
-            workloads.map(scenario::withWorkload))
+            workloads.map(workload -> scenario.withWorkload(workload.build())))
         .toList();
   }
 

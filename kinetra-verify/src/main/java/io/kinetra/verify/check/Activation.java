@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.verify.trace.Records;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * because the node stage is up to one batch ahead.
  */
 final class Activation {
+  static final long NOT_INHERITED = -1;
+
   final long nameId;
   final long fencingToken;
   final ProcessLife process;
@@ -18,9 +21,13 @@ final class Activation {
   boolean isSuspendedOnHost;
   int handledCount;
 
+  /** The messages that its predecessors had counted in the state that they handed over. */
+  long inheritedCount = NOT_INHERITED;
+
   // The name stage's fields.
   ActorEvent state = ActorEvent.STARTED;
   int generation;
+  @Nullable StopReason stopReason;
   long stateNanos;
   long supersededNanos = Limits.NEVER;
 

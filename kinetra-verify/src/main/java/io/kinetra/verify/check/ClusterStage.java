@@ -145,7 +145,7 @@ final class ClusterStage {
       endObserver(event.timeNanos(), event.node());
       processes.beginGap(event.node());
       truth.invalidate();
-      truth.disturb();
+      truth.noteProcessEvent(ProcessEvent.CRASH);
     } else {
       truth.disturb();
     }
@@ -191,7 +191,7 @@ final class ClusterStage {
     if (processes.apply(nowNanos, node, event)) {
       truth.invalidate();
     }
-    truth.disturb();
+    truth.noteProcessEvent(event);
   }
 
   private void endObserver(long nowNanos, int node) {

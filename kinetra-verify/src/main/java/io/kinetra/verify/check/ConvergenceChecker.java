@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * P5, for membership: 30 s after the faults have stopped, the nodes of the serving side have one
  * view that consists of exactly them, regard each other as live, hold leases and have no suspended
- * actor. {@link DuplicateChecker} and {@link AvailabilityChecker} cover the names.
+ * actor. {@link DuplicateChecker} and {@link CallJudge} cover the names.
  */
 final class ConvergenceChecker {
   static final long SAMPLE_PERIOD_NANOS = 50 * Limits.MILLISECOND;

@@ -1,12 +1,18 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.StoredHeader;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Map;
 
 /**
  * P3, for one node: it never revives an incarnation that it has marked dead, accepts no datagram
@@ -16,11 +22,15 @@ final class FinalityChecker {
   /** A recent rise of a member's floor, which the data loop may not have seen yet. */
   private record Rise(long timeNanos, int member, long previousFloor) {}
 
+  /** A delivery from a dead incarnation, which a later record may still mark as rejected. */
+  private record Delivery(int sender, Violation violation) {}
+
   private final int node;
   private final long[] highestFloors;
   private final long handoffNanos;
   private final boolean isExclusive;
   private final Violations violations;
+  private final Map<Channel, Delivery> openDeliveries = new EnumMap<>(Channel.class);
   private final ArrayDeque<Rise> recentRises = new ArrayDeque<>();
 
   /** For each member, the lowest incarnation that is not known to be dead. */
@@ -50,6 +60,7 @@ final class FinalityChecker {
   }
 
   void onStart(ProcessLife newProcess) {
+    confirmDeliveries();
     process = newProcess;
     floors = new long[0];
     recentRises.clear();
@@ -144,18 +155,62 @@ final class FinalityChecker {
     boolean isData = datagram.channel() == Channel.DATA;
     if (header.getGeneration() != 0
         && isKnownDead(nowNanos, sender, header.getGeneration(), header.getRefutation(), isData)) {
-      violations.add(
-          "P3",
-          nowNanos,
-          node,
-          "node=%d accepted a %s datagram from node=%d incarnation=(%d, %d) after %s",
-          node,
-          Records.formatConstant(datagram.channel()),
-          sender,
-          header.getGeneration(),
-          header.getRefutation(),
-          describeFloor(sender));
+      String message =
+          String.format(
+              Locale.ROOT,
+              "node=%d accepted a %s datagram from node=%d incarnation=(%d, %d) after %s",
+              node,
+              Records.formatConstant(datagram.channel()),
+              sender,
+              header.getGeneration(),
+              header.getRefutation(),
+              describeFloor(sender));
+      openDeliveries.put(
+          datagram.channel(),
+          new Delivery(sender, new Violation("P3", nowNanos, message, node, null)));
     }
+  }
+
+  /**
+   * A rejection normally replaces the record of its delivery. If the stream's block ends between
+   * the two, it follows as a record without a payload.
+   */
+  void onRejected(Records.Datagram datagram) {
+    Delivery delivery = openDeliveries.get(datagram.channel());
+    Enum<?> reason = datagram.getReason();
+    if (delivery != null
+        && delivery.sender() == datagram.from()
+        && datagram.size() == 0
+        && reason != RejectReason.UNAUTHENTICATED
+        && reason != RejectReason.REPLAYED) {
+      openDeliveries.remove(datagram.channel());
+    }
+  }
+
+  /** A real process can be killed between the record of a delivery and its rejection. */
+  void onCrash() {
+    if (handoffNanos > 0) {
+      openDeliveries
+          .values()
+          .removeIf(
+              delivery ->
+                  !process.hasRunFor(
+                      handoffNanos, delivery.violation().timeNanos(), process.getEndNanos()));
+    }
+  }
+
+  /**
+   * Reports the channel's latest delivery from a dead incarnation, which no rejection can follow.
+   */
+  void confirmDelivery(Channel channel) {
+    Delivery delivery = openDeliveries.isEmpty() ? null : openDeliveries.remove(channel);
+    if (delivery != null) {
+      violations.add(delivery.violation());
+    }
+  }
+
+  void confirmDeliveries() {
+    EnumSet.allOf(Channel.class).forEach(this::confirmDelivery);
   }
 
   /** Returns whether the control loop, or else the data loop, must know the incarnation as dead. */

@@ -10,14 +10,18 @@ import io.kinetra.verify.trace.TraceWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Adds the gaps that no stream marks: those of a machine whose directory is absent, and of one that
- * stopped before the run had finished, as after a power loss.
+ * stopped before the run had finished, as after a power loss. After the end of a torn file, every
+ * node has a gap.
  */
 final class GapInference {
   /** Linux writes dirty pages back within this time, so a power loss keeps all older events. */
   private static final long WRITEBACK_NANOS = 35 * Limits.SECOND;
+
+  private static final String TORN_CAUSE = "a file of the trace is truncated or missing";
 
   private final int nodeCount;
   private final IntFunction<TraceWriter> writers;
@@ -27,9 +31,17 @@ final class GapInference {
   /** For each machine, the time from which its events may be incomplete. */
   private final long[] incompleteNanos;
 
+  private final long tornNanos;
+  private boolean isTorn;
+
   GapInference(Trace trace, IntFunction<TraceWriter> writers) {
     this.writers = writers;
     nodeCount = trace.getManifest().nodeCount();
+    tornNanos =
+        trace.getTornFiles().stream()
+            .mapToLong(Trace.TornFile::timeNanos)
+            .min()
+            .orElse(Limits.NEVER);
     incompleteNanos = new long[trace.getManifests().size()];
     Arrays.setAll(
         incompleteNanos,
@@ -43,6 +55,11 @@ final class GapInference {
   void inspect(TraceEvent event, int hostPosition) {
     int node = event.getNode();
     long nowNanos = event.getTimeNanos();
+    if (nowNanos >= tornNanos && !isTorn) {
+      isTorn = true;
+      Arrays.fill(incompleteNanos, tornNanos);
+      IntStream.range(0, nodeCount).forEach(index -> mark(nowNanos, index, TORN_CAUSE));
+    }
     if (node == NodeAddresses.NO_NODE) {
       if (event.getType() == EventType.PHASE) {
         markAbsentNodes(nowNanos);
@@ -55,7 +72,7 @@ final class GapInference {
     } else if (event.getType() == EventType.GAP) {
       ensureStarted(nowNanos, node);
     } else if (nowNanos >= incompleteNanos[hostPosition] && !marked.get(node)) {
-      mark(nowNanos, node, "the machine stopped before the run had finished");
+      mark(nowNanos, node, isTorn ? TORN_CAUSE : "the machine stopped before the run had finished");
     }
   }
 

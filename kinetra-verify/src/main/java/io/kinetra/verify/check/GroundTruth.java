@@ -1,15 +1,16 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.verify.trace.Impairment;
+import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RunManifest;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 
 /**
  * What really happened to the processes and the network, over the whole run so far. The cluster
@@ -20,9 +21,17 @@ final class GroundTruth {
   private final ProcessTable processes;
   private final ViewHistory views;
   private final Map<Integer, List<Impairment>> conditions = new TreeMap<>();
-  private final LongArrayList situationTimes = new LongArrayList();
+  private final Instants situationTimes = new Instants();
   private final List<Situation> situations = new ArrayList<>();
-  private final LongArrayList disturbanceTimes = new LongArrayList();
+  private final Instants disturbanceTimes = new Instants();
+
+  /** The changes that can make names unreachable anew, and the appearances of a quorum. */
+  private final Instants onsetTimes = new Instants();
+
+  /** The crashes, pauses and gaps. */
+  private final Instants processFaultTimes = new Instants();
+
+  private final Instants stopTimes = new Instants();
   private Network network;
   private boolean isCongested;
   private boolean isStale;
@@ -33,7 +42,6 @@ final class GroundTruth {
     this.processes = processes;
     this.views = views;
     network = new Network(manifest, List.of(), false);
-    disturbanceTimes.add(nowNanos);
     appendSituation();
   }
 
@@ -46,6 +54,9 @@ final class GroundTruth {
     while (processes.getNextFreezeNanos() <= timeNanos) {
       nowNanos = Math.max(nowNanos, processes.getNextFreezeNanos());
       isStale = processes.freeze(nowNanos);
+      if (isStale) {
+        onsetTimes.add(nowNanos);
+      }
       refresh();
     }
     nowNanos = timeNanos;
@@ -58,8 +69,20 @@ final class GroundTruth {
 
   /** Notes that a fault has begun, acted or ended now. */
   void disturb() {
-    if (disturbanceTimes.getLong(disturbanceTimes.size() - 1) < nowNanos) {
-      disturbanceTimes.add(nowNanos);
+    disturbanceTimes.add(nowNanos);
+  }
+
+  /** Notes a transition of a process now. A gap in its events counts as a crash. */
+  void noteProcessEvent(ProcessEvent event) {
+    disturb();
+    switch (event) {
+      case CRASH -> {
+        onsetTimes.add(nowNanos);
+        processFaultTimes.add(nowNanos);
+      }
+      case PAUSE, RESUME -> processFaultTimes.add(nowNanos);
+      case STOP -> stopTimes.add(nowNanos);
+      case START -> {}
     }
   }
 
@@ -83,13 +106,13 @@ final class GroundTruth {
   }
 
   Situation getSituation(long timeNanos) {
-    return situations.get(findIndex(situationTimes, timeNanos));
+    return situations.get(situationTimes.findIndex(timeNanos));
   }
 
   /** Returns whether {@code test} holds from {@code startNanos} to {@code endNanos} inclusive. */
   boolean holdsThroughout(long startNanos, long endNanos, Predicate<Situation> test) {
-    for (int i = findIndex(situationTimes, endNanos); test.test(situations.get(i)); i--) {
-      if (i == 0 || situationTimes.getLong(i) <= startNanos) {
+    for (int i = situationTimes.findIndex(endNanos); test.test(situations.get(i)); i--) {
+      if (i == 0 || situationTimes.get(i) <= startNanos) {
         return true;
       }
     }
@@ -98,16 +121,52 @@ final class GroundTruth {
 
   /** Returns since when a node that is not healthy at {@code timeNanos} has not been. */
   long findUnhealthyStart(int node, long timeNanos) {
-    int index = findIndex(situationTimes, timeNanos);
+    int index = situationTimes.findIndex(timeNanos);
     while (index > 0 && !situations.get(index - 1).healthy().get(node)) {
       index--;
     }
-    return situationTimes.getLong(index);
+    return situationTimes.get(index);
   }
 
   /** Returns the time of the last disturbance up to {@code timeNanos}. */
   long findLastDisturbance(long timeNanos) {
-    return disturbanceTimes.getLong(findIndex(disturbanceTimes, timeNanos));
+    return disturbanceTimes.findLast(timeNanos);
+  }
+
+  /** Returns the last time up to {@code timeNanos} from which S7 allows a new outage. */
+  long findLastOnset(long timeNanos) {
+    return onsetTimes.findLast(timeNanos);
+  }
+
+  /** Returns whether a process stopped gracefully between the two times. */
+  boolean hasStop(long startNanos, long endNanos) {
+    return stopTimes.findLast(endNanos) >= startNanos;
+  }
+
+  /**
+   * Returns whether nothing but graceful stops and starts affected the cluster between the times.
+   */
+  boolean isOnlyPlanned(long startNanos, long endNanos) {
+    return processFaultTimes.findLast(endNanos) < startNanos
+        && holdsThroughout(
+            startNanos,
+            endNanos,
+            situation ->
+                situation.isCoreComplete()
+                    && situation.isCoreReliable()
+                    && !situation.quorum().isEmpty());
+  }
+
+  /** Returns whether some node was in the quorum from {@code startNanos} to {@code endNanos}. */
+  boolean hasLastingMember(long startNanos, long endNanos) {
+    BitSet members = (BitSet) getSituation(endNanos).quorum().clone();
+    return holdsThroughout(
+        startNanos,
+        endNanos,
+        situation -> {
+          members.and(situation.quorum());
+          return !members.isEmpty();
+        });
   }
 
   /** Returns whether the faults had stopped for the P5 bound at {@code timeNanos}. */
@@ -120,16 +179,16 @@ final class GroundTruth {
     return views.getRemovalNanos(node, generation) <= timeNanos;
   }
 
-  /** Returns the share of the node time between the two times in which the node was healthy. */
-  double computeHealthyShare(long startNanos, long endNanos) {
-    double nodeNanos = 0;
+  /** Returns the mean of {@code figure} between the two times, or 0 if they are equal. */
+  double computeMean(long startNanos, long endNanos, ToDoubleFunction<Situation> figure) {
+    double sum = 0;
     for (int i = 0; i < situations.size(); i++) {
-      long from = Math.max(startNanos, situationTimes.getLong(i));
+      long from = Math.max(startNanos, situationTimes.get(i));
       long to =
-          i + 1 < situations.size() ? Math.min(endNanos, situationTimes.getLong(i + 1)) : endNanos;
-      nodeNanos += (double) Math.max(0, to - from) * situations.get(i).healthy().cardinality();
+          i + 1 < situations.size() ? Math.min(endNanos, situationTimes.get(i + 1)) : endNanos;
+      sum += Math.max(0, to - from) * figure.applyAsDouble(situations.get(i));
     }
-    return endNanos > startNanos ? nodeNanos / (endNanos - startNanos) / manifest.nodeCount() : 0;
+    return endNanos > startNanos ? sum / (endNanos - startNanos) : 0;
   }
 
   private void rebuildNetwork() {
@@ -137,6 +196,7 @@ final class GroundTruth {
         new Network(
             manifest, conditions.values().stream().flatMap(List::stream).toList(), isCongested);
     isStale = true;
+    onsetTimes.add(nowNanos);
   }
 
   private void refresh() {
@@ -150,15 +210,18 @@ final class GroundTruth {
     Situation situation =
         new SituationBuilder(network, processes, views, manifest.isExclusive())
             .build(!conditions.isEmpty());
-    if (situations.isEmpty() || !situation.equals(situations.get(situations.size() - 1))) {
-      situationTimes.add(nowNanos);
+    Situation last = situations.isEmpty() ? null : situations.get(situations.size() - 1);
+    if (last == null) {
       situations.add(situation);
+    } else if (!situation.equals(last)) {
+      if (last.quorum().isEmpty()) {
+        onsetTimes.add(nowNanos);
+      }
+      if (situationTimes.add(nowNanos)) {
+        situations.add(situation);
+      } else {
+        situations.set(situations.size() - 1, situation);
+      }
     }
-  }
-
-  /** Returns the index of the last time that is at most {@code timeNanos}, or 0. */
-  private static int findIndex(LongArrayList times, long timeNanos) {
-    int index = LongArrays.binarySearch(times.elements(), 0, times.size(), timeNanos);
-    return index >= 0 ? index : Math.max(0, -index - 2);
   }
 }

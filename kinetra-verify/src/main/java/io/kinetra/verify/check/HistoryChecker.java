@@ -69,9 +69,16 @@ final class HistoryChecker {
   }
 
   /** Returns the builder of the report on the batches so far. */
-  ReportBuilder summarize() {
+  ReportBuilder summarize(long endNanos) {
     return new ReportBuilder(
-        context, nodeStages, clusterStage, nameStages, senderStages, probes, globalEventCount);
+        context,
+        nodeStages,
+        clusterStage,
+        nameStages,
+        senderStages,
+        probes,
+        globalEventCount,
+        endNanos);
   }
 
   private List<ClusterEvent> readGlobalEvents(TraceWriter.Chunk chunk) {

@@ -66,6 +66,10 @@ final class HostChecker {
     return activation;
   }
 
+  @Nullable Activation findActivation(long fencingToken) {
+    return activationsByToken.get(fencingToken);
+  }
+
   /** Returns the handling activation, or null if there is none. */
   @Nullable Activation onHandled(long nowNanos, Records.Handled handled) {
     Activation activation = activationsByToken.get(handled.fencingToken());

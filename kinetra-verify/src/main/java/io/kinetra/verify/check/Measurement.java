@@ -42,6 +42,30 @@ final class Measurement {
         && elapsedNanos < window.toNanos();
   }
 
+  /** Returns the index of the second of the load that holds {@code timeNanos}, or -1 outside it. */
+  int findSecond(long timeNanos) {
+    return hasStarted(timeNanos) && !hasEnded(timeNanos)
+        ? (int) ((timeNanos - startNanos) / Limits.SECOND)
+        : -1;
+  }
+
+  /** Returns the run time at which a second of the load begins; the load must have started. */
+  long getSecondNanos(int second) {
+    return startNanos + second * Limits.SECOND;
+  }
+
+  /** Returns the end of the load, whatever part of it the figures cover. */
+  long getLoadEndNanos(long runEndNanos) {
+    return Math.min(endNanos, runEndNanos);
+  }
+
+  /**
+   * Returns the earliest time at which a fault can still affect the cluster at {@code timeNanos}.
+   */
+  long getLookBackNanos(long timeNanos) {
+    return Math.max(Math.min(startNanos, timeNanos), timeNanos - Limits.CONVERGENCE_NANOS);
+  }
+
   boolean isBeforeFaults(long timeNanos) {
     return timeNanos < firstFaultNanos;
   }

@@ -1,9 +1,12 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RequestResult;
+import io.kinetra.verify.trace.StateChange;
+import io.kinetra.verify.trace.WorkloadNames;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +23,19 @@ sealed interface NameEvent {
   int node();
 
   record Transition(
-      long timeNanos, int node, Activation activation, ActorEvent event, int generation)
+      long timeNanos,
+      int node,
+      Activation activation,
+      ActorEvent event,
+      int generation,
+      @Nullable StopReason stopReason)
       implements NameEvent {}
 
   /** A lookup that returned an owner or {@code NOT_FOUND}. */
   record Answer(long timeNanos, int node, Records.Lookup lookup) implements NameEvent {}
 
   /**
-   * A call that failed for another reason than overload, or a request whose reply was slow.
+   * A call that failed, or a request whose reply was slow.
    *
    * @param isLeased whether the caller held a lease when the call began and when it ended
    */
@@ -38,6 +46,28 @@ sealed interface NameEvent {
       long startNanos,
       RequestResult result,
       @Nullable Refusal refusal,
+      boolean isLookup,
       boolean isLeased)
+      implements NameEvent {
+    String describeFailure() {
+      return "name="
+          + WorkloadNames.format(nameId)
+          + " did not answer node="
+          + node
+          + " ("
+          + Records.formatConstant(refusal != null ? refusal : result)
+          + ")";
+    }
+  }
+
+  /** An answered call to a name that has had a failed one. */
+  record Reply(long timeNanos, int node, long nameId) implements NameEvent {}
+
+  /** The failed requests to untraced names that began in the second from {@code startNanos}. */
+  record UntracedFailures(long timeNanos, int node, long startNanos, long count)
+      implements NameEvent {}
+
+  /** A restore or a durable save. */
+  record Checkpoint(long timeNanos, int node, Activation activation, StateChange change)
       implements NameEvent {}
 }

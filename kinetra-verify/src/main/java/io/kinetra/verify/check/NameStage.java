@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.trace.RequestResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,11 @@ final class NameStage {
   private final DuplicateChecker duplicates;
   private final OwnershipChecker ownership;
   private final LookupChecker lookups;
-  private final AvailabilityChecker availability;
+  private final FailoverMeter failover;
+  private final ReachabilityChecker reachability;
+  private final SettledFailures settledFailures;
+  private final CheckpointChecker checkpoints;
+  private final MoveChecker moves;
 
   /** The events that are judged once their causes on other machines' clocks must have appeared. */
   private final ArrayDeque<NameEvent> deferredEvents = new ArrayDeque<>();
@@ -28,7 +33,11 @@ final class NameStage {
         new OwnershipChecker(
             context.getManifest().isExclusive(), truth, names, duplicates, violations);
     lookups = new LookupChecker(context, truth, names, violations);
-    availability = new AvailabilityChecker(context, truth, cluster.getViews(), names);
+    failover = new FailoverMeter(context, truth, cluster.getViews(), names);
+    reachability = new ReachabilityChecker(context, truth, names);
+    settledFailures = new SettledFailures(context, truth, names);
+    checkpoints = new CheckpointChecker(context.getLimits(), violations);
+    moves = new MoveChecker(context, truth, names, violations);
   }
 
   void process(List<Outbox> outboxes, long endNanos, boolean isFinal) {
@@ -36,6 +45,7 @@ final class NameStage {
     for (Outbox outbox : outboxes) {
       events.addAll(outbox.getNameEvents(shard));
     }
+    addReplies(outboxes, events);
     events.sort(NameEvent.ORDER);
     for (NameEvent event : events) {
       judgeDeferred(event.timeNanos());
@@ -43,7 +53,9 @@ final class NameStage {
     }
     judgeDeferred(isFinal ? Limits.NEVER : endNanos);
     duplicates.check(endNanos, isFinal);
-    availability.expire(endNanos);
+    moves.check(endNanos);
+    failover.expire(endNanos);
+    reachability.expire(endNanos);
     names.expire(endNanos);
   }
 
@@ -59,27 +71,67 @@ final class NameStage {
     return duplicates;
   }
 
-  AvailabilityChecker getAvailability() {
-    return availability;
+  FailoverMeter getFailover() {
+    return failover;
+  }
+
+  ReachabilityChecker getReachability() {
+    return reachability;
+  }
+
+  SettledFailures getSettledFailures() {
+    return settledFailures;
+  }
+
+  CheckpointChecker getCheckpoints() {
+    return checkpoints;
+  }
+
+  MoveChecker getMoves() {
+    return moves;
+  }
+
+  /** Only the replies that can end an outage become events, because there are millions a second. */
+  private void addReplies(List<Outbox> outboxes, List<NameEvent> events) {
+    for (NameEvent event : events) {
+      if (event instanceof NameEvent.Call call && call.result() != RequestResult.OK) {
+        reachability.watchName(call.nameId(), call.timeNanos());
+      }
+    }
+    if (reachability.isWatchingAny()) {
+      outboxes.forEach(outbox -> outbox.selectReplies(shard, reachability::isWatching, events));
+    }
   }
 
   private void apply(NameEvent event) {
     if (event instanceof NameEvent.Transition transition) {
       names.apply(transition);
       ownership.onTransition(transition);
+      moves.onTransition(transition);
       ActorEvent kind = transition.event();
       if (kind == ActorEvent.STARTED || kind == ActorEvent.RESUMED) {
-        availability.onAnswer(transition.activation().nameId, event.timeNanos(), true);
+        failover.onAnswer(transition.activation().nameId, event.timeNanos(), true);
       }
       boolean isFirstStart = kind == ActorEvent.STARTED && transition.activation().previous == null;
       if (kind != ActorEvent.SUSPENDED && kind != ActorEvent.STOPPED && !isFirstStart) {
         deferredEvents.add(event);
       }
     } else if (event instanceof NameEvent.Answer answer) {
-      availability.onAnswer(answer.lookup().nameId(), event.timeNanos(), false);
+      failover.onAnswer(answer.lookup().nameId(), event.timeNanos(), false);
+      reachability.onAnswer(event.timeNanos(), event.node(), answer.lookup().nameId(), false);
       deferredEvents.add(event);
+    } else if (event instanceof NameEvent.Call call) {
+      failover.onCall(call);
+      if (call.result() != RequestResult.OK) {
+        reachability.onFailure(call);
+        settledFailures.onFailure(call);
+      }
+    } else if (event instanceof NameEvent.Reply reply) {
+      reachability.onAnswer(event.timeNanos(), event.node(), reply.nameId(), true);
+    } else if (event instanceof NameEvent.UntracedFailures failures) {
+      settledFailures.onFailures(failures);
     } else {
-      availability.onCall((NameEvent.Call) event);
+      checkpoints.onCheckpoint((NameEvent.Checkpoint) event);
     }
   }
 

@@ -29,6 +29,7 @@ final class NameTable {
     Activation activation = transition.activation();
     activation.state = transition.event();
     activation.stateNanos = transition.timeNanos();
+    activation.stopReason = transition.stopReason();
     // An activation that ends during a rejoin may report generation 0.
     activation.generation = activation.hasEnded() ? activation.generation : transition.generation();
     if (transition.event() == ActorEvent.STARTED) {

@@ -30,11 +30,17 @@ final class Network {
     DEGRADED
   }
 
+  /** One direction of a link. */
+  private record Direction(Quality quality, double timeoutProbability) {
+    static final Direction CUT = new Direction(Quality.CUT, 1);
+  }
+
   private final List<Impairment> linkImpairments = new ArrayList<>();
   private final BitSet slowNodes = new BitSet();
   private final BitSet starvedNodes = new BitSet();
   private final int[] groupByNode;
   private final Quality[][] qualities;
+  private final float[][] timeoutProbabilities;
   private boolean hasBandwidthLimit;
   private boolean isSaturated;
   private boolean isPerfect;
@@ -49,13 +55,17 @@ final class Network {
     IntArrayList representatives = assignGroups();
     int groupCount = representatives.size();
     qualities = new Quality[groupCount][groupCount];
+    timeoutProbabilities = new float[groupCount][groupCount];
     for (int left = 0; left < groupCount; left++) {
       for (int right = 0; right < groupCount; right++) {
-        Quality forward =
+        Direction forward =
             assess(manifest, representatives.getInt(left), representatives.getInt(right));
-        Quality backward =
+        Direction backward =
             assess(manifest, representatives.getInt(right), representatives.getInt(left));
-        qualities[left][right] = forward == backward ? forward : Quality.DEGRADED;
+        qualities[left][right] =
+            forward.quality() == backward.quality() ? forward.quality() : Quality.DEGRADED;
+        timeoutProbabilities[left][right] =
+            (float) Math.max(forward.timeoutProbability(), backward.timeoutProbability());
       }
     }
   }
@@ -75,6 +85,21 @@ final class Network {
 
   boolean canReach(int left, int right) {
     return left == right || qualities[groupByNode[left]][groupByNode[right]] == Quality.GOOD;
+  }
+
+  /** Returns the highest probability that the network times out a call among {@code nodes}. */
+  double computeTimeoutProbability(BitSet nodes) {
+    int[] counts = new int[getGroupCount()];
+    nodes.stream().forEach(node -> counts[groupByNode[node]]++);
+    double probability = 0;
+    for (int left = 0; left < counts.length; left++) {
+      for (int right = 0; counts[left] > 0 && right < counts.length; right++) {
+        if (counts[right] > (left == right ? 1 : 0)) {
+          probability = Math.max(probability, timeoutProbabilities[left][right]);
+        }
+      }
+    }
+    return probability;
   }
 
   /** Returns whether the node's CPU cost is raised at all. */
@@ -141,29 +166,33 @@ final class Network {
     return representatives;
   }
 
-  private Quality assess(RunManifest manifest, int source, int destination) {
+  private Direction assess(RunManifest manifest, int source, int destination) {
     double deliveryRate = 1 - manifest.baseLossRate();
     double delayNanos = (double) manifest.baseDelayNanos();
-    boolean isBursty = false;
+    double burstLength = 1;
     for (Impairment impairment : linkImpairments) {
       boolean isForward =
           impairment.sources().get(source) && impairment.destinations().get(destination);
       if (impairment.kind() == Impairment.Kind.CUT) {
         if (isForward
             || (impairment.sources().get(destination) && impairment.destinations().get(source))) {
-          return Quality.CUT;
+          return Direction.CUT;
         }
       } else if (isForward && impairment.kind() == Impairment.Kind.DELAY) {
         delayNanos += impairment.magnitude();
       } else if (isForward) {
         if (impairment.magnitude() >= 1 && impairment.minSize() == 0) {
-          return Quality.CUT;
+          return Direction.CUT;
         }
         deliveryRate *= 1 - impairment.magnitude();
-        isBursty |= impairment.burstLength() > MAX_BURST_LENGTH;
+        burstLength = Math.max(burstLength, impairment.burstLength());
       }
     }
     boolean isGood = 1 - deliveryRate <= MAX_LOSS_RATE && delayNanos <= MAX_DELAY_NANOS;
-    return isGood && !isBursty && !isSaturated ? Quality.GOOD : Quality.DEGRADED;
+    return isGood && burstLength <= MAX_BURST_LENGTH && !isSaturated
+        ? new Direction(
+            Quality.GOOD,
+            FailureBounds.computeTimeoutProbability(1 - deliveryRate, burstLength, delayNanos))
+        : new Direction(Quality.DEGRADED, 1);
   }
 }

@@ -1,15 +1,20 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.trace.DropReason;
 import io.kinetra.verify.trace.EventType;
+import io.kinetra.verify.trace.LoadSample;
+import io.kinetra.verify.trace.LocalViolation;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RequestResult;
+import io.kinetra.verify.trace.StateChange;
 import io.kinetra.verify.trace.StoredHeader;
 import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.verify.trace.TraceWriter;
+import io.kinetra.verify.trace.WorkloadNames;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +74,7 @@ final class NodeStage {
     for (NodeState state : states) {
       if (state != null) {
         state.host.settleLease(Limits.NEVER);
+        state.finality.confirmDeliveries();
       }
     }
   }
@@ -112,6 +118,9 @@ final class NodeStage {
         outbox.add(new ClusterEvent.Gap(nowNanos, node));
         statistics.countGap(node);
       }
+      case STATE -> onState(nowNanos, node, state);
+      case LOAD -> onLoad(nowNanos, node);
+      case VIOLATION -> onViolation(nowNanos, node);
       case FAULT, PHASE, CONDITION, ROUTE, NOTE, FAILURE, TELL -> {}
     }
   }
@@ -127,7 +136,10 @@ final class NodeStage {
         state.restartRefusals = new RestartRefusals(context.getMeasurement(), statistics);
         state.host = new HostChecker(state.process, context.getLimits(), violations);
       }
-      case CRASH -> state.process.end(nowNanos);
+      case CRASH -> {
+        state.process.end(nowNanos);
+        state.finality.onCrash();
+      }
       case STOP -> {
         state.process.end(nowNanos);
         state.restartRefusals.onStop();
@@ -165,11 +177,46 @@ final class NodeStage {
       outbox.add(
           activation.nameId,
           new NameEvent.Transition(
-              nowNanos, node, activation, change.event(), change.generation()));
+              nowNanos,
+              node,
+              activation,
+              change.event(),
+              change.generation(),
+              change.stopReason()));
     }
     if (hadSuspended != state.host.hasSuspended()) {
       outbox.add(new ClusterEvent.Suspension(nowNanos, node, !hadSuspended));
     }
+  }
+
+  private void onState(long nowNanos, int node, NodeState state) {
+    StateChange change = StateChange.read(event);
+    Activation activation = state.host.findActivation(change.fencingToken());
+    if (activation != null && change.step() == StateChange.Step.INHERITED) {
+      activation.inheritedCount = change.version();
+    } else if (activation != null) {
+      outbox.add(activation.nameId, new NameEvent.Checkpoint(nowNanos, node, activation, change));
+    }
+  }
+
+  private void onLoad(long nowNanos, int node) {
+    LoadSample sample = LoadSample.read(event);
+    long failedCount = statistics.addSample(sample);
+    if (failedCount > 0) {
+      long startNanos = context.getMeasurement().getSecondNanos(sample.second());
+      outbox.add(node, new NameEvent.UntracedFailures(nowNanos, node, startNanos, failedCount));
+    }
+  }
+
+  private void onViolation(long nowNanos, int node) {
+    LocalViolation found = LocalViolation.read(event);
+    violations.add(
+        new Violation(
+            found.invariant(),
+            nowNanos,
+            found.message(),
+            node,
+            WorkloadNames.format(found.nameId())));
   }
 
   private void onHandled(long nowNanos, int node, NodeState state) {
@@ -190,6 +237,9 @@ final class NodeStage {
     statistics.countRequest(nowNanos, request);
     state.restartRefusals.onRequest(request);
     outbox.getDeliveries(node).addEnd(nowNanos, node, request);
+    if (request.result() == RequestResult.OK) {
+      outbox.addReply(nowNanos, node, request.nameId());
+    }
     long elapsedNanos = nowNanos - request.startNanos();
     if (request.isOneWay()
         || (request.result() == RequestResult.OK && elapsedNanos < SLOW_REPLY_NANOS)) {
@@ -201,7 +251,8 @@ final class NodeStage {
         request.nameId(),
         request.startNanos(),
         request.result(),
-        request.refusal());
+        request.refusal(),
+        /* isLookup= */ false);
     long slackNanos = context.getLimits().timerSlackNanos();
     if (state.process.hasRunFor(
         slackNanos, request.startNanos() + Limits.REQUEST_TIMEOUT_NANOS, nowNanos)) {
@@ -217,7 +268,13 @@ final class NodeStage {
       outbox.add(lookup.nameId(), new NameEvent.Answer(nowNanos, node, lookup));
     } else {
       addCall(
-          nowNanos, state, lookup.nameId(), lookup.startNanos(), lookup.result(), lookup.refusal());
+          nowNanos,
+          state,
+          lookup.nameId(),
+          lookup.startNanos(),
+          lookup.result(),
+          lookup.refusal(),
+          /* isLookup= */ true);
     }
   }
 
@@ -227,17 +284,14 @@ final class NodeStage {
       long nameId,
       long startNanos,
       RequestResult result,
-      @Nullable Refusal refusal) {
-    if (refusal == Refusal.OVERLOADED) {
-      statistics.markOverload(nowNanos);
-      return;
-    }
+      @Nullable Refusal refusal,
+      boolean isLookup) {
     ProcessLife process = state.process;
     boolean isLeased = process.isLeased(startNanos) && process.isLeased(nowNanos);
     outbox.add(
         nameId,
         new NameEvent.Call(
-            nowNanos, process.getNode(), nameId, startNanos, result, refusal, isLeased));
+            nowNanos, process.getNode(), nameId, startNanos, result, refusal, isLookup, isLeased));
   }
 
   private void onDatagram(long nowNanos, int node, NodeState state) {
@@ -245,18 +299,19 @@ final class NodeStage {
     switch (datagram.event()) {
       case SENT -> statistics.countSent(nowNanos, node, datagram.channel(), datagram.size());
       case DELIVERED -> {
+        state.finality.confirmDelivery(datagram.channel());
         if (datagram.tryReadHeader(header)) {
           state.finality.onDelivered(nowNanos, datagram, header);
         }
       }
       case DROPPED -> onDropped(nowNanos, node, state, datagram.getReason());
-      case REJECTED -> {}
+      case REJECTED -> state.finality.onRejected(datagram);
     }
   }
 
   private void onDropped(long nowNanos, int node, NodeState state, @Nullable Enum<?> reason) {
     if (reason == DropReason.QUEUE_FULL || reason == DropReason.RECEIVE_BUFFER_FULL) {
-      statistics.markOverload(nowNanos);
+      statistics.countDropped(nowNanos);
     }
     if (reason == DropReason.QUEUE_FULL && nowNanos / Limits.SECOND != state.congestionSecond) {
       state.congestionSecond = nowNanos / Limits.SECOND;

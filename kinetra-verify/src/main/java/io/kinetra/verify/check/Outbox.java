@@ -4,12 +4,16 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** What one partition's node stage passes to the later stages in one batch, sorted by shard. */
 final class Outbox {
   private final List<ClusterEvent> clusterEvents = new ArrayList<>();
   private final List<List<NameEvent>> nameEvents = new ArrayList<>();
   private final DeliveryLog[] deliveries;
+
+  /** For each name shard, the name, time and caller of each answered request in turn. */
+  private final List<LongArrayList> replies = new ArrayList<>();
 
   /** The time and round trip of each probe in turn. */
   private final LongArrayList probes = new LongArrayList();
@@ -18,6 +22,7 @@ final class Outbox {
     deliveries = new DeliveryLog[shardCount];
     for (int shard = 0; shard < shardCount; shard++) {
       nameEvents.add(new ArrayList<>());
+      replies.add(new LongArrayList());
       deliveries[shard] = new DeliveryLog();
     }
   }
@@ -27,6 +32,7 @@ final class Outbox {
     probes.clear();
     for (int shard = 0; shard < deliveries.length; shard++) {
       nameEvents.get(shard).clear();
+      replies.get(shard).clear();
       deliveries[shard].clear();
     }
   }
@@ -36,9 +42,25 @@ final class Outbox {
   }
 
   void add(long nameId, NameEvent event) {
-    // The high bits choose the shard, because the shard's hash tables use the low ones.
-    int shard = (int) ((HashCommon.murmurHash3(nameId) >>> Integer.SIZE) % deliveries.length);
-    nameEvents.get(shard).add(event);
+    nameEvents.get(getShard(nameId)).add(event);
+  }
+
+  void addReply(long nowNanos, int caller, long nameId) {
+    LongArrayList rows = replies.get(getShard(nameId));
+    rows.add(nameId);
+    rows.add(nowNanos);
+    rows.add(caller);
+  }
+
+  /** Adds an event for each of the shard's replies whose name {@code isSelected} accepts. */
+  void selectReplies(int shard, LongPredicate isSelected, List<NameEvent> events) {
+    LongArrayList rows = replies.get(shard);
+    for (int i = 0; i < rows.size(); i += 3) {
+      if (isSelected.test(rows.getLong(i))) {
+        events.add(
+            new NameEvent.Reply(rows.getLong(i + 1), (int) rows.getLong(i + 2), rows.getLong(i)));
+      }
+    }
   }
 
   void addProbe(long nowNanos, long roundTripNanos) {
@@ -61,5 +83,11 @@ final class Outbox {
 
   LongArrayList getProbes() {
     return probes;
+  }
+
+  private int getShard(long nameId) {
+    // The high bits choose the shard, because the shard's hash tables use the low ones.
+    return (int)
+        ((HashCommon.murmurHash3(nameId) >>> Integer.SIZE) * deliveries.length >>> Integer.SIZE);
   }
 }

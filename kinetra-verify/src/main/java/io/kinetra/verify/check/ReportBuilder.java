@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.verify.report.Overlap;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.trace.NodeRanges;
 import io.kinetra.verify.trace.RunManifest;
@@ -13,8 +14,6 @@ import java.util.function.ToLongFunction;
 
 /** Combines the results of all stages. */
 final class ReportBuilder {
-  /** A full queue can make calls fail for this long before and after it was seen. */
-  private static final long OVERLOAD_MARGIN_NANOS = 5 * Limits.SECOND;
 
   private final CheckContext context;
   private final ClusterStage cluster;
@@ -22,6 +21,8 @@ final class ReportBuilder {
   private final ProbeStatistics probes;
   private final long globalEventCount;
   private final TrafficStatistics traffic;
+  private final CallJudge calls;
+  private final long runEndNanos;
   private final List<Violations> violations = new ArrayList<>();
 
   ReportBuilder(
@@ -31,7 +32,9 @@ final class ReportBuilder {
       List<NameStage> nameStages,
       List<SenderStage> senderStages,
       ProbeStatistics probes,
-      long globalEventCount) {
+      long globalEventCount,
+      long runEndNanos) {
+    this.runEndNanos = runEndNanos;
     this.context = context;
     this.cluster = cluster;
     this.nameStages = nameStages;
@@ -45,25 +48,34 @@ final class ReportBuilder {
     violations.add(cluster.getViolations());
     nameStages.forEach(stage -> violations.add(stage.getViolations()));
     senderStages.forEach(stage -> violations.add(stage.getViolations()));
-    violations.add(judgeAvailability());
+    calls = new CallJudge(context, cluster.getTruth(), traffic.getCalls(), nameStages, runEndNanos);
+    violations.add(calls.getViolations());
   }
 
   List<Violation> listViolations() {
     return Violations.merge(violations);
   }
 
-  Report build(long runEndNanos, String digest, RunManifest.Usage usage) {
+  /** Returns the report; {@code inputDefects} name what is missing of a stored trace. */
+  Report build(String digest, RunManifest.Usage usage, List<String> inputDefects) {
     RunManifest manifest = context.getManifest();
     long startNanos = context.getMeasurement().getStartNanos(runEndNanos);
     long endNanos = context.getMeasurement().getEndNanos(runEndNanos);
     double durationSeconds = Limits.toSeconds(endNanos - startNanos);
     ConvergenceChecker convergence = cluster.getConvergence();
+    long violationCount = violations.stream().mapToLong(Violations::getCount).sum();
+    List<String> reasons =
+        inputDefects.isEmpty()
+            ? CoverageJudge.listInconclusiveReasons(context, cluster.getTruth(), calls, runEndNanos)
+            : inputDefects;
     return new Report(
         manifest.name(),
         manifest.transport(),
         manifest.seed(),
+        Verdict.of(violationCount, reasons),
+        reasons,
         listViolations(),
-        violations.stream().mapToLong(Violations::getCount).sum(),
+        violationCount,
         digest,
         durationSeconds,
         usage.wallSeconds(),
@@ -72,7 +84,7 @@ final class ReportBuilder {
         traffic.summarizeRequests(),
         traffic.summarizeLatency(),
         Limits.toSeconds(cluster.getDetection().getMaxNanos()),
-        Limits.toSeconds(findMax(stage -> stage.getAvailability().getFailoverNanos())),
+        Limits.toSeconds(findMax(stage -> stage.getFailover().getFailoverNanos())),
         Limits.toSeconds(
             Math.max(
                 convergence.getMaxNanos(),
@@ -84,12 +96,31 @@ final class ReportBuilder {
         traffic.summarizeLookups(),
         summarizeMembership(durationSeconds),
         summarizeActors(),
-        new Report.Coverage(
-            cluster.getDetection().getCoveredCount(),
-            Limits.toSeconds(convergence.getSettledNanos()),
-            Math.rint(cluster.getTruth().computeHealthyShare(startNanos, endNanos) * 1e4) / 1e4),
+        summarizeCoverage(startNanos, endNanos),
         globalEventCount + traffic.getEventCount(),
         listWarnings());
+  }
+
+  private Report.Coverage summarizeCoverage(long startNanos, long endNanos) {
+    GroundTruth truth = cluster.getTruth();
+    double nodeCount = context.getManifest().nodeCount();
+    return new Report.Coverage(
+        cluster.getDetection().getCoveredCount(),
+        Limits.toSeconds(cluster.getConvergence().getSettledNanos()),
+        roundShare(
+            truth.computeMean(
+                startNanos, endNanos, situation -> situation.healthy().cardinality() / nodeCount)),
+        roundShare(
+            truth.computeMean(
+                startNanos, endNanos, situation -> situation.quorum().isEmpty() ? 0 : 1)),
+        calls.countSettledCalls(),
+        sum(stage -> stage.getCheckpoints().getRestoreCount()),
+        sum(stage -> stage.getMoves().getMoveCount()),
+        context.getManifest().checks().tracedShare());
+  }
+
+  private static double roundShare(double share) {
+    return Math.rint(share * 1e4) / 1e4;
   }
 
   private Report.Membership summarizeMembership(double durationSeconds) {
@@ -134,40 +165,6 @@ final class ReportBuilder {
           "the nodes did not agree when the run ended, so convergence_max_s is a lower bound");
     }
     return warnings;
-  }
-
-  /** Turns the availability findings that overload does not excuse into violations. */
-  private Violations judgeAvailability() {
-    List<AvailabilityChecker.Finding> findings =
-        nameStages.stream()
-            .flatMap(stage -> stage.getAvailability().getFindings().stream())
-            .filter(
-                finding ->
-                    !traffic.wasOverloaded(
-                        finding.startNanos() - OVERLOAD_MARGIN_NANOS,
-                        finding.timeNanos() + OVERLOAD_MARGIN_NANOS))
-            .sorted(Comparator.comparingLong(AvailabilityChecker.Finding::timeNanos))
-            .toList();
-    long settledSecondCount =
-        findings.stream()
-            .filter(finding -> finding.invariant().equals("P5"))
-            .mapToLong(finding -> finding.startNanos() / Limits.SECOND)
-            .distinct()
-            .count();
-    Violations result = new Violations();
-    for (AvailabilityChecker.Finding finding : findings) {
-      if (!finding.invariant().equals("P5")
-          || settledSecondCount >= context.getLimits().failureSecondCount()) {
-        result.addForName(
-            finding.invariant(),
-            finding.timeNanos(),
-            finding.node(),
-            finding.name(),
-            "%s",
-            finding.message());
-      }
-    }
-    return result;
   }
 
   private long countTransitions(ActorEvent event) {

@@ -126,7 +126,17 @@ public final class RunChecker {
     }
     streams.submit(nowNanos + 1, true);
     pool.drain();
-    Report report = checker.summarize().build(nowNanos + 1, reader.formatDigest(), sumUsage());
+    List<String> defects =
+        trace.getTornFiles().stream()
+            .map(
+                file ->
+                    file.path()
+                        + " is truncated or missing, so nothing after time_ns="
+                        + file.timeNanos()
+                        + " was checked")
+            .toList();
+    Report report =
+        checker.summarize(nowNanos + 1).build(reader.formatDigest(), sumUsage(), defects);
     if (index != null) {
       index.finish(report, trace.computeLength(), nowNanos + 1);
     }

@@ -10,6 +10,10 @@ import java.util.BitSet;
  * @param halfHealthy the responsive nodes that reach at least half of the voters
  * @param observers the responsive nodes for which at most half of the uncut links are degraded
  * @param core the nodes that P5 obliges to agree and to serve; empty if P5 does not apply
+ * @param quorum voters with good links among each other that form a quorum; empty if none is found
+ * @param timeoutProbability the bound on the probability that the network times out a call in the
+ *     core
+ * @param isCoreComplete whether the core holds every running node
  * @param isFaultFree whether no condition or long pause is active
  */
 record Situation(
@@ -19,4 +23,17 @@ record Situation(
     BitSet halfHealthy,
     BitSet observers,
     BitSet core,
-    boolean isFaultFree) {}
+    BitSet quorum,
+    double timeoutProbability,
+    boolean isCoreComplete,
+    boolean isFaultFree) {
+  /** Returns whether some nodes are obliged to serve. */
+  boolean hasServingSide() {
+    return !core.isEmpty() || !quorum.isEmpty();
+  }
+
+  /** Returns whether the network explains hardly any failed call within the core. */
+  boolean isCoreReliable() {
+    return !core.isEmpty() && timeoutProbability <= FailureBounds.MAX_JUDGED_PROBABILITY;
+  }
+}

@@ -60,6 +60,7 @@ final class SituationBuilder {
         node ->
             reachableVoterCounts[network.getGroup(node)]
                 + (voters.get(node) && !isGroupConnected(node) ? 1 : 0);
+    BitSet core = findCore();
     return new Situation(
         network,
         frozen,
@@ -68,7 +69,10 @@ final class SituationBuilder {
         select(
             node ->
                 goodLinkSurpluses[network.getGroup(node)] + (isGroupConnected(node) ? 0 : 1) >= 0),
-        findCore(),
+        core,
+        findQuorum(),
+        network.computeTimeoutProbability(core),
+        core.cardinality() == processes.countRunning(),
         !hasCondition && frozen.isEmpty());
   }
 
@@ -91,8 +95,7 @@ final class SituationBuilder {
   }
 
   private boolean isGroupConnected(int node) {
-    int group = network.getGroup(node);
-    return network.getGroupQuality(group, group) == Network.Quality.GOOD;
+    return isGood(network.getGroup(node), network.getGroup(node));
   }
 
   /**
@@ -121,6 +124,44 @@ final class SituationBuilder {
     return core;
   }
 
+  /** Removes the group with the most bad links until the voters that remain have none. */
+  private BitSet findQuorum() {
+    int groupCount = network.getGroupCount();
+    int[] sizes = new int[groupCount];
+    Arrays.setAll(
+        sizes,
+        group -> isGood(group, group) ? voterCounts[group] : Math.min(1, voterCounts[group]));
+    int[] badLinkCounts = new int[groupCount];
+    for (int group = 0; group < groupCount; group++) {
+      addBadLinks(badLinkCounts, group, sizes[group]);
+    }
+    while (true) {
+      int worst =
+          IntStream.range(0, groupCount)
+              .filter(group -> sizes[group] > 0 && badLinkCounts[group] > 0)
+              .reduce((left, right) -> badLinkCounts[right] >= badLinkCounts[left] ? right : left)
+              .orElse(-1);
+      if (worst < 0) {
+        break;
+      }
+      addBadLinks(badLinkCounts, worst, -sizes[worst]);
+      sizes[worst] = 0;
+    }
+    BitSet clique = select(node -> voters.get(node) && sizes[network.getGroup(node)]-- > 0);
+    boolean isLargeEnough = isExclusive || 2 * clique.cardinality() > electorateSize;
+    return isLargeEnough && holdsView(clique) ? clique : new BitSet();
+  }
+
+  private void addBadLinks(int[] badLinkCounts, int group, int nodeCountChange) {
+    for (int other = 0; other < badLinkCounts.length; other++) {
+      badLinkCounts[other] += other == group || isGood(group, other) ? 0 : nodeCountChange;
+    }
+  }
+
+  private boolean isGood(int group, int other) {
+    return network.getGroupQuality(group, other) == Network.Quality.GOOD;
+  }
+
   private boolean isIsolatedClique(BitSet side) {
     int[] insideCounts = new int[network.getGroupCount()];
     side.stream().forEach(node -> insideCounts[network.getGroup(node)]++);
@@ -142,6 +183,10 @@ final class SituationBuilder {
     if (side.cardinality() == nodeCount) {
       return true; // Every listed address answers, so a lost quorum must be recovered.
     }
+    return holdsView(side);
+  }
+
+  private boolean holdsView(BitSet side) {
     if (!isExclusive) {
       return side.stream().anyMatch(node -> processes.getGeneration(node) != 0);
     }

@@ -81,7 +81,7 @@ public final class TraceSession implements AutoCloseable {
   public List<Violation> getViolations() {
     streams.submit(completedNanos, false);
     pool.drain();
-    return checker.summarize().listViolations();
+    return checker.summarize(completedNanos).listViolations();
   }
 
   /** Completes the checks and the files, and closes the session. */
@@ -92,8 +92,8 @@ public final class TraceSession implements AutoCloseable {
     double wallSeconds = Limits.toSeconds(System.nanoTime() - wallStartNanos);
     Report report =
         checker
-            .summarize()
-            .build(endNanos, digest.format(), new RunManifest.Usage(wallSeconds, cpuSeconds));
+            .summarize(endNanos)
+            .build(digest.format(), new RunManifest.Usage(wallSeconds, cpuSeconds), List.of());
     if (directory != null && index != null) {
       index.finish(report, traceLength, endNanos);
       directory.writeManifest(manifest.withUsage(wallSeconds, cpuSeconds));

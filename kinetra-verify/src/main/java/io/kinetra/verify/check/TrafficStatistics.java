@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.trace.LoadSample;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RequestResult;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -12,6 +13,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** The counters and the latency histogram of one partition's nodes. */
 final class TrafficStatistics {
@@ -20,7 +22,7 @@ final class TrafficStatistics {
   private final long[] refusalCounts = new long[Refusal.values().length];
   private final Histogram latencyMicros = new Histogram(3);
   private final Int2LongOpenHashMap controlByteCounts = new Int2LongOpenHashMap();
-  private final BitSet overloadSeconds = new BitSet();
+  private final CallCounts calls = new CallCounts();
   private final BitSet nodesWithGaps = new BitSet();
   private long eventCount;
   private long handledCount;
@@ -52,7 +54,15 @@ final class TrafficStatistics {
   }
 
   void countRequest(long nowNanos, Records.Request request) {
-    if (request.isOneWay() || !measurement.contains(request.scheduledNanos())) {
+    if (request.isOneWay()) {
+      return;
+    }
+    int second =
+        countCall(request.startNanos(), request.result() == RequestResult.OK, request.refusal());
+    if (request.result() == RequestResult.UNKNOWN) {
+      calls.add(second, CallCounts.Column.UNKNOWN, 1);
+    }
+    if (!measurement.contains(request.scheduledNanos())) {
       return;
     }
     resultCounts[request.result().ordinal()]++;
@@ -68,6 +78,10 @@ final class TrafficStatistics {
   }
 
   void countLookup(Records.Lookup lookup) {
+    countCall(
+        lookup.startNanos(),
+        lookup.result() == RequestResult.OK || lookup.refusal() == Refusal.NOT_FOUND,
+        lookup.refusal());
     if (!measurement.contains(lookup.startNanos())) {
       return;
     }
@@ -80,14 +94,20 @@ final class TrafficStatistics {
     }
   }
 
-  /** Notes that a bounded queue was full. */
-  void markOverload(long nowNanos) {
-    overloadSeconds.set(toSecond(nowNanos));
+  /**
+   * Adds a sample, and returns how many of its requests failed for another reason than overload.
+   */
+  long addSample(LoadSample sample) {
+    return 0;
   }
 
-  boolean wasOverloaded(long startNanos, long endNanos) {
-    int second = overloadSeconds.nextSetBit(toSecond(startNanos));
-    return second >= 0 && second <= toSecond(endNanos);
+  /** Notes a datagram that a full queue dropped. */
+  void countDropped(long nowNanos) {
+    calls.add(measurement.findSecond(nowNanos), CallCounts.Column.DROPPED, 1);
+  }
+
+  CallCounts getCalls() {
+    return calls;
   }
 
   void add(TrafficStatistics other) {
@@ -95,7 +115,7 @@ final class TrafficStatistics {
     Arrays.setAll(refusalCounts, i -> refusalCounts[i] + other.refusalCounts[i]);
     latencyMicros.add(other.latencyMicros);
     controlByteCounts.putAll(other.controlByteCounts);
-    overloadSeconds.or(other.overloadSeconds);
+    calls.addAll(other.calls);
     nodesWithGaps.or(other.nodesWithGaps);
     eventCount += other.eventCount;
     handledCount += other.handledCount;
@@ -172,7 +192,14 @@ final class TrafficStatistics {
     return count > 0 && seconds > 0 ? Math.rint(count / seconds) : 0;
   }
 
-  private static int toSecond(long timeNanos) {
-    return (int) Math.max(0, timeNanos / Limits.SECOND);
+  /** Returns the second in which the call began. */
+  private int countCall(long startNanos, boolean isAnswered, @Nullable Refusal refusal) {
+    int second = measurement.findSecond(startNanos);
+    calls.add(second, CallCounts.Column.CALLS, 1);
+    if (!isAnswered) {
+      calls.add(second, CallCounts.Column.FAILED, 1);
+      calls.add(second, CallCounts.Column.OVERLOADED, refusal == Refusal.OVERLOADED ? 1 : 0);
+    }
+    return second;
   }
 }

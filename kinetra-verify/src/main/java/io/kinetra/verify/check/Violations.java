@@ -15,6 +15,9 @@ final class Violations {
   /** The report lists this many violations of each invariant. */
   static final int MAX_LISTED_COUNT = 20;
 
+  static final Comparator<Violation> ORDER =
+      Comparator.comparingLong(Violation::timeNanos).thenComparing(Violation::message);
+
   private final List<Violation> listed = new ArrayList<>();
   private final Object2IntOpenHashMap<String> listedCounts = new Object2IntOpenHashMap<>();
   private long count;
@@ -41,6 +44,16 @@ final class Violations {
     }
   }
 
+  void add(Violation violation) {
+    addForName(
+        violation.invariant(),
+        violation.timeNanos(),
+        violation.node(),
+        violation.name(),
+        "%s",
+        violation.message());
+  }
+
   /** Adds a {@link EventType#FAILURE} event. */
   void addFailure(TraceEvent event) {
     add("run", event.getTimeNanos(), event.getNode(), "%s", Records.readNote(event));
@@ -54,7 +67,7 @@ final class Violations {
   static List<Violation> merge(List<Violations> parts) {
     List<Violation> all = new ArrayList<>();
     parts.forEach(part -> all.addAll(part.listed));
-    all.sort(Comparator.comparingLong(Violation::timeNanos).thenComparing(Violation::message));
+    all.sort(ORDER);
     Object2IntOpenHashMap<String> counts = new Object2IntOpenHashMap<>();
     return all.stream()
         .filter(violation -> counts.addTo(violation.invariant(), 1) < MAX_LISTED_COUNT)

@@ -154,7 +154,7 @@ public final class IndexBuilder implements AutoCloseable {
           append(keys.getNodeKey(event.getNode()), event);
         }
       }
-      case LOOKUP, HANDLED, DATAGRAM, PROBE, ROUTE, TELL -> {}
+      case LOOKUP, HANDLED, DATAGRAM, PROBE, ROUTE, TELL, STATE, LOAD, VIOLATION -> {}
     }
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The verdict and figures of one run; docs/traces.md defines each. A maximum is 0 if nothing
  * happened that it measures.
  *
+ * @param inconclusiveReasons why the run could not test its promises
  * @param violations the earliest violations of each invariant, in time order
  * @param violationCount the number of violations, listed or not
  * @param firstOverlaps the earliest overlaps, which violate S1 only under the exclusive policy
@@ -23,6 +24,8 @@ public record Report(
     String name,
     String transport,
     long seed,
+    Verdict verdict,
+    List<String> inconclusiveReasons,
     List<Violation> violations,
     long violationCount,
     String traceDigest,
@@ -108,9 +111,21 @@ public record Report(
    * @param detectionCount the pairs of a crash and an observer that P2 covered
    * @param settledSeconds the time during which P5 required agreement
    * @param healthyShare the share of node time during the measured interval that S2 covered
+   * @param quorumShare the share of the measured interval with a well-connected quorum, under S7
+   * @param settledCallCount the calls that P5 required to be answered
+   * @param restoreCount the restores that S5 compared with an earlier activation's save
+   * @param moveCount the moves of an actor's state that were compared with its origin, under S6
+   * @param tracedShare the share of names that have an event for each message
    */
   public record Coverage(
-      long detectionCount, @JsonProperty("settled_s") double settledSeconds, double healthyShare) {}
+      long detectionCount,
+      @JsonProperty("settled_s") double settledSeconds,
+      double healthyShare,
+      double quorumShare,
+      long settledCallCount,
+      long restoreCount,
+      long moveCount,
+      double tracedShare) {}
 
   /** Returns the report as one line of JSON. */
   public String toJson() {

@@ -35,6 +35,7 @@ public final class ReportText {
     result.addLoad(report);
     result.addFaults(report);
     result.addRow("trace", "%,d events, digest %s", report.eventCount(), report.traceDigest());
+    result.addCoverage(report.coverage());
     result.addVerdict(report);
     return result.text.toString();
   }
@@ -94,6 +95,23 @@ public final class ReportText {
         report.overlapCount());
   }
 
+  private void addCoverage(Report.Coverage coverage) {
+    addRow(
+        "coverage",
+        "P2 %,d detections, P5 %.0f s and %,d calls, S2 %.1f%% of node time,",
+        coverage.detectionCount(),
+        coverage.settledSeconds(),
+        coverage.settledCallCount(),
+        100 * coverage.healthyShare());
+    addRow(
+        "",
+        "S5 %,d restores, S6 %,d moves, S7 %.1f%% of the time; %.3g%% of names traced",
+        coverage.restoreCount(),
+        coverage.moveCount(),
+        100 * coverage.quorumShare(),
+        100 * coverage.tracedShare());
+  }
+
   private void addVerdict(Report report) {
     if (!report.firstOverlaps().isEmpty()) {
       Overlap first = report.firstOverlaps().get(0);
@@ -110,8 +128,11 @@ public final class ReportText {
       addRow(
           violation.invariant(), "at %.6f s: %s", violation.timeNanos() / 1e9, violation.message());
     }
-    if (report.violationCount() == 0) {
-      addRow("verdict", "PASS: no violation of P2 to P5 or S1 to S4");
+    report.inconclusiveReasons().forEach(reason -> addRow("untested", "%s", reason));
+    if (report.verdict() == Verdict.PASS) {
+      addRow("verdict", "PASS: no violation of P2 to P5 or S1 to S7");
+    } else if (report.verdict() == Verdict.INCONCLUSIVE) {
+      addRow("verdict", "INCONCLUSIVE: no violation, but the run could not test its promises");
     } else {
       addRow(
           "verdict",

@@ -13,8 +13,12 @@ import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Reads and validates scenario files. Every failure is a {@code BadInputException}. */
 public final class ScenarioReader {
@@ -36,7 +40,8 @@ public final class ScenarioReader {
           "network",
           "config",
           "workload",
-          "faults");
+          "faults",
+          "expect");
   private static final List<String> NETWORK_KEYS =
       List.of("latency", "jitter", "loss", "bandwidth", "queue", "mtu");
   private static final List<String> WORKLOAD_KEYS =
@@ -85,7 +90,8 @@ public final class ScenarioReader {
         readNetwork(root.getOrBlank("network")),
         root.getOrBlank("config").readConfig(Config.DEFAULT, knownKeys),
         readWorkload(root.getOrBlank("workload")),
-        new FaultReader(cluster, durationNanos).readFaults(root.getOrBlank("faults")));
+        new FaultReader(cluster, durationNanos).readFaults(root.getOrBlank("faults")),
+        readExpectations(root));
   }
 
   private static int parseVersion(String text) {
@@ -98,6 +104,17 @@ public final class ScenarioReader {
               + ", the only format version that this build reads");
     }
     return FORMAT_VERSION;
+  }
+
+  private static Set<Expectation> readExpectations(YamlValue root) {
+    YamlValue value = root.find("expect");
+    if (value == null) {
+      return Collections.emptySet();
+    }
+    return (value.isList() ? value.getItems() : List.of(value))
+        .stream()
+            .map(item -> item.parse(ValueParsers.createEnumParser(Expectation.OUTAGE)))
+            .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private static ClusterSpec readCluster(YamlValue cluster) {
@@ -140,7 +157,10 @@ public final class ScenarioReader {
                     "payload", createSizeParser("0B", "16MiB"), (long) defaults.payloadBytes())
                 .intValue(),
             workload.parseOrDefault("fan_out", createIntegerParser(0, MAX_FAN_OUT), 0),
-            workload.parseOrDefault("local_share", FRACTION, 0.0));
+            workload.parseOrDefault("local_share", FRACTION, 0.0),
+            0,
+            0,
+            WorkloadSpec.AUTOMATIC);
     if (spec.actorCount() == 0 && spec.requestRate() + spec.lookupRate() > 0) {
       throw workload
           .getOrBlank("actors")

@@ -71,6 +71,9 @@ public final class ScenarioWriter {
                 "config: " + config,
                 "workload: " + formatWorkload(scenario.workload())));
     lines.removeIf(line -> line.endsWith(": {}"));
+    if (!scenario.expectations().isEmpty()) {
+      lines.add("expect: " + scenario.expectations().toString().toLowerCase(Locale.ROOT));
+    }
     if (!scenario.faults().isEmpty()) {
       lines.add("faults:");
       scenario.faults().forEach(fault -> lines.add("  - " + formatFault(fault)));

@@ -10,6 +10,9 @@ package io.kinetra.verify.scenario;
  * @param zipfExponent the skew of the choice of names; 0 is uniform
  * @param fanOut the number of actor-to-actor messages that each request causes
  * @param localShare the share of names that start on the registering node, not on their primary
+ * @param rampNanos the time over which all rates rise from 0
+ * @param durableShare the share of names whose actors save a checkpoint after each message
+ * @param tracedShare the share of names that have an event for each message, or {@link #AUTOMATIC}
  */
 public record WorkloadSpec(
     int actorCount,
@@ -19,10 +22,144 @@ public record WorkloadSpec(
     double zipfExponent,
     int payloadBytes,
     int fanOut,
-    double localShare) {
+    double localShare,
+    long rampNanos,
+    double durableShare,
+    double tracedShare) {
   /** The request rate that saturates the cluster. */
   public static final double MAX_RATE = Double.POSITIVE_INFINITY;
 
+  /** The traced share that leaves the choice to the transport. */
+  public static final double AUTOMATIC = -1;
+
   /** No actors and no traffic. */
-  public static final WorkloadSpec NONE = new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0);
+  public static final WorkloadSpec NONE =
+      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC);
+
+  /** Creates a load without a ramp or checkpoints. */
+  public WorkloadSpec(
+      int actorCount,
+      long lifetimeNanos,
+      double requestRate,
+      double lookupRate,
+      double zipfExponent,
+      int payloadBytes,
+      int fanOut,
+      double localShare) {
+    this(
+        actorCount,
+        lifetimeNanos,
+        requestRate,
+        lookupRate,
+        zipfExponent,
+        payloadBytes,
+        fanOut,
+        localShare,
+        0,
+        0,
+        AUTOMATIC);
+  }
+
+  public Builder toBuilder() {
+    return new Builder(this);
+  }
+
+  /** A mutable copy of a specification. */
+  public static final class Builder {
+    private int actorCount;
+    private long lifetimeNanos;
+    private double requestRate;
+    private double lookupRate;
+    private double zipfExponent;
+    private int payloadBytes;
+    private int fanOut;
+    private double localShare;
+    private long rampNanos;
+    private double durableShare;
+    private double tracedShare;
+
+    private Builder(WorkloadSpec spec) {
+      actorCount = spec.actorCount;
+      lifetimeNanos = spec.lifetimeNanos;
+      requestRate = spec.requestRate;
+      lookupRate = spec.lookupRate;
+      zipfExponent = spec.zipfExponent;
+      payloadBytes = spec.payloadBytes;
+      fanOut = spec.fanOut;
+      localShare = spec.localShare;
+      rampNanos = spec.rampNanos;
+      durableShare = spec.durableShare;
+      tracedShare = spec.tracedShare;
+    }
+
+    public Builder setActorCount(int value) {
+      actorCount = value;
+      return this;
+    }
+
+    public Builder setLifetimeNanos(long value) {
+      lifetimeNanos = value;
+      return this;
+    }
+
+    public Builder setRequestRate(double value) {
+      requestRate = value;
+      return this;
+    }
+
+    public Builder setLookupRate(double value) {
+      lookupRate = value;
+      return this;
+    }
+
+    public Builder setZipfExponent(double value) {
+      zipfExponent = value;
+      return this;
+    }
+
+    public Builder setPayloadBytes(int value) {
+      payloadBytes = value;
+      return this;
+    }
+
+    public Builder setFanOut(int value) {
+      fanOut = value;
+      return this;
+    }
+
+    public Builder setLocalShare(double value) {
+      localShare = value;
+      return this;
+    }
+
+    public Builder setRampNanos(long value) {
+      rampNanos = value;
+      return this;
+    }
+
+    public Builder setDurableShare(double value) {
+      durableShare = value;
+      return this;
+    }
+
+    public Builder setTracedShare(double value) {
+      tracedShare = value;
+      return this;
+    }
+
+    public WorkloadSpec build() {
+      return new WorkloadSpec(
+          actorCount,
+          lifetimeNanos,
+          requestRate,
+          lookupRate,
+          zipfExponent,
+          payloadBytes,
+          fanOut,
+          localShare,
+          rampNanos,
+          durableShare,
+          tracedShare);
+    }
+  }
 }

@@ -61,6 +61,9 @@ public final class EventFields {
       case ROUTE -> putRoute(Records.Route.read(event));
       case GAP -> putGap(Records.Gap.read(event));
       case NOTE, FAILURE -> put("text", Records.readNote(event));
+      case STATE -> putState(event.getNode(), StateChange.read(event));
+      case LOAD -> putLoad(LoadSample.read(event));
+      case VIOLATION -> putViolation(LocalViolation.read(event));
     };
   }
 
@@ -161,6 +164,21 @@ public final class EventFields {
   private EventFields putGap(Records.Gap gap) {
     return put("end_ns", gap.endNanos() == Long.MAX_VALUE ? null : gap.endNanos())
         .put("cause", gap.cause());
+  }
+
+  private EventFields putState(int node, StateChange change) {
+    put("event", change.step()).putActivation(node, change.fencingToken());
+    return put("version", change.version()).put("start_ns", change.startNanos());
+  }
+
+  private EventFields putLoad(LoadSample sample) {
+    put("second", sample.second()).put("counters", sample.counters());
+    return put("histograms", sample.histograms());
+  }
+
+  private EventFields putViolation(LocalViolation violation) {
+    put("invariant", violation.invariant()).put("name", WorkloadNames.format(violation.nameId()));
+    return put("text", violation.message());
   }
 
   private EventFields putActivation(int host, long fencingToken) {

@@ -27,5 +27,11 @@ public enum EventType {
   /** A defect that ended or spoiled the run, such as an exception from a loop. */
   FAILURE,
   /** The end of a one-way message at its sender. It is stored as a {@link #REQUEST}. */
-  TELL
+  TELL,
+  /** A step in the life of a workload actor's state; see {@link StateChange}. */
+  STATE,
+  /** The counters and histograms of one second of a node's load; see {@link LoadSample}. */
+  LOAD,
+  /** A violation that a handler or a caller found by itself; see {@link LocalViolation}. */
+  VIOLATION
 }

@@ -113,6 +113,25 @@ public final class NodeTrace implements EventSink {
     writer.commit();
   }
 
+  /** Records the end of a step that began at {@code startNanos}. */
+  public void recordState(
+      long nowNanos, StateChange.Step step, long fencingToken, long version, long startNanos) {
+    WireWriter body = begin(EventType.STATE, nowNanos).writeByte(step.ordinal());
+    body.writeLong(fencingToken).writeVarLong(version);
+    body.writeSignedVarLong(writer.getLastNanos() - toRunTime.applyAsLong(startNanos));
+    writer.commit();
+  }
+
+  public void recordLoad(long nowNanos, LoadSample sample) {
+    sample.write(begin(EventType.LOAD, nowNanos));
+    writer.commit();
+  }
+
+  public void recordViolation(long nowNanos, LocalViolation violation) {
+    violation.write(begin(EventType.VIOLATION, nowNanos));
+    writer.commit();
+  }
+
   @Override
   public void onMember(
       long nowNanos,

@@ -1,6 +1,7 @@
 package io.kinetra.verify.trace;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -12,7 +13,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -43,8 +47,16 @@ public record RunDirectory(Path path) {
     return directory;
   }
 
-  /** Replaces the manifest atomically. */
+  /** Replaces the manifest atomically. For a finished run it also lists the streams' lengths. */
   public void writeManifest(RunManifest manifest) throws IOException {
+    Files.deleteIfExists(getLengthsPath());
+    if (manifest.usage() != null) {
+      Map<String, Long> lengths = new TreeMap<>();
+      for (String streamName : listStreamNames()) {
+        lengths.put(streamName, Files.size(getStreamPath(streamName)));
+      }
+      MAPPER.writeValue(getLengthsPath().toFile(), lengths);
+    }
     Path temporary = path.resolve("manifest.json.tmp");
     MAPPER.writeValue(temporary.toFile(), manifest);
     Files.move(temporary, getManifestPath(), StandardCopyOption.ATOMIC_MOVE);
@@ -119,6 +131,18 @@ public record RunDirectory(Path path) {
     }
   }
 
+  /** Returns the length of each stream's file at the end of the run, if that was noted. */
+  Map<String, Long> readStreamLengths() throws IOException {
+    try {
+      return Files.exists(getLengthsPath())
+          ? MAPPER.readValue(
+              getLengthsPath().toFile(), new TypeReference<TreeMap<String, Long>>() {})
+          : Collections.emptyMap();
+    } catch (JsonProcessingException e) {
+      throw new BadInputException(getLengthsPath() + " is malformed: " + e.getOriginalMessage());
+    }
+  }
+
   public Path getStreamPath(String streamName) {
     return getTracePath().resolve(streamName + STREAM_SUFFIX);
   }
@@ -129,6 +153,10 @@ public record RunDirectory(Path path) {
 
   private Path getTracePath() {
     return path.resolve("trace");
+  }
+
+  public Path getLengthsPath() {
+    return getTracePath().resolve("lengths.json");
   }
 
   public Path getManifestPath() {

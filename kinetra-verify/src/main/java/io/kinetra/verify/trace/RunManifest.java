@@ -1,5 +1,6 @@
 package io.kinetra.verify.trace;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param hostIndex the position of this directory's machine in the run's host list
  * @param clockOffsetNanos the amount to add to this directory's times to get run time
  * @param clockErrorNanos the bound on the error of {@code clockOffsetNanos}
+ * @param checks absent in the manifests of older builds, which get the default
  * @param usage present once the run has finished
  */
 public record RunManifest(
@@ -27,6 +29,7 @@ public record RunManifest(
     int hostIndex,
     long clockOffsetNanos,
     long clockErrorNanos,
+    CheckSettings checks,
     @Nullable Usage usage) {
   public static final int FORMAT_VERSION = 1;
   public static final String SIMULATOR = "sim";
@@ -39,6 +42,10 @@ public record RunManifest(
    * @param cpuSeconds the CPU time of all node processes during the measured interval
    */
   public record Usage(double wallSeconds, double cpuSeconds) {}
+
+  public RunManifest {
+    checks = Objects.requireNonNullElse(checks, CheckSettings.DEFAULT);
+  }
 
   /** Describes a run on one machine with a network that has no loss or notable delay of its own. */
   public static RunManifest of(
@@ -61,6 +68,7 @@ public record RunManifest(
         0,
         0,
         0,
+        CheckSettings.DEFAULT,
         null);
   }
 
@@ -78,6 +86,7 @@ public record RunManifest(
         hostIndex,
         clockOffsetNanos,
         clockErrorNanos,
+        checks,
         usage);
   }
 
@@ -95,6 +104,25 @@ public record RunManifest(
         index,
         offsetNanos,
         errorNanos,
+        checks,
+        usage);
+  }
+
+  public RunManifest withChecks(CheckSettings newChecks) {
+    return new RunManifest(
+        formatVersion,
+        name,
+        transport,
+        seed,
+        nodeCount,
+        machineCount,
+        isExclusive,
+        baseLossRate,
+        baseDelayNanos,
+        hostIndex,
+        clockOffsetNanos,
+        clockErrorNanos,
+        newChecks,
         usage);
   }
 
@@ -112,6 +140,7 @@ public record RunManifest(
         hostIndex,
         clockOffsetNanos,
         clockErrorNanos,
+        checks,
         new Usage(wallSeconds, cpuSeconds));
   }
 }

@@ -26,12 +26,20 @@ final class StreamFile {
   private final Path path;
   private final Path tailPath;
   private final List<Block> blocks = new ArrayList<>();
+  private final boolean isTorn;
 
-  StreamFile(RunDirectory directory, String streamName) throws IOException {
+  StreamFile(RunDirectory directory, String streamName, long expectedLength) throws IOException {
     path = directory.getStreamPath(streamName);
     tailPath = directory.getTailPath(streamName);
     try (FileChannel file = FileChannel.open(path)) {
       indexBlocks(file);
+      Block last = blocks.isEmpty() ? null : blocks.get(blocks.size() - 1);
+      long indexedLength =
+          last == null
+              ? BlockFileWriter.FILE_HEADER_LENGTH
+              : last.offset() + last.compressedLength();
+      isTorn =
+          file.size() < expectedLength || (file.size() != indexedLength && !Files.exists(tailPath));
     }
     if (Files.exists(tailPath)) {
       try (FileChannel file = FileChannel.open(tailPath)) {
@@ -42,6 +50,11 @@ final class StreamFile {
 
   Path getPath() {
     return path;
+  }
+
+  /** Returns whether the file has lost its end, and no tail holds the rest. */
+  boolean isTorn() {
+    return isTorn;
   }
 
   List<Block> getBlocks() {

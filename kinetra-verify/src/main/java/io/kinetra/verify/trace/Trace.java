@@ -17,11 +17,16 @@ public final class Trace {
   /** A stream, and the index of its directory's manifest. */
   record Source(StreamFile file, int hostPosition, long clockOffsetNanos) {}
 
+  /** The file of a finished run that lacks the events from {@code timeNanos} on. */
+  public record TornFile(Path path, long timeNanos) {}
+
   private record Part(RunDirectory directory, RunManifest manifest) {}
 
   private final List<RunDirectory> directories = new ArrayList<>();
   private final List<RunManifest> manifests = new ArrayList<>();
   private final List<Source> sources = new ArrayList<>();
+
+  private final List<TornFile> tornFiles = new ArrayList<>();
 
   private Trace() {}
 
@@ -62,6 +67,11 @@ public final class Trace {
   /** Returns each machine's directory, finished ones first. */
   public List<RunDirectory> getDirectories() {
     return Collections.unmodifiableList(directories);
+  }
+
+  /** Returns the stream files that were truncated or removed after their run had finished. */
+  public List<TornFile> getTornFiles() {
+    return Collections.unmodifiableList(tornFiles);
   }
 
   /** Returns the uncompressed length of all streams. */
@@ -131,12 +141,25 @@ public final class Trace {
               + describe(getManifest())
               + ") are not parts of one run");
     }
-    for (String streamName : directory.listStreamNames()) {
-      sources.add(
-          new Source(
-              new StreamFile(directory, streamName),
-              manifests.size(),
-              manifest.clockOffsetNanos()));
+    Map<String, Long> lengths = directory.readStreamLengths();
+    List<String> streamNames = directory.listStreamNames();
+    for (String streamName : streamNames) {
+      StreamFile file = new StreamFile(directory, streamName, lengths.getOrDefault(streamName, 0L));
+      sources.add(new Source(file, manifests.size(), manifest.clockOffsetNanos()));
+      if (file.isTorn() && manifest.usage() != null) {
+        long lastNanos =
+            file.getBlocks().stream()
+                .mapToLong(StreamFile.Block::lastNanos)
+                .filter(nanos -> nanos != Long.MAX_VALUE)
+                .max()
+                .orElse(0);
+        tornFiles.add(new TornFile(file.getPath(), lastNanos + manifest.clockOffsetNanos()));
+      }
+    }
+    for (String streamName : lengths.keySet()) {
+      if (!streamNames.contains(streamName)) {
+        tornFiles.add(new TornFile(directory.getStreamPath(streamName), 0));
+      }
     }
     directories.add(directory);
     manifests.add(manifest);

@@ -6,6 +6,7 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.verify.trace.StateChange;
 import io.kinetra.verify.trace.WorkloadNames;
 
 /** Counts its messages, and releases its name when the name's lifetime has ended. */
@@ -28,6 +29,17 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
     if (reason == StartReason.MIGRATED && restoredNameId != nameId) {
       throw new IllegalStateException(
           "nameId=" + nameId + " migrated with the state of nameId=" + restoredNameId);
+    }
+    if (reason == StartReason.MIGRATED) {
+      long nowNanos = context.getNanoTime();
+      sessions
+          .getTrace()
+          .recordState(
+              nowNanos,
+              StateChange.Step.INHERITED,
+              context.getFencingToken(),
+              inheritedCount,
+              nowNanos);
     }
     sessions.scheduleRelease(context, nameId);
   }

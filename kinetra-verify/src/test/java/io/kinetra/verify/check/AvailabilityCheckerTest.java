@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.report.Verdict;
+import io.kinetra.verify.trace.Impairment;
 import io.kinetra.verify.trace.ProcessEvent;
+import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 
 class AvailabilityCheckerTest {
@@ -53,8 +56,56 @@ class AvailabilityCheckerTest {
   }
 
   @Test
-  void excusesAFailureUnderOverload() {
+  void excusesOneFailureForEachOverloadedRefusal() {
     refuseEachSecond(41, 41).refuse(42, 1, Refusal.OVERLOADED).assertAccepted(60);
+    history.refuse(43, 2, Refusal.UNAVAILABLE).assertRejected(60, "P5", "did not answer");
+  }
+
+  @Test
+  void rejectsMoreFailuresThanSlightLossExplains() {
+    history.lose(5, 100, 0.001);
+    refuseEachSecond(41, 42).assertRejected(60, "P5", "did not answer");
+  }
+
+  @Test
+  void acceptsAFailureThatBurstsOfLossExplain() {
+    BitSet all = ScriptedHistory.range(0, ScriptedHistory.NODE_COUNT);
+    history.impair(5, 100, new Impairment(Impairment.Kind.LOSS, all, all, 0.003, 2, 0));
+    refuseEachSecond(41, 42).assertAccepted(60);
+  }
+
+  @Test
+  void rejectsANameWithoutAnOwnerThatAQuorumCannotReach() {
+    refuseEachSecond(11, 29).assertRejected(35, "S7", "a quorum had been well connected");
+  }
+
+  @Test
+  void rejectsANameWhoseHostIsNeitherReachableNorEvicted() {
+    history.actor(1, 3, 1, ActorEvent.STARTED);
+    history.impair(
+        10,
+        100,
+        Impairment.of(
+            Impairment.Kind.CUT, ScriptedHistory.range(0, 2), ScriptedHistory.range(3, 4), 1));
+    refuseEachSecond(11, 29).assertRejected(35, "S7", "no new fault since time_ns=10000000000");
+  }
+
+  @Test
+  void countsAnOutageFromTheLatestFault() {
+    refuseEachSecond(11, 29).process(20, 3, ProcessEvent.CRASH).assertAccepted(33);
+  }
+
+  @Test
+  void endsAnOutageWithAReply() {
+    history.actor(1, 2, 1, ActorEvent.STARTED).handle(20.4, 2, 1, 19).reply(20.5, 2, 1, 19, 1);
+    refuseEachSecond(11, 29).assertAccepted(35);
+  }
+
+  @Test
+  void requiresNoAnswerWithoutAQuorum() {
+    history.lose(10, 100, 0.5);
+    assertThat(refuseEachSecond(11, 29).assertAccepted(35).verdict())
+        .isEqualTo(Verdict.INCONCLUSIVE);
   }
 
   private ScriptedHistory refuseEachSecond(int firstSecond, int lastSecond) {

@@ -10,6 +10,23 @@ class FinalityCheckerTest {
   private final ScriptedHistory history = new ScriptedHistory().pause(1, 9, 4).markDead(8, 0, 4);
 
   @Test
+  void acceptsARejectionThatFollowsItsDeliveryInTheNextBlock() {
+    ScriptedHistory rejected = new ScriptedHistory().partition(1, 20, 1).markDead(5, 0, 3);
+    // The checker's batch ends between the two, so the writer cannot amend the delivery.
+    rejected
+        .deliver(6, 3, 0)
+        .atNode(
+            8,
+            0,
+            trace ->
+                trace.onDatagramRejected(
+                    ScriptedHistory.toNanos(8),
+                    ScriptedHistory.getAddress(3),
+                    RejectReason.DEAD_INCARNATION));
+    rejected.assertAccepted(10);
+  }
+
+  @Test
   void acceptsAHigherRefutation() {
     history
         .member(10, 0, 4, 1, 1, MemberStatus.ALIVE, MemberCause.GOSSIP)

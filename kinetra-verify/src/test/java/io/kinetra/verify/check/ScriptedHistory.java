@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
+import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.event.ActorEvent;
@@ -16,12 +17,14 @@ import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.view.Member;
 import io.kinetra.core.view.View;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.trace.CheckSettings;
 import io.kinetra.verify.trace.Impairment;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.NodeTrace;
 import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.RunManifest;
 import io.kinetra.verify.trace.RunPhase;
+import io.kinetra.verify.trace.StateChange;
 import io.kinetra.verify.trace.TraceWriter;
 import io.kinetra.verify.trace.WorkloadNames;
 import java.io.IOException;
@@ -33,6 +36,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -86,6 +90,12 @@ public final class ScriptedHistory {
 
   public ScriptedHistory useAvailablePolicy() {
     manifest = RunManifest.of("scripted", RunManifest.SIMULATOR, 1, NODE_COUNT, NODE_COUNT, false);
+    return this;
+  }
+
+  /** Declares that the session actors run, which report the steps of their state. */
+  public ScriptedHistory useWorkload() {
+    manifest = manifest.withChecks(new CheckSettings(true, Set.of(), 0, 1));
     return this;
   }
 
@@ -237,6 +247,27 @@ public final class ScriptedHistory {
             trace.onActor(toNanos(seconds), "kind", key, fencingToken, generation, event, null));
   }
 
+  public ScriptedHistory stopActor(double seconds, int node, long fencingToken, StopReason reason) {
+    ActorKey key = ActorKey.of(WorkloadNames.KIND_NAME, WorkloadNames.format(NAME_ID));
+    return atNode(
+        seconds,
+        node,
+        trace ->
+            trace.onActor(
+                toNanos(seconds), "kind", key, fencingToken, 1, ActorEvent.STOPPED, reason));
+  }
+
+  /** Ends a step that took 10 ms. */
+  public ScriptedHistory changeState(
+      double seconds, int node, long fencingToken, StateChange.Step step, long version) {
+    return atNode(
+        seconds,
+        node,
+        trace ->
+            trace.recordState(
+                toNanos(seconds), step, fencingToken, version, toNanos(seconds - 0.01)));
+  }
+
   /** Handles a message of node 0; calls for one activation must be made in time order. */
   public ScriptedHistory handle(double seconds, int host, long fencingToken, long sequence) {
     long counter = handledCounts.merge(fencingToken, 1L, Long::sum);
@@ -349,7 +380,7 @@ public final class ScriptedHistory {
     return report;
   }
 
-  private static BitSet range(int first, int limit) {
+  public static BitSet range(int first, int limit) {
     BitSet nodes = new BitSet();
     nodes.set(first, limit);
     return nodes;

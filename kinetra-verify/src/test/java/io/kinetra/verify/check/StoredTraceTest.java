@@ -8,6 +8,7 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.trace.DurableStream;
 import io.kinetra.verify.trace.EventFields;
 import io.kinetra.verify.trace.ProcessEvent;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StoredTraceTest {
   @TempDir Path directory;
@@ -114,6 +117,27 @@ class StoredTraceTest {
     assertThatThrownBy(this::countEvents)
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("is damaged");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.5, true", "0.5, false", "0, true"})
+  void namesATruncatedFileAndReportsNoViolationOfItsMissingEvents(
+      double keptShare, boolean hasLengths) throws IOException {
+    ScriptedHistory history = new ScriptedHistory().actor(1, 3, 1, ActorEvent.STARTED);
+    for (int i = 0; i < 20_000; i++) {
+      history.handle(2 + i / 1e3, 3, 1, i).reply(2.0005 + i / 1e3, 3, 1, i, i + 1);
+    }
+    assertThat(history.check(25, 1, directory).verdict()).isEqualTo(Verdict.PASS);
+    Path file = directory.resolve("trace/partition-0001.ktr");
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, (int) (bytes.length * keptShare)));
+    if (!hasLengths) {
+      Files.delete(directory.resolve("trace/lengths.json"));
+    }
+    Report report = RunChecker.check(List.of(directory));
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(report.toText()).contains("partition-0001.ktr is truncated");
   }
 
   @Test

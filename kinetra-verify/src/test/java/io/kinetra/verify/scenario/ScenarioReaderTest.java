@@ -53,7 +53,14 @@ class ScenarioReaderTest {
             new NetworkSpec(
                 500_000, 200_000, 0, 100_000_000, 262_144, 1500, List.of("bandwidth", "queue")));
     assertThat(scenario.workload())
-        .isEqualTo(new WorkloadSpec(3_000_000, 1_800_000_000_000L, 50, 2, 0.8, 100, 0, 0));
+        .isEqualTo(
+            WorkloadSpec.NONE.toBuilder()
+                .setActorCount(3_000_000)
+                .setLifetimeNanos(1_800_000_000_000L)
+                .setRequestRate(50)
+                .setLookupRate(2)
+                .setZipfExponent(0.8)
+                .build());
     assertThat(scenario.faults().get(1))
         .isEqualTo(
             new Fault(

@@ -43,7 +43,7 @@ public final class EventText {
       case GAP -> "events of " + node + " are missing: " + Records.Gap.read(event).cause();
       case NOTE, FAILURE -> (event.getNode() < 0 ? "" : node + ": ") + Records.readNote(event);
       case DATAGRAM -> describeDatagram(EventFields.describe(event));
-      case LOOKUP, HANDLED, REQUEST, TELL, PROBE, ROUTE ->
+      case LOOKUP, HANDLED, REQUEST, TELL, PROBE, ROUTE, STATE, LOAD, VIOLATION ->
           node + listFields(EventFields.describe(event));
     };
   }

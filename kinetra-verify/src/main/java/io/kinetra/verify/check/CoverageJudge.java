@@ -1,0 +1,60 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.scenario.Expectation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Finds the reasons why a run without violations could not test its promises. */
+final class CoverageJudge {
+  /** An unexpected outage may take up this share of a run's time, and of its calls. */
+  private static final double MAX_OUTAGE_SHARE = 0.5;
+
+  private CoverageJudge() {}
+
+  static List<String> listInconclusiveReasons(
+      CheckContext context, GroundTruth truth, CallJudge calls, long runEndNanos) {
+    Measurement measurement = context.getMeasurement();
+    long endNanos = measurement.getLoadEndNanos(runEndNanos);
+    List<String> reasons = new ArrayList<>();
+    if (!measurement.hasStarted(endNanos - 1)) {
+      return reasons;
+    }
+    Set<Expectation> expected = context.getManifest().checks().expectations();
+    if (!expected.isEmpty() && !calls.hasSettledAfterFaults()) {
+      reasons.add(
+          "the scenario has the key expect, so it must end with a connected quorum and 30 s without a change in its faults, to test the recovery");
+    } else if (!truth.getSituation(endNanos - 1).hasServingSide()) {
+      reasons.add("no quorum was well connected when the run ended");
+    }
+    double outageShare =
+        truth.computeMean(
+            measurement.getSecondNanos(0),
+            endNanos,
+            situation -> situation.hasServingSide() ? 0 : 1);
+    if (outageShare > MAX_OUTAGE_SHARE && !expected.contains(Expectation.OUTAGE)) {
+      reasons.add(
+          format(
+              "no quorum was well connected for %.0f%% of the run; if that is intended, add expect: outage",
+              outageShare));
+    }
+    if (calls.computeOverloadShare() > CallJudge.OVERLOAD_SHARE
+        && !expected.contains(Expectation.OVERLOAD)) {
+      reasons.add(
+          format(
+              "the cluster was overloaded: %.1f%% of the calls failed while no fault explained it",
+              calls.computeOverloadShare()));
+    } else if (calls.computeFailedShare() > MAX_OUTAGE_SHARE && expected.isEmpty()) {
+      reasons.add(
+          format(
+              "%.0f%% of the calls failed; if that is intended, add expect: outage",
+              calls.computeFailedShare()));
+    }
+    return reasons;
+  }
+
+  private static String format(String pattern, double share) {
+    return String.format(Locale.ROOT, pattern, 100 * share);
+  }
+}

@@ -1,0 +1,33 @@
+package io.kinetra.verify.trace;
+
+import io.kinetra.verify.scenario.Expectation;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.WorkloadSpec;
+import java.util.Collections;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * What the checkers need to know of a run's scenario.
+ *
+ * @param hasWorkload whether the session actors run, and report the steps of their state
+ * @param expectations the states that the scenario causes on purpose
+ * @param rampNanos the first part of the load, which the figures leave out
+ * @param tracedShare the share of the workload's names that have an event for each message
+ */
+public record CheckSettings(
+    boolean hasWorkload, Set<Expectation> expectations, long rampNanos, double tracedShare) {
+  /** The settings of a run without a scenario. */
+  public static final CheckSettings DEFAULT =
+      new CheckSettings(false, Collections.emptySet(), 0, 1);
+
+  public CheckSettings {
+    expectations = Collections.unmodifiableSet(new TreeSet<>(expectations));
+  }
+
+  public static CheckSettings of(Scenario scenario, double tracedShare) {
+    WorkloadSpec workload = scenario.workload();
+    return new CheckSettings(
+        workload.actorCount() > 0, scenario.expectations(), workload.rampNanos(), tracedShare);
+  }
+}

@@ -1,0 +1,64 @@
+package io.kinetra.verify.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.verify.trace.StateChange;
+import org.junit.jupiter.api.Test;
+
+class MoveCheckerTest {
+  private final ScriptedHistory history =
+      new ScriptedHistory()
+          .useWorkload()
+          .actor(1, 4, 1, ActorEvent.STARTED)
+          .handle(2, 4, 1, 0)
+          .reply(2.1, 4, 1, 0, 1)
+          .evictLastNode(6)
+          .member(6, 0, 4, 1, 0, MemberStatus.LEFT, MemberCause.VIEW)
+          .process(6.1, 4, ProcessEvent.STOP);
+
+  @Test
+  void acceptsAMoveWithAllState() {
+    assertThat(move(1).assertAccepted(20).coverage().moveCount()).isEqualTo(1);
+  }
+
+  @Test
+  void rejectsAMoveWithOldState() {
+    move(0).assertRejected(20, "S6", "had counted 1 messages");
+  }
+
+  @Test
+  void rejectsASuccessorWithoutState() {
+    history.stopActor(5, 4, 1, StopReason.MIGRATED).actor(7, 1, 2, ActorEvent.STARTED);
+    history.assertRejected(20, "S6", "no activation began with it");
+  }
+
+  @Test
+  void rejectsAShutdownWhileAnotherNodeServes() {
+    history.stopActor(5, 4, 1, StopReason.SHUTDOWN).assertRejected(20, "S6", "was shut down");
+  }
+
+  @Test
+  void acceptsLostStateIfTheTargetMayHaveCrashed() {
+    history.stopActor(5, 4, 1, StopReason.MIGRATED).process(5.1, 1, ProcessEvent.CRASH);
+    history.assertAccepted(20);
+  }
+
+  @Test
+  void rejectsAnUnknownOutcomeDuringAMove() {
+    move(1).lose(0.5, 30, 0.001).endRequest(5, 7, 1, new Outcome.Unknown<>("timeout"), 0);
+    history.assertRejected(20, "S6", "ended as unknown during a planned move");
+  }
+
+  private ScriptedHistory move(long inheritedCount) {
+    return history
+        .stopActor(5, 4, 1, StopReason.MIGRATED)
+        .actor(5.1, 1, 2, ActorEvent.STARTED)
+        .changeState(5.1, 1, 2, StateChange.Step.INHERITED, inheritedCount);
+  }
+}
