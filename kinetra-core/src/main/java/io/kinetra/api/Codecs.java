@@ -1,11 +1,11 @@
 package io.kinetra.api;
 
-import io.kinetra.core.codec.ValueFormat;
-import io.kinetra.core.codec.ValueFormats;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Ready-made codecs. */
 public final class Codecs {
@@ -17,6 +17,14 @@ public final class Codecs {
       of((value, writer) -> writer.writeString(value), WireReader::readString);
   public static final Codec<byte[]> BYTES =
       of((value, writer) -> writer.writeBytes(value), WireReader::readBytes);
+
+  private static final ClassValue<Codec<?>> DERIVED_CODECS =
+      new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+          return forType(type, List::of);
+        }
+      };
 
   private Codecs() {}
 
@@ -37,9 +45,10 @@ public final class Codecs {
   }
 
   /**
-   * Returns a codec for a record, an enum, or a sealed interface of these. Components may be
-   * primitives and their wrappers, strings, byte arrays, such types again, and lists, maps and
-   * optionals of them; references may be null. Values nest at most 64 deep.
+   * Returns the codec of a record, an enum, or a sealed interface of these. Components may be
+   * primitives with their wrappers and arrays, strings, {@code UUID}, {@code Instant}, {@code
+   * Duration}, {@code BigDecimal}, such types again, and lists, sets, maps and optionals of them;
+   * references may be null. Values nest at most 64 deep. The codec is derived once for each type.
    *
    * <p>Two releases understand each other if components are only appended: a reader skips those it
    * does not know and fills missing ones with zero, null or an empty collection. Subtypes and enum
@@ -47,11 +56,20 @@ public final class Codecs {
    *
    * @throws IllegalArgumentException naming the first component of an unsupported type
    */
+  @SuppressWarnings("unchecked") // Each value was derived from its key.
   public static <T> Codec<T> forType(Class<T> type) {
-    ValueFormat format = ValueFormats.createFormat(type);
-    return of(
-        (value, writer) -> format.write(value, writer, 0),
-        reader -> type.cast(format.read(reader, 0)));
+    return (Codec<T>) DERIVED_CODECS.get(type);
+  }
+
+  /**
+   * Like {@link #forType(Class)}, for a type that contains {@link ActorRef}s. Each call derives a
+   * new codec, so keep it in a constant.
+   *
+   * @param kinds gives the kinds that the references may have; it is called only when a reference
+   *     is encoded or decoded, so it may name the kind that this codec is for
+   */
+  public static <T> Codec<T> forType(Class<T> type, Supplier<List<ActorKind<?, ?>>> kinds) {
+    return new DerivedCodec<>(type, kinds);
   }
 
   /** Encodes one value, for example in {@link Actor#saveState}. */

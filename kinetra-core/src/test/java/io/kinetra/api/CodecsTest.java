@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.random.SeededRandom;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class CodecsTest {
@@ -37,7 +43,37 @@ class CodecsTest {
 
   record NewState(int tick, long seed, List<String> players, String mode) {}
 
-  record Unsupported(Set<String> tags) {}
+  record Unsupported(Queue<String> tags) {}
+
+  record Receipt(UUID id, Instant time, Duration validity, BigDecimal price, Set<String> tags) {}
+
+  record Samples(
+      boolean[] flags,
+      short[] levels,
+      char[] keys,
+      int[] counts,
+      long[] times,
+      float[] speeds,
+      double[] angles) {}
+
+  record Invite(ActorRef<Invite, Long> host, List<ActorRef<?, ?>> guests) {}
+
+  record Tree(int value, Tree left, List<Tree> children) {}
+
+  record Positive(int value) {
+    Positive {
+      if (value <= 0) {
+        throw new IllegalArgumentException("value=" + value + " must be > 0");
+      }
+    }
+  }
+
+  private static final ActorKind<Invite, Long> LOBBY =
+      ActorKind.of(
+          "lobby",
+          Codecs.forType(Invite.class, () -> List.of(CodecsTest.LOBBY)),
+          Codecs.LONG,
+          () -> (context, message, reply) -> {});
 
   private static final Codec<Command> CODEC = Codecs.forType(Command.class);
   private static final Command SAMPLE =
@@ -51,6 +87,72 @@ class CodecsTest {
   @Test
   void roundTripsEverySupportedType() {
     assertThat(Codecs.fromBytes(CODEC, Codecs.toBytes(CODEC, SAMPLE))).isEqualTo(SAMPLE);
+  }
+
+  private static <T> T roundTrip(Class<T> type, T value) {
+    return Codecs.fromBytes(Codecs.forType(type), Codecs.toBytes(Codecs.forType(type), value));
+  }
+
+  @Test
+  void roundTripsLibraryTypesAtTheirExtremes() {
+    for (Receipt receipt :
+        List.of(
+            new Receipt(new UUID(-1, 7), Instant.MAX, Duration.ofNanos(-1), new BigDecimal("-19.90"), Set.of("a", "b")),
+            new Receipt(null, Instant.MIN, Duration.ofSeconds(Long.MAX_VALUE), new BigDecimal("1e400"), Set.of()))) {
+      assertThat(roundTrip(Receipt.class, receipt)).isEqualTo(receipt);
+    }
+    assertThatThrownBy(() -> roundTrip(BigDecimal.class, new BigDecimal("1e999999999")))
+        .hasMessageContaining("scale=-999999999");
+  }
+
+  @Test
+  void roundTripsPrimitiveArrays() {
+    Samples samples =
+        new Samples(
+            new boolean[] {true, false},
+            new short[] {Short.MIN_VALUE},
+            new char[] {Character.MAX_VALUE},
+            new int[] {Integer.MIN_VALUE, 0},
+            new long[] {Long.MAX_VALUE},
+            new float[] {1.5f},
+            new double[0]);
+
+    assertThat(roundTrip(Samples.class, samples)).usingRecursiveComparison().isEqualTo(samples);
+  }
+
+  @Test
+  void encodesEqualSetsToEqualBytes() {
+    Codec<Receipt> codec = Codecs.forType(Receipt.class);
+
+    assertThat(Codecs.toBytes(codec, new Receipt(null, null, null, null, new LinkedHashSet<>(List.of("a", "b")))))
+        .isEqualTo(Codecs.toBytes(codec, new Receipt(null, null, null, null, new LinkedHashSet<>(List.of("b", "a")))));
+  }
+
+  @Test
+  void roundTripsReferencesOfDeclaredKindsOnly() {
+    Invite invite = new Invite(LOBBY.getRef("main").pinTo(7), List.of(LOBBY.getRef("other")));
+
+    assertThat(Codecs.fromBytes(LOBBY.messageCodec(), Codecs.toBytes(LOBBY.messageCodec(), invite)))
+        .isEqualTo(invite);
+    assertThatThrownBy(() -> roundTrip(Invite.class, invite))
+        .hasMessageContaining("Codecs.forType(type, kinds)");
+  }
+
+  @Test
+  void roundTripsARecordThatContainsItself() {
+    Tree leaf = new Tree(1, null, List.of());
+    Tree tree = new Tree(2, leaf, List.of(leaf, new Tree(3, leaf, List.of())));
+
+    assertThat(roundTrip(Tree.class, tree)).isEqualTo(tree);
+  }
+
+  @Test
+  void reportsAConstructorsRejectionAsMalformedInput() {
+    byte[] bytes = Codecs.toBytes(Codecs.forType(OldState.class), new OldState(0));
+
+    assertThatThrownBy(() -> Codecs.fromBytes(Codecs.forType(Positive.class), bytes))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessageContaining("value=0 must be > 0");
   }
 
   @Test
@@ -70,7 +172,7 @@ class CodecsTest {
   void namesAnUnsupportedComponent() {
     assertThatThrownBy(() -> Codecs.forType(Unsupported.class))
         .hasMessageContaining("Unsupported.tags")
-        .hasMessageContaining("java.util.Set");
+        .hasMessageContaining("java.util.Queue");
   }
 
   @Test

@@ -1,46 +1,59 @@
 package io.kinetra.core.codec;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.function.Function;
+import java.util.Arrays;
 
 /** A sealed type or an enum: the hash of the alternative's name (int32), then its content. */
 final class ChoiceFormat implements ValueFormat {
-  private final Class<?> type;
-  private final Function<Object, String> namer;
-  private final Int2ObjectOpenHashMap<ValueFormat> alternatives = new Int2ObjectOpenHashMap<>();
+  /** {@code key} is the constant of an enum, or the subtype of a sealed interface. */
+  private record Alternative(Object key, int tag, ValueFormat format) {}
 
-  /**
-   * Creates a format without alternatives; {@code namer} gives the name of a value's alternative.
-   */
-  ChoiceFormat(Class<?> type, Function<Object, String> namer) {
+  private final Class<?> type;
+  private final boolean isEnum;
+  private final Int2ObjectOpenHashMap<Alternative> alternativesByTag = new Int2ObjectOpenHashMap<>();
+  private Alternative[] alternatives = {};
+
+  /** Creates a format without alternatives, because an alternative may contain {@code type}. */
+  ChoiceFormat(Class<?> type) {
     this.type = type;
-    this.namer = namer;
+    isEnum = type.isEnum();
   }
 
-  void addAlternative(String name, ValueFormat format) {
-    ValueFormat existing = alternatives.put(name.hashCode(), format);
-    if (existing != null && !existing.equals(format)) {
+  /** Adds an alternative; an enum's constants must be added in order. */
+  void addAlternative(String name, Object key, ValueFormat format) {
+    Alternative alternative = new Alternative(key, name.hashCode(), format);
+    if (alternativesByTag.put(alternative.tag(), alternative) != null) {
       throw new IllegalArgumentException(
           name + " has the same tag as another alternative of " + type.getName() + "; rename it");
     }
+    alternatives = Arrays.copyOf(alternatives, alternatives.length + 1);
+    alternatives[alternatives.length - 1] = alternative;
   }
 
   @Override
   public void write(Object value, WireWriter writer, int depth) {
-    int tag = namer.apply(value).hashCode();
-    getAlternative(tag).write(value, writer.writeInt(tag), depth);
+    if (isEnum) {
+      writer.writeInt(alternatives[((Enum<?>) value).ordinal()].tag());
+      return;
+    }
+    Class<?> subtype =
+        value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
+    for (Alternative alternative : alternatives) {
+      if (alternative.key() == subtype) {
+        alternative.format().write(value, writer.writeInt(alternative.tag()), depth);
+        return;
+      }
+    }
+    throw new IllegalArgumentException(subtype.getName() + " is no subtype of " + type.getName());
   }
 
   @Override
   public Object read(WireReader reader, int depth) {
-    return getAlternative(reader.readInt()).read(reader, depth);
-  }
-
-  private ValueFormat getAlternative(int tag) {
-    ValueFormat format = alternatives.get(tag);
-    if (format == null) {
+    int tag = reader.readInt();
+    Alternative alternative = alternativesByTag.get(tag);
+    if (alternative == null) {
       throw new MalformedMessageException("tag=" + tag + " is no alternative of " + type.getName());
     }
-    return format;
+    return isEnum ? alternative.key() : alternative.format().read(reader, depth);
   }
 }

@@ -1,158 +1,208 @@
 package io.kinetra.core.codec;
 
+import io.kinetra.core.codec.ContainerFormats.ArrayFormat;
+import io.kinetra.core.codec.ContainerFormats.ListFormat;
+import io.kinetra.core.codec.ContainerFormats.MapFormat;
+import io.kinetra.core.codec.ContainerFormats.OptionalFormat;
+import io.kinetra.core.codec.ContainerFormats.SetFormat;
+import io.kinetra.core.codec.Schema.Kind;
+import io.kinetra.core.codec.Schema.Member;
+import io.kinetra.core.codec.Schema.Node;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** Derives the {@link ValueFormat} of a declared type. No class name is ever read from the wire. */
+/**
+ * Derives the {@link ValueFormat} and the {@link Schema} of a declared type. No class name is ever
+ * read from the wire.
+ */
 public final class ValueFormats {
-  private record Scalar<T>(
-      Class<T> type,
-      BiConsumer<WireWriter, T> encoder,
-      Function<WireReader, T> decoder,
-      @Nullable T zero)
-      implements ValueFormat {
+  /** The format of a type that contains itself, while that format is being derived. */
+  private record ForwardReference(List<ValueFormat> formats, int index) implements ValueFormat {
     @Override
     public void write(Object value, WireWriter writer, int depth) {
-      encoder.accept(writer, type.cast(value));
+      formats.get(index).write(value, writer, depth);
     }
 
     @Override
     public Object read(WireReader reader, int depth) {
-      return decoder.apply(reader);
-    }
-
-    @Override
-    public @Nullable Object getDefault() {
-      return zero;
+      return formats.get(index).read(reader, depth);
     }
   }
 
-  private static final List<Scalar<?>> SCALARS =
-      List.of(
-          new Scalar<>(Boolean.class, WireWriter::writeBoolean, WireReader::readBoolean, false),
-          createInteger(Byte.class, value -> (byte) (long) value),
-          createInteger(Short.class, value -> (short) (long) value),
-          createInteger(Integer.class, value -> (int) (long) value),
-          createInteger(Long.class, value -> value),
-          new Scalar<>(
-              Character.class,
-              (writer, value) -> writer.writeVarLong(value),
-              reader -> (char) reader.readVarInt(),
-              '\0'),
-          new Scalar<>(
-              Float.class,
-              (writer, value) -> writer.writeInt(Float.floatToIntBits(value)),
-              reader -> Float.intBitsToFloat(reader.readInt()),
-              0f),
-          new Scalar<>(Double.class, WireWriter::writeDouble, WireReader::readDouble, 0d),
-          new Scalar<>(String.class, WireWriter::writeString, WireReader::readString, null),
-          new Scalar<>(byte[].class, WireWriter::writeBytes, WireReader::readBytes, null));
+  private final List<ScalarFormat<?>> scalars;
+  private final Function<RecordComponent, String> formerNames;
+  private final Map<Class<?>, Integer> indexesByClass = new LinkedHashMap<>();
 
-  private final Map<String, ValueFormat> formatsByClassName = new TreeMap<>();
+  /** Both lists have one element for each type, at the index that the schema uses. */
+  private final List<ValueFormat> formats = new ArrayList<>();
 
-  private ValueFormats() {}
+  private final List<Node> nodes = new ArrayList<>();
 
-  /** Returns the format of {@code type}, or throws {@link IllegalArgumentException}. */
-  public static ValueFormat createFormat(Class<?> type) {
+  /**
+   * Derives the format of {@code type}.
+   *
+   * @param extraScalars formats of types beyond the built-in ones
+   * @param formerNames gives a component's name in earlier releases, or an empty string
+   * @throws IllegalArgumentException naming the first component of an unsupported type
+   */
+  public ValueFormats(
+      Class<?> type,
+      List<ScalarFormat<?>> extraScalars,
+      Function<RecordComponent, String> formerNames) {
+    scalars = Stream.concat(ScalarFormat.BUILT_IN.stream(), extraScalars.stream()).toList();
+    this.formerNames = formerNames;
     try {
-      return new ValueFormats().getFormat(type, type.getName());
+      addType(type, type.getName());
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(type.getName() + " is not accessible by reflection", e);
     }
   }
 
-  private static <T extends Number> Scalar<T> createInteger(
-      Class<T> type, Function<Long, T> narrower) {
-    return new Scalar<>(
-        type,
-        (writer, value) -> writer.writeSignedVarLong(value.longValue()),
-        reader -> narrower.apply(reader.readSignedVarLong()),
-        narrower.apply(0L));
+  public ValueFormat getFormat() {
+    return formats.get(0);
   }
 
-  private ValueFormat getFormat(Type type, String location) throws ReflectiveOperationException {
-    ValueFormat format = null;
+  public Schema getSchema() {
+    return new Schema(nodes);
+  }
+
+  /** Returns the index of {@code type}, which {@code location} declares. */
+  private int addType(Type type, String location) throws ReflectiveOperationException {
     if (type instanceof Class<?> rawType) {
-      format = findClassFormat(rawType);
-    } else if (type instanceof ParameterizedType generic) {
-      Type[] arguments = generic.getActualTypeArguments();
-      if (generic.getRawType().equals(List.class)) {
-        format = ContainerFormat.createList(getFormat(arguments[0], location));
-      } else if (generic.getRawType().equals(Optional.class)) {
-        format = ContainerFormat.createOptional(getFormat(arguments[0], location));
-      } else if (generic.getRawType().equals(Map.class)) {
-        format =
-            ContainerFormat.createMap(
-                getFormat(arguments[0], location), getFormat(arguments[1], location));
+      return addClass(MethodType.methodType(rawType).wrap().returnType(), location);
+    }
+    if (type instanceof ParameterizedType generic) {
+      Class<?> rawType = (Class<?>) generic.getRawType();
+      if (List.of(List.class, Set.class, Optional.class, Map.class).contains(rawType)) {
+        return addContainer(rawType, generic.getActualTypeArguments(), location);
       }
+      // An extra scalar or a record whose type arguments do not affect its encoding.
+      return addClass(rawType, location);
     }
-    if (format == null) {
-      throw new IllegalArgumentException(
-          location
-              + " has the unsupported type "
-              + type.getTypeName()
-              + "; supported are primitives, String, byte[], enums, records, sealed interfaces, List,"
-              + " Map and Optional");
-    }
-    return format;
+    throw createUnsupportedTypeFailure(type, location);
   }
 
-  private @Nullable ValueFormat findClassFormat(Class<?> type) throws ReflectiveOperationException {
-    ValueFormat known = formatsByClassName.get(type.getName());
-    if (known != null) {
-      return known;
+  private int addClass(Class<?> type, String location) throws ReflectiveOperationException {
+    Integer knownIndex = indexesByClass.get(type);
+    if (knownIndex != null) {
+      return knownIndex;
+    }
+    int index = reserveIndex();
+    indexesByClass.put(type, index);
+    for (ScalarFormat<?> scalar : scalars) {
+      if (scalar.type() == type) {
+        return define(index, scalar, scalar.kind(), List.of());
+      }
     }
     if (type.isRecord()) {
-      RecordFormat format = new RecordFormat(type);
-      formatsByClassName.put(type.getName(), format);
-      for (RecordComponent component : type.getRecordComponents()) {
-        String location = type.getName() + "." + component.getName();
-        format.addComponent(component, getFormat(component.getGenericType(), location));
-      }
-      return format;
+      return defineRecord(index, type);
     }
-    if (type.isEnum()) {
-      ChoiceFormat format = new ChoiceFormat(type, value -> ((Enum<?>) value).name());
-      formatsByClassName.put(type.getName(), format);
-      for (Object constant : type.getEnumConstants()) {
-        format.addAlternative(
-            ((Enum<?>) constant).name(),
-            new Scalar<>(Object.class, (writer, value) -> {}, reader -> constant, null));
-      }
-      return format;
+    if (type.isEnum() || (type.isSealed() && type.isInterface())) {
+      return defineChoice(index, type);
     }
-    if (type.isSealed() && type.isInterface()) {
-      ChoiceFormat format = new ChoiceFormat(type, ValueFormats::getSubtypeName);
-      formatsByClassName.put(type.getName(), format);
-      addSubtypes(format, type);
-      return format;
+    if (type.isArray() && type.componentType().isPrimitive()) {
+      Member element = Member.of("", addType(type.componentType(), location));
+      return define(index, new ArrayFormat(type.componentType()), Kind.LIST, List.of(element));
     }
-    Class<?> boxedType = MethodType.methodType(type).wrap().returnType();
-    return SCALARS.stream().filter(scalar -> scalar.type() == boxedType).findFirst().orElse(null);
+    throw createUnsupportedTypeFailure(type, location);
   }
 
-  private void addSubtypes(ChoiceFormat format, Class<?> sealedType)
+  private int addContainer(Class<?> rawType, Type[] arguments, String location)
       throws ReflectiveOperationException {
-    for (Class<?> subtype : sealedType.getPermittedSubclasses()) {
-      if (subtype.isSealed() && subtype.isInterface()) {
-        addSubtypes(format, subtype);
-      } else {
-        format.addAlternative(subtype.getSimpleName(), getFormat(subtype, sealedType.getName()));
-      }
+    int index = reserveIndex();
+    List<Member> members = new ArrayList<>();
+    for (Type argument : arguments) {
+      members.add(Member.of("", addType(argument, location)));
     }
+    ValueFormat first = getFormat(members.get(0));
+    if (rawType == List.class) {
+      return define(index, new ListFormat(first), Kind.LIST, members);
+    }
+    if (rawType == Set.class) {
+      return define(index, new SetFormat(new ListFormat(first)), Kind.SET, members);
+    }
+    return rawType == Map.class
+        ? define(index, new MapFormat(first, getFormat(members.get(1))), Kind.MAP, members)
+        : define(index, new OptionalFormat(first), Kind.OPTIONAL, members);
   }
 
-  private static String getSubtypeName(Object value) {
-    return (value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass())
-        .getSimpleName();
+  private int defineRecord(int index, Class<?> type) throws ReflectiveOperationException {
+    List<Member> members = new ArrayList<>();
+    for (RecordComponent component : type.getRecordComponents()) {
+      members.add(
+          new Member(
+              component.getName(),
+              formerNames.apply(component),
+              addType(component.getGenericType(), type.getName() + "." + component.getName()),
+              !component.getType().isPrimitive()));
+    }
+    ValueFormat format =
+        RecordCompiler.compileFormat(type, members.stream().map(this::getFormat).toList());
+    return define(index, format, Kind.RECORD, members);
+  }
+
+  private int defineChoice(int index, Class<?> type) throws ReflectiveOperationException {
+    ChoiceFormat format = new ChoiceFormat(type);
+    List<Member> members = new ArrayList<>();
+    define(index, format, Kind.CHOICE, members);
+    if (type.isEnum()) {
+      int constantIndex = define(reserveIndex(), format, Kind.CONSTANT, List.of());
+      for (Object constant : type.getEnumConstants()) {
+        members.add(Member.of(((Enum<?>) constant).name(), constantIndex));
+        format.addAlternative(((Enum<?>) constant).name(), constant, format);
+      }
+      return index;
+    }
+    // The order of getPermittedSubclasses is unspecified, and the schema's bytes must not vary.
+    for (Class<?> subtype :
+        listSubtypes(type).distinct().sorted(Comparator.comparing(Class::getName)).toList()) {
+      Member member = Member.of(subtype.getSimpleName(), addClass(subtype, type.getName()));
+      members.add(member);
+      format.addAlternative(member.name(), subtype, getFormat(member));
+    }
+    return index;
+  }
+
+  private static Stream<Class<?>> listSubtypes(Class<?> type) {
+    return type.isSealed() && type.isInterface()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(ValueFormats::listSubtypes)
+        : Stream.of(type);
+  }
+
+  private ValueFormat getFormat(Member member) {
+    return formats.get(member.nodeIndex());
+  }
+
+  private int reserveIndex() {
+    formats.add(new ForwardReference(formats, formats.size()));
+    nodes.add(new Node(Kind.CONSTANT, List.of()));
+    return nodes.size() - 1;
+  }
+
+  private int define(int index, ValueFormat format, Kind kind, List<Member> members) {
+    formats.set(index, format);
+    nodes.set(index, new Node(kind, members));
+    return index;
+  }
+
+  private static IllegalArgumentException createUnsupportedTypeFailure(Type type, String location) {
+    return new IllegalArgumentException(
+        location
+            + " has the unsupported type "
+            + type.getTypeName()
+            + "; supported are primitives and their arrays, String, UUID, Instant, Duration,"
+            + " BigDecimal, ActorRef, enums, records, sealed interfaces, List, Set, Map and"
+            + " Optional");
   }
 }

@@ -50,6 +50,20 @@ public final class WireReader {
     return start;
   }
 
+  /** Restricts reading to the next {@code count} bytes, and returns the argument of {@link #leave}. */
+  int enter(int count) {
+    int outerLimit = limit;
+    position = skip(count);
+    limit = position + count;
+    return outerLimit;
+  }
+
+  /** Skips the rest of the range that {@link #enter} began. */
+  void leave(int outerLimit) {
+    position = limit;
+    limit = outerLimit;
+  }
+
   public int readUnsignedByte() {
     return buffer[skip(1)] & 0xFF;
   }

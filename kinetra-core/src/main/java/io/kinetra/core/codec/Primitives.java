@@ -1,0 +1,91 @@
+package io.kinetra.core.codec;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+
+/** The encodings of the primitive types, without boxing. */
+final class Primitives {
+  private Primitives() {}
+
+  /** Returns a handle of type {@code (WireWriter, type)void}. */
+  static MethodHandle findWriter(Class<?> type) throws ReflectiveOperationException {
+    return MethodHandles.lookup()
+        .findStatic(
+            Primitives.class, "write", MethodType.methodType(void.class, WireWriter.class, type));
+  }
+
+  /** Returns a handle of type {@code (WireReader)type}. */
+  static MethodHandle findReader(Class<?> type) throws ReflectiveOperationException {
+    String name = type.getName();
+    return MethodHandles.lookup()
+        .findStatic(
+            Primitives.class,
+            "read" + Character.toUpperCase(name.charAt(0)) + name.substring(1),
+            MethodType.methodType(type, WireReader.class));
+  }
+
+  static void write(WireWriter writer, boolean value) {
+    writer.writeBoolean(value);
+  }
+
+  static void write(WireWriter writer, byte value) {
+    writer.writeSignedVarLong(value);
+  }
+
+  static void write(WireWriter writer, short value) {
+    writer.writeSignedVarLong(value);
+  }
+
+  static void write(WireWriter writer, int value) {
+    writer.writeSignedVarLong(value);
+  }
+
+  static void write(WireWriter writer, long value) {
+    writer.writeSignedVarLong(value);
+  }
+
+  static void write(WireWriter writer, char value) {
+    writer.writeVarLong(value);
+  }
+
+  static void write(WireWriter writer, float value) {
+    writer.writeInt(Float.floatToIntBits(value));
+  }
+
+  static void write(WireWriter writer, double value) {
+    writer.writeDouble(value);
+  }
+
+  static boolean readBoolean(WireReader reader) {
+    return reader.readBoolean();
+  }
+
+  static byte readByte(WireReader reader) {
+    return (byte) reader.readSignedVarLong();
+  }
+
+  static short readShort(WireReader reader) {
+    return (short) reader.readSignedVarLong();
+  }
+
+  static int readInt(WireReader reader) {
+    return (int) reader.readSignedVarLong();
+  }
+
+  static long readLong(WireReader reader) {
+    return reader.readSignedVarLong();
+  }
+
+  static char readChar(WireReader reader) {
+    return (char) reader.readVarInt();
+  }
+
+  static float readFloat(WireReader reader) {
+    return Float.intBitsToFloat(reader.readInt());
+  }
+
+  static double readDouble(WireReader reader) {
+    return reader.readDouble();
+  }
+}
