@@ -11,6 +11,7 @@
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId></dependency>
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><scope>compile</scope></dependency>
     <dependency><groupId>org.junit.platform</groupId><artifactId>junit-platform-launcher</artifactId><scope>test</scope></dependency>
   </dependencies>

@@ -1,5 +1,7 @@
 package io.kinetra.api;
 
+import java.util.function.Supplier;
+
 /** The view that one activation has of itself and of the cluster. */
 public interface ActorContext<M, R> extends ActorSystem {
   /** Returns an unpinned reference to this actor's name. */
@@ -10,6 +12,12 @@ public interface ActorContext<M, R> extends ActorSystem {
 
   /** Sends {@code update} to every watcher; a watcher behind a full link skips it. */
   void publish(R update);
+
+  /**
+   * Returns this activation's one object of {@code type}, which {@code factory} creates on first
+   * use. It lets a library keep state for an activation without the actor's help.
+   */
+  <T extends ActorLocal> T getLocal(Class<T> type, Supplier<T> factory);
 
   /** Stops this activation after the current callback and releases its name. */
   void stop();

@@ -1,5 +1,6 @@
 package io.kinetra.api;
 
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Collects the parts of an {@link Application}. */
@@ -17,6 +18,20 @@ public interface ApplicationBuilder {
 
   /** Sets the handler of {@code effect}, replacing any earlier one. */
   <I, O> ApplicationBuilder addEffect(Effect<I, O> effect, EffectHandler<I, O> handler);
+
+  /**
+   * Like {@link #addEffect}, for a handler that takes many calls at once. Calls wait only while the
+   * handler is busy, so batches grow with the load and add no delay without it.
+   */
+  default <I, O> ApplicationBuilder addBatchEffect(
+      Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
+    return addEffect(effect, input -> handler.handle(List.of(input)).get(0));
+  }
+
+  /** Adds a part that a real node starts, and includes in its readiness and metrics. */
+  default ApplicationBuilder addService(Service service) {
+    return this;
+  }
 
   /** Runs {@code task} on the data loop when the node holds its first lease. */
   ApplicationBuilder addStartTask(Consumer<ActorSystem> task);

@@ -82,6 +82,8 @@ final class DerivedCodec<T> implements Codec<T>, Schema.Provider {
       }
     }
     throw new MalformedMessageException(
-        "an ActorRef has kindId=" + kindId + ", which was not passed to Codecs.forType(type, kinds)");
+        "an ActorRef has kindId="
+            + kindId
+            + ", which was not passed to Codecs.forType(type, kinds)");
   }
 }

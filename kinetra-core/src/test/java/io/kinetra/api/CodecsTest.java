@@ -97,8 +97,18 @@ class CodecsTest {
   void roundTripsLibraryTypesAtTheirExtremes() {
     for (Receipt receipt :
         List.of(
-            new Receipt(new UUID(-1, 7), Instant.MAX, Duration.ofNanos(-1), new BigDecimal("-19.90"), Set.of("a", "b")),
-            new Receipt(null, Instant.MIN, Duration.ofSeconds(Long.MAX_VALUE), new BigDecimal("1e400"), Set.of()))) {
+            new Receipt(
+                new UUID(-1, 7),
+                Instant.MAX,
+                Duration.ofNanos(-1),
+                new BigDecimal("-19.90"),
+                Set.of("a", "b")),
+            new Receipt(
+                null,
+                Instant.MIN,
+                Duration.ofSeconds(Long.MAX_VALUE),
+                new BigDecimal("1e400"),
+                Set.of()))) {
       assertThat(roundTrip(Receipt.class, receipt)).isEqualTo(receipt);
     }
     assertThatThrownBy(() -> roundTrip(BigDecimal.class, new BigDecimal("1e999999999")))
@@ -124,8 +134,13 @@ class CodecsTest {
   void encodesEqualSetsToEqualBytes() {
     Codec<Receipt> codec = Codecs.forType(Receipt.class);
 
-    assertThat(Codecs.toBytes(codec, new Receipt(null, null, null, null, new LinkedHashSet<>(List.of("a", "b")))))
-        .isEqualTo(Codecs.toBytes(codec, new Receipt(null, null, null, null, new LinkedHashSet<>(List.of("b", "a")))));
+    assertThat(
+            Codecs.toBytes(
+                codec, new Receipt(null, null, null, null, new LinkedHashSet<>(List.of("a", "b")))))
+        .isEqualTo(
+            Codecs.toBytes(
+                codec,
+                new Receipt(null, null, null, null, new LinkedHashSet<>(List.of("b", "a")))));
   }
 
   @Test

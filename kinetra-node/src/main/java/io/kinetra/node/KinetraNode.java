@@ -6,11 +6,14 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
+import io.kinetra.api.Service;
 import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.node.admin.AdminHandler;
 import java.io.Closeable;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -148,6 +151,16 @@ public final class KinetraNode implements AutoCloseable {
   /** Returns whether this node is a leased member that is not draining. */
   public boolean isReady() {
     return runtime.isReady();
+  }
+
+  /** Returns the services of this node's applications. */
+  public List<Service> getServices() {
+    return runtime.services;
+  }
+
+  /** Returns why this node's services are not ready, although its actors may run. */
+  public List<String> findServiceProblems() {
+    return runtime.services.stream().map(Service::findProblem).filter(Objects::nonNull).toList();
   }
 
   /** Returns whether this node holds a lease, so that none of its view's actors has a successor. */

@@ -1,5 +1,7 @@
 package io.kinetra.node;
 
+import io.kinetra.api.NodeEnvironment;
+import io.kinetra.api.Service;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlCommand;
@@ -18,12 +20,14 @@ import io.kinetra.node.loop.DataDriver;
 import io.kinetra.node.loop.LoopWatchdog;
 import io.kinetra.node.recording.Recorder;
 import io.kinetra.node.security.KeyFileWatcher;
+import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.socket.UdpSocket;
 import io.kinetra.node.storage.DataDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
@@ -52,6 +56,7 @@ final class NodeRuntime {
   final DataDriver data;
   final LoopWatchdog watchdog;
   final AdminServer adminServer;
+  final List<Service> services;
 
   /** Completes when the node is to stop: normally for a close or a completed drain. */
   final CompletableFuture<@Nullable Void> stopRequest = new CompletableFuture<>();
@@ -96,6 +101,15 @@ final class NodeRuntime {
     logQueue = register(new LogQueue());
     dataDirectory =
         builder.dataDirectory == null ? null : register(new DataDirectory(builder.dataDirectory));
+    services = catalog.getServices();
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            builder.dataDirectory,
+            HostPort.isLoopback(settings.identity().address()),
+            () -> clusterState.clusterId());
+    for (Service service : services) {
+      service.start(environment);
+    }
     recorder = builder.createRecorder();
     if (recorder != null) {
       resources.push(recorder);

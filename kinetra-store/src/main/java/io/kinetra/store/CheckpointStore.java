@@ -4,12 +4,17 @@ import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest checkpoint and the highest fencing token of each name. Both operations are atomic and
- * thread-safe. A store is an {@link Application}: add it to every node beside the application whose
- * actors use {@link Checkpoints}.
+ * The latest checkpoint of each name, and the activation that has claimed it. An activation claims
+ * a name with its first load or save, if its fencing token is higher than the previous claim's.
+ * Each operation is atomic and thread-safe.
+ *
+ * <p>A store is an {@link Application}: add it to every node beside the application whose actors
+ * use it.
  */
 public interface CheckpointStore extends Application {
   Effect<Writer, Loaded> LOAD =
@@ -18,36 +23,92 @@ public interface CheckpointStore extends Application {
   Effect<Write, Boolean> SAVE =
       new Effect<>("kinetra.checkpoint.save", Codecs.forType(Write.class), Codecs.BOOLEAN);
 
-  /** The activation on whose behalf the store is called. */
-  record Writer(String kind, String name, long fencingToken) {}
+  /**
+   * The activation on whose behalf the store is called.
+   *
+   * @param claimId a random number that tells apart activations whose tokens are equal, as those of
+   *     two clusters may be
+   */
+  record Writer(String kind, String name, long fencingToken, int claimId) {
+    public static final int MAX_CLAIM_ID = (1 << 30) - 1;
+
+    public Writer {
+      if (claimId < 0 || claimId > MAX_CLAIM_ID) {
+        throw new IllegalArgumentException(
+            "claimId=" + claimId + " must be between 0 and " + MAX_CLAIM_ID);
+      }
+    }
+
+    public Writer(String kind, String name, long fencingToken) {
+      this(kind, name, fencingToken, 0);
+    }
+  }
 
   /**
    * One checkpoint.
    *
    * @param sequence orders the writes of one activation, which may reach the store in any order
-   * @param state null to delete the checkpoint; the token is kept
+   * @param state null to delete the checkpoint; the claim is kept
    */
-  record Write(Writer writer, long sequence, byte @Nullable [] state) {}
+  record Write(Writer writer, long sequence, byte @Nullable [] state) {
+    public static final int SEQUENCE_BITS = 33;
+
+    public Write {
+      if (sequence >>> SEQUENCE_BITS != 0) {
+        throw new IllegalArgumentException(
+            "sequence=" + sequence + " must be between 0 and 2^" + SEQUENCE_BITS + " - 1");
+      }
+    }
+  }
 
   /**
    * The result of a load.
    *
-   * @param isOwner false if the store has seen a higher token
+   * @param isOwner false if another activation holds the claim
    * @param state null if there is no checkpoint or the caller is not the owner
+   * @param fencingToken the token of the activation that holds the claim
    */
-  record Loaded(boolean isOwner, byte @Nullable [] state) {}
+  record Loaded(boolean isOwner, byte @Nullable [] state, long fencingToken) {
+    /** Creates a result that does not name the claim's token. */
+    public Loaded(boolean isOwner, byte @Nullable [] state) {
+      this(isOwner, state, 0);
+    }
+  }
 
-  /** Records the writer's token and reads the checkpoint, which no predecessor can change later. */
+  /** Claims the name and reads its checkpoint, which no predecessor can change later. */
   Loaded load(Writer writer) throws Exception;
 
   /**
-   * Returns true once this write, or a later one of the same activation, is durable; returns false,
-   * having changed nothing, if the store has seen a higher token.
+   * Returns true once this write is durable. Returns false, having changed nothing, if another
+   * activation holds the claim or this one has made a later write.
    */
   boolean save(Write write) throws Exception;
 
+  /** Returns the highest token of any claim, or 0 if the store cannot tell. */
+  default long getHighestToken() throws Exception {
+    return 0;
+  }
+
+  /** Performs {@link #load} for each writer. After an exception, any of them may have happened. */
+  default List<Loaded> loadAll(List<Writer> writers) throws Exception {
+    List<Loaded> results = new ArrayList<>();
+    for (Writer writer : writers) {
+      results.add(load(writer));
+    }
+    return results;
+  }
+
+  /** Performs {@link #save} for each write. After an exception, any of them may have happened. */
+  default List<Boolean> saveAll(List<Write> writes) throws Exception {
+    List<Boolean> results = new ArrayList<>();
+    for (Write write : writes) {
+      results.add(save(write));
+    }
+    return results;
+  }
+
   @Override
   default void configure(ApplicationBuilder builder) {
-    builder.addEffect(LOAD, this::load).addEffect(SAVE, this::save);
+    StoreEffects.addEffects(this, builder);
   }
 }

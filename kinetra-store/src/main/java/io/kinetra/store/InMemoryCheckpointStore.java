@@ -9,29 +9,41 @@ import java.util.Map;
  */
 public final class InMemoryCheckpointStore implements CheckpointStore {
   private final Map<List<String>, Write> writes = new HashMap<>();
+  private long highestToken;
 
   @Override
   public synchronized Loaded load(Writer writer) {
-    Write stored = writes.get(getKey(writer));
-    if (stored != null && stored.writer().fencingToken() > writer.fencingToken()) {
-      return new Loaded(false, null);
-    }
-    byte[] state = stored == null ? null : stored.state();
-    save(new Write(writer, 0, state));
-    return new Loaded(true, state);
+    Write stored = claim(writer);
+    boolean isOwner = stored.writer().equals(writer);
+    return new Loaded(isOwner, isOwner ? stored.state() : null, stored.writer().fencingToken());
   }
 
   @Override
   public synchronized boolean save(Write write) {
-    Write stored = writes.get(getKey(write.writer()));
-    long storedToken = stored == null ? 0 : stored.writer().fencingToken();
-    long token = write.writer().fencingToken();
-    if (stored == null
-        || storedToken < token
-        || (storedToken == token && stored.sequence() < write.sequence())) {
+    Write stored = claim(write.writer());
+    boolean isAccepted =
+        stored.writer().equals(write.writer()) && stored.sequence() <= write.sequence();
+    if (isAccepted) {
       writes.put(getKey(write.writer()), write);
     }
-    return storedToken <= token;
+    return isAccepted;
+  }
+
+  @Override
+  public synchronized long getHighestToken() {
+    return highestToken;
+  }
+
+  /** Gives the row to {@code writer} if its token is higher, and returns the row. */
+  private Write claim(Writer writer) {
+    highestToken = Math.max(highestToken, writer.fencingToken());
+    return writes.merge(
+        getKey(writer),
+        new Write(writer, 0, null),
+        (stored, claim) ->
+            stored.writer().fencingToken() < writer.fencingToken()
+                ? new Write(writer, 0, stored.state())
+                : stored);
   }
 
   private static List<String> getKey(Writer writer) {

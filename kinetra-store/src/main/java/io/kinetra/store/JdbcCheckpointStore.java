@@ -1,157 +1,138 @@
 package io.kinetra.store;
 
-import com.zaxxer.hikari.HikariConfig;
-import com.zaxxer.hikari.HikariDataSource;
-import java.nio.charset.StandardCharsets;
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Service;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 
 /**
- * Checkpoints in SQLite or PostgreSQL. Each operation is one auto-committed statement, so a frozen
- * node holds no lock on a database server. The database is first contacted by the first operation,
- * so a node starts while it is down.
+ * Checkpoints in SQLite or PostgreSQL. The database is first contacted by the first operation, so a
+ * node starts while it is down. Failures appear in the node's log, metrics and readiness.
  */
 public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable {
   /** The environment variable from which {@link #openDefault} takes the JDBC URL. */
   public static final String URL_VARIABLE = "KINETRA_STORE_URL";
 
-  private static final String DEFAULT_FILE = "kinetra-checkpoints.db";
-  private static final int TIMEOUT_SECONDS = 10;
-  private static final int POSTGRESQL_POOL_SIZE = 4;
-
-  // The suffix is the format version. Names are bytes, because text columns reject U+0000.
-  private static final String CREATE_SQL =
-      """
-      CREATE TABLE IF NOT EXISTS kinetra_checkpoint_v1 (
-        kind TEXT NOT NULL, name BYTEA NOT NULL, fencing_token BIGINT NOT NULL,
-        sequence BIGINT NOT NULL, state BYTEA, PRIMARY KEY (kind, name))""";
-  private static final String UPSERT_SQL =
-      """
-      INSERT INTO kinetra_checkpoint_v1 AS stored VALUES (?, ?, ?, ?, ?)
-      ON CONFLICT (kind, name) DO UPDATE SET
-        fencing_token = excluded.fencing_token,
-        sequence = CASE WHEN (stored.fencing_token, stored.sequence)
-          < (excluded.fencing_token, excluded.sequence) THEN excluded.sequence ELSE stored.sequence END,
-        state = CASE WHEN excluded.sequence > 0 AND (stored.fencing_token, stored.sequence)
-          < (excluded.fencing_token, excluded.sequence) THEN excluded.state ELSE stored.state END
-      WHERE stored.fencing_token <= excluded.fencing_token""";
-  private static final String LOAD_SQL = UPSERT_SQL + " RETURNING state";
-
-  private final DataSource dataSource;
-  private final Runnable closer;
-  private volatile boolean hasTable;
-
-  /** Uses the caller's pool, whose connections must commit automatically and durably. */
-  public JdbcCheckpointStore(DataSource dataSource) {
-    this(dataSource, () -> {});
+  private interface BatchOperation<T> {
+    List<T> run(SqlDialect dialect, Connection connection, List<Write> rows) throws SQLException;
   }
 
-  private JdbcCheckpointStore(DataSource dataSource, Runnable closer) {
-    this.dataSource = dataSource;
-    this.closer = closer;
+  private final Database database;
+  private final List<Service> services;
+
+  /** Uses the caller's pool, which stays open when this store is closed. */
+  public JdbcCheckpointStore(DataSource dataSource) {
+    this(new Database(() -> dataSource, false));
+  }
+
+  private JdbcCheckpointStore(Database database, Service... otherServices) {
+    this.database = database;
+    services = Stream.concat(Stream.of(database), Stream.of(otherServices)).toList();
   }
 
   /**
-   * Opens the database that {@link #URL_VARIABLE} names, or else a file in the working directory.
+   * Opens the database that {@link #URL_VARIABLE} names. Without it, a cluster on loopback shares
+   * the file {@code kinetra-checkpoints.db} beside its data directories, and any other node refuses
+   * to start.
    */
   public static JdbcCheckpointStore openDefault() {
     String url = System.getenv(URL_VARIABLE);
-    return url == null ? openEmbedded(Path.of(DEFAULT_FILE)) : open(url);
-  }
-
-  /** Opens an SQLite file, which the nodes of one machine can share. */
-  public static JdbcCheckpointStore openEmbedded(Path file) {
-    return open("jdbc:sqlite:" + file.toAbsolutePath().toUri());
-  }
-
-  /** Opens a {@code jdbc:postgresql:} or {@code jdbc:sqlite:} URL with a small pool. */
-  public static JdbcCheckpointStore open(String url) {
-    HikariConfig config = new HikariConfig();
-    // DriverManager does not see drivers in an application's own class loader.
-    if (url.startsWith("jdbc:sqlite:")) {
-      config.setDriverClassName("org.sqlite.JDBC");
-      config.setMaximumPoolSize(1);
-      config.addDataSourceProperty("journal_mode", "WAL");
-      config.addDataSourceProperty("synchronous", "FULL");
-      config.addDataSourceProperty("busy_timeout", Integer.toString(TIMEOUT_SECONDS * 1_000));
-    } else if (url.startsWith("jdbc:postgresql:")) {
-      config.setDriverClassName("org.postgresql.Driver");
-      config.setMaximumPoolSize(POSTGRESQL_POOL_SIZE);
-      config.addDataSourceProperty("socketTimeout", Integer.toString(TIMEOUT_SECONDS));
-    } else {
-      // The URL may contain a password, so the message does not repeat it.
-      throw new IllegalArgumentException(
-          "the store URL must start with jdbc:postgresql: or jdbc:sqlite:");
+    if (url != null && !url.isBlank()) {
+      return open(url.strip());
     }
-    config.setJdbcUrl(url);
-    config.setPoolName("kinetra-store");
-    config.setMinimumIdle(0);
-    config.setConnectionTimeout(TIMEOUT_SECONDS * 1_000L);
-    config.setInitializationFailTimeout(-1);
-    HikariDataSource pool = new HikariDataSource(config);
-    return new JdbcCheckpointStore(pool, pool::close);
+    DefaultStore defaultStore = new DefaultStore();
+    return new JdbcCheckpointStore(new Database(defaultStore::open, true), defaultStore);
+  }
+
+  /** Opens an SQLite file, which the nodes of one machine can share. A new one has mode 0600. */
+  public static JdbcCheckpointStore openEmbedded(Path file) {
+    return open(ConnectionPools.toUrl(file));
+  }
+
+  /**
+   * Opens a {@code jdbc:postgresql:} or {@code jdbc:sqlite:} URL with a small pool.
+   *
+   * @throws IllegalArgumentException if the URL is malformed; the message does not repeat it
+   */
+  public static JdbcCheckpointStore open(String url) {
+    return new JdbcCheckpointStore(new Database(ConnectionPools.createOpener(url), true));
+  }
+
+  @Override
+  public void configure(ApplicationBuilder builder) {
+    CheckpointStore.super.configure(builder);
+    services.forEach(builder::addService);
   }
 
   @Override
   public Loaded load(Writer writer) throws SQLException {
-    try (Connection connection = connect();
-        PreparedStatement statement = connection.prepareStatement(LOAD_SQL)) {
-      bindParameters(statement, new Write(writer, 0, null));
-      try (ResultSet rows = statement.executeQuery()) {
-        Loaded loaded = new Loaded(false, null);
-        // SQLite commits, and reports a failure to do so, only when the rows are exhausted.
-        while (rows.next()) {
-          loaded = new Loaded(true, rows.getBytes(1));
-        }
-        return loaded;
-      }
-    }
+    return loadAll(List.of(writer)).get(0);
   }
 
   @Override
   public boolean save(Write write) throws SQLException {
-    try (Connection connection = connect();
-        PreparedStatement statement = connection.prepareStatement(UPSERT_SQL)) {
-      bindParameters(statement, write);
-      return statement.executeUpdate() > 0;
-    }
+    return saveAll(List.of(write)).get(0);
+  }
+
+  @Override
+  public List<Loaded> loadAll(List<Writer> writers) throws SQLException {
+    List<Write> claims = writers.stream().map(writer -> new Write(writer, 0, null)).toList();
+    List<Loaded> results = executeBatches(claims, SqlDialect::loadAll);
+    int ownerCount = (int) results.stream().filter(Loaded::isOwner).count();
+    database.monitor.recordRows(ownerCount, 0, results.size() - ownerCount);
+    return results;
+  }
+
+  @Override
+  public List<Boolean> saveAll(List<Write> writes) throws SQLException {
+    List<Boolean> results = executeBatches(writes, SqlDialect::saveAll);
+    int savedCount = Collections.frequency(results, true);
+    database.monitor.recordRows(0, savedCount, results.size() - savedCount);
+    return results;
+  }
+
+  @Override
+  public long getHighestToken() throws SQLException {
+    return database.execute(
+        (dialect, connection) -> {
+          try (Statement statement = connection.createStatement();
+              ResultSet rows =
+                  statement.executeQuery("SELECT max(fencing_token) FROM kinetra_checkpoint_v1")) {
+            return rows.next() ? rows.getLong(1) : 0;
+          }
+        });
   }
 
   @Override
   public void close() {
-    closer.run();
+    database.close();
   }
 
-  private Connection connect() throws SQLException {
-    if (!hasTable) {
-      try {
-        createTable();
-      } catch (SQLException concurrentCreation) {
-        // PostgreSQL fails all but one of several concurrent creations, despite IF NOT EXISTS.
-        createTable();
+  /** Begins a new batch at each repeated name, because a statement can change a row only once. */
+  private <T> List<T> executeBatches(List<Write> rows, BatchOperation<T> operation)
+      throws SQLException {
+    List<T> results = new ArrayList<>(rows.size());
+    while (results.size() < rows.size()) {
+      Set<List<String>> keys = new HashSet<>();
+      int end = results.size();
+      while (end < rows.size()
+          && keys.add(List.of(rows.get(end).writer().kind(), rows.get(end).writer().name()))) {
+        end++;
       }
-      hasTable = true;
+      List<Write> batch = rows.subList(results.size(), end);
+      results.addAll(
+          database.execute((dialect, connection) -> operation.run(dialect, connection, batch)));
     }
-    return dataSource.getConnection();
-  }
-
-  private void createTable() throws SQLException {
-    try (Connection connection = dataSource.getConnection();
-        Statement statement = connection.createStatement()) {
-      statement.execute(CREATE_SQL);
-    }
-  }
-
-  private static void bindParameters(PreparedStatement statement, Write write) throws SQLException {
-    statement.setString(1, write.writer().kind());
-    statement.setBytes(2, write.writer().name().getBytes(StandardCharsets.UTF_8));
-    statement.setLong(3, write.writer().fencingToken());
-    statement.setLong(4, write.sequence());
-    statement.setBytes(5, write.state());
+    return results;
   }
 }

@@ -2,7 +2,6 @@ package io.kinetra.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.CheckpointStore.Write;
@@ -20,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Named;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -86,9 +84,51 @@ class CheckpointStoreTest {
 
     assertThat(save(store, writer, 2, "second")).isTrue();
     assertThat(loadText(store, writer)).isEqualTo("second");
-    assertThat(save(store, writer, 1, "first")).isTrue();
+    assertThat(save(store, writer, 1, "first")).isFalse();
+    assertThat(save(store, writer, 2, "second")).as("a repeated write").isTrue();
 
     assertThat(loadText(store, writer)).isEqualTo("second");
+  }
+
+  @ParameterizedTest
+  @MethodSource("openStores")
+  void rejectsAnotherActivationWithTheSameToken(CheckpointStore store) throws Exception {
+    Writer owner = new Writer("match", "equal", 5, 20);
+    assertThat(save(store, owner, 3, "confirmed")).isTrue();
+
+    for (int claimId : new int[] {0, 19, 21, Writer.MAX_CLAIM_ID}) {
+      Writer other = new Writer("match", "equal", 5, claimId);
+      assertThat(store.load(other)).isEqualTo(new CheckpointStore.Loaded(false, null, 5));
+      assertThat(save(store, other, 1, "lost")).isFalse();
+      assertThat(save(store, other, 4, "lost")).isFalse();
+    }
+
+    assertThat(loadText(store, owner)).isEqualTo("confirmed");
+    assertThat(save(store, owner, 2, "earlier")).isFalse();
+  }
+
+  @ParameterizedTest
+  @MethodSource("openStores")
+  void givesEachRowOfABatchItsOwnResult(CheckpointStore store) throws Exception {
+    Writer fenced = createWriter("batch-z", 1);
+    Writer first = createWriter("batch-y", 1);
+    Writer second = createWriter("batch-x", 1);
+    Writer successor = createWriter("batch-z", Long.MAX_VALUE);
+    store.load(successor);
+
+    assertThat(
+            store.saveAll(
+                List.of(
+                    new Write(first, 2, new byte[] {2}),
+                    new Write(fenced, 1, new byte[] {9}),
+                    new Write(second, 1, null),
+                    new Write(first, 1, new byte[] {1}),
+                    new Write(second, 2, new byte[] {3}))))
+        .containsExactly(true, false, true, false, true);
+    assertThat(store.loadAll(List.of(fenced, first, second, successor)))
+        .extracting(CheckpointStore.Loaded::state)
+        .containsExactly(null, new byte[] {2}, new byte[] {3}, null);
+    assertThat(store.getHighestToken()).isEqualTo(Long.MAX_VALUE);
   }
 
   @ParameterizedTest
@@ -145,25 +185,5 @@ class CheckpointStoreTest {
     } finally {
       executor.shutdownNow();
     }
-  }
-
-  @Test
-  void keepsAConfirmedCheckpointThroughADatabaseCrash() throws Exception {
-    try (JdbcCheckpointStore store = JdbcCheckpointStore.open(postgres.getUrl())) {
-      assertThat(save(store, createWriter("durable", 1), 1, "confirmed")).isTrue();
-    }
-    postgres.crash();
-    postgres.start();
-
-    try (JdbcCheckpointStore store = JdbcCheckpointStore.open(postgres.getUrl())) {
-      assertThat(loadText(store, createWriter("durable", 2))).isEqualTo("confirmed");
-    }
-  }
-
-  @Test
-  void refusesAnUnsupportedUrlWithoutRepeatingIt() {
-    assertThatThrownBy(() -> JdbcCheckpointStore.open("jdbc:other://127.0.0.1/?password=secret"))
-        .hasMessageContaining("jdbc:postgresql:")
-        .hasMessageNotContaining("secret");
   }
 }

@@ -5,6 +5,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +23,11 @@ final class PostgresServer implements AutoCloseable {
   private final int port;
 
   PostgresServer() throws IOException, InterruptedException {
+    this(null);
+  }
+
+  /** Starts a streaming standby of {@code primary}, or an empty server if that is null. */
+  PostgresServer(PostgresServer primary) throws IOException, InterruptedException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
     }
@@ -30,12 +39,35 @@ final class PostgresServer implements AutoCloseable {
               .getUserPrincipalLookupService()
               .lookupPrincipalByName("nobody"));
     }
-    runTool("initdb", "--no-sync", "--auth=trust", "--username=kinetra", "-D", "data");
+    if (primary == null) {
+      runTool("initdb", "--no-sync", "--auth=trust", "--username=kinetra", "-D", "data");
+    } else {
+      String source = "host=127.0.0.1 user=kinetra port=" + primary.port;
+      runTool("pg_basebackup", "--no-sync", "-R", "-c", "fast", "-d", source, "-D", "data");
+    }
     start();
   }
 
+  String getAddress() {
+    return "127.0.0.1:" + port;
+  }
+
+  /** Runs each statement in its own transaction, as the superuser. */
+  void execute(String... statements) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(getUrl());
+        Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    }
+  }
+
+  void promote() throws IOException, InterruptedException {
+    runTool("pg_ctl", "promote", "-D", "data");
+  }
+
   String getUrl() {
-    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=kinetra";
+    return "jdbc:postgresql://" + getAddress() + "/postgres?user=kinetra";
   }
 
   void start() throws IOException, InterruptedException {
@@ -57,7 +89,9 @@ final class PostgresServer implements AutoCloseable {
 
   @Override
   public void close() throws IOException, InterruptedException {
-    crash();
+    if (Files.exists(directory.resolve("data/postmaster.pid"))) {
+      crash();
+    }
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(path);

@@ -3,6 +3,7 @@ package io.kinetra.core.actor;
 import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorLocal;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
@@ -19,8 +20,11 @@ import io.kinetra.core.migration.MoveResult;
 import io.kinetra.core.migration.PendingStart;
 import io.kinetra.core.routing.Envelope;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +50,7 @@ final class Activation<M, R> extends MovableActor implements ActorContext<M, R>,
   /** Callbacks that became due during a suspension. */
   private @Nullable ArrayDeque<Runnable> backlog;
 
+  private List<ActorLocal> locals = List.of();
   private Phase phase = Phase.NEW;
   private boolean canSend;
   private boolean isStopRequested;
@@ -251,6 +256,18 @@ final class Activation<M, R> extends MovableActor implements ActorContext<M, R>,
   }
 
   @Override
+  public <T extends ActorLocal> T getLocal(Class<T> type, Supplier<T> factory) {
+    for (ActorLocal local : locals) {
+      if (type.isInstance(local)) {
+        return type.cast(local);
+      }
+    }
+    T created = factory.get();
+    locals = Stream.concat(locals.stream(), Stream.of(created)).toList();
+    return created;
+  }
+
+  @Override
   public void publish(R update) {
     if (canSend()) {
       runtime.subscriptions.publish(this, kind.replyCodec(), update);
@@ -323,6 +340,7 @@ final class Activation<M, R> extends MovableActor implements ActorContext<M, R>,
       if (actor != null) {
         actor.onStop(this, reason, winner);
       }
+      locals.forEach(ActorLocal::onStop);
     } catch (Throwable failure) {
       runtime.plane.reportFailure(toString(), failure);
     }

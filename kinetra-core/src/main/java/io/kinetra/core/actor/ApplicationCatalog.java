@@ -6,6 +6,7 @@ import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
+import io.kinetra.api.Service;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -58,6 +59,14 @@ public final class ApplicationCatalog {
     }
 
     @Override
+    public ApplicationBuilder addService(Service service) {
+      if (!services.contains(service)) {
+        services.add(service);
+      }
+      return this;
+    }
+
+    @Override
     public ApplicationBuilder addStartTask(Consumer<ActorSystem> task) {
       startTasks.add(task);
       return this;
@@ -69,6 +78,7 @@ public final class ApplicationCatalog {
   private final List<Consumer<ActorSystem>> startTasks = new ArrayList<>();
 
   private final List<String> versions = new ArrayList<>();
+  private final List<Service> services = new ArrayList<>();
 
   private ApplicationCatalog() {}
 
@@ -98,6 +108,10 @@ public final class ApplicationCatalog {
       }
     }
     return new EffectResult(false, cause.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public List<Service> getServices() {
+    return List.copyOf(services);
   }
 
   @Nullable ActorKind<?, ?> findKind(ActorKey key) {

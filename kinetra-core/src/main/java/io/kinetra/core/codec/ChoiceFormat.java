@@ -10,7 +10,8 @@ final class ChoiceFormat implements ValueFormat {
 
   private final Class<?> type;
   private final boolean isEnum;
-  private final Int2ObjectOpenHashMap<Alternative> alternativesByTag = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<Alternative> alternativesByTag =
+      new Int2ObjectOpenHashMap<>();
   private Alternative[] alternatives = {};
 
   /** Creates a format without alternatives, because an alternative may contain {@code type}. */

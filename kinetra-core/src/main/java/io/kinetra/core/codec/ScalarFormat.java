@@ -115,7 +115,12 @@ public record ScalarFormat<T>(
         || length == 0
         || length > MAX_DECIMAL_SIZE) {
       throw new MalformedMessageException(
-          "a BigDecimal's scale=" + scale + " and length=" + length + " must be within " + MAX_DECIMAL_SIZE);
+          "a BigDecimal's scale="
+              + scale
+              + " and length="
+              + length
+              + " must be within "
+              + MAX_DECIMAL_SIZE);
     }
   }
 }

@@ -67,7 +67,8 @@ public final class SchemaComparison {
   /** Merges two nodes, of which either may be {@link #NO_NODE}, and returns the result's index. */
   private int mergeNodes(int writtenIndex, int readIndex, String path, boolean isElement) {
     long pair =
-        (long) writtenIndex << Integer.SIZE | Integer.toUnsignedLong(2 * readIndex + (isElement ? 1 : 0));
+        (long) writtenIndex << Integer.SIZE
+            | Integer.toUnsignedLong(2 * readIndex + (isElement ? 1 : 0));
     int index = mergedIndexes.getOrDefault(pair, NO_NODE);
     if (index != NO_NODE) {
       return index;
@@ -150,6 +151,8 @@ public final class SchemaComparison {
   }
 
   private static String describe(Member component) {
-    return (component.isNullable() ? "the reference '" : "the primitive '") + component.name() + "'";
+    return (component.isNullable() ? "the reference '" : "the primitive '")
+        + component.name()
+        + "'";
   }
 }

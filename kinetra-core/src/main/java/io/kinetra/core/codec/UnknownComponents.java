@@ -157,7 +157,9 @@ public final class UnknownComponents {
 
   private static void checkRange(Node own, long value, Position position) {
     long narrowed =
-        own.kind() == Kind.BYTE ? (byte) value : own.kind() == Kind.SHORT ? (short) value : (int) value;
+        own.kind() == Kind.BYTE
+            ? (byte) value
+            : own.kind() == Kind.SHORT ? (short) value : (int) value;
     if (narrowed != value) {
       throw new IncompatibleSchemaException(
           position.path() + " does not fit in " + SchemaComparison.describe(own));
@@ -173,7 +175,10 @@ public final class UnknownComponents {
         Member alternative = ValueSkipper.readAlternative(node, reader);
         location.writeInt(alternative.getTag());
         copyValue(
-            ownSchema.getNode(alternative), reader, output.writeInt(alternative.getTag()), keptTails);
+            ownSchema.getNode(alternative),
+            reader,
+            output.writeInt(alternative.getTag()),
+            keptTails);
       }
       case OPTIONAL, MAP -> {
         int count = reader.readVarInt();

@@ -50,7 +50,9 @@ public final class WireReader {
     return start;
   }
 
-  /** Restricts reading to the next {@code count} bytes, and returns the argument of {@link #leave}. */
+  /**
+   * Restricts reading to the next {@code count} bytes, and returns the argument of {@link #leave}.
+   */
   int enter(int count) {
     int outerLimit = limit;
     position = skip(count);

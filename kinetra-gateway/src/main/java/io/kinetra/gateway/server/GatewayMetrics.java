@@ -1,5 +1,6 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.api.Service;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.node.NodeStatus;
@@ -11,6 +12,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -51,16 +53,18 @@ final class GatewayMetrics {
   }
 
   /** Returns the text that Prometheus reads; any thread may call it. */
-  synchronized String scrape(NodeStatus status) {
+  synchronized String scrape(NodeStatus status, List<Service> services) {
     if (exporter == null) {
       exporter = new Exporter(status);
     }
     exporter.nodeMetrics.update(status);
+    exporter.serviceMetrics.update(services);
     return exporter.registry.scrape();
   }
 
   private final class Exporter {
     final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    final ServiceMetrics serviceMetrics = new ServiceMetrics(registry);
     final NodeMetrics nodeMetrics;
 
     Exporter(NodeStatus status) {

@@ -22,8 +22,10 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Maps HTTP paths to actors, administration, health, metrics and static files. */
 final class HttpApi {
@@ -91,7 +93,10 @@ final class HttpApi {
     return createResponse(
         200,
         GatewayMetrics.CONTENT_TYPE,
-        gateway.metrics.scrape(status).getBytes(StandardCharsets.UTF_8));
+        gateway
+            .metrics
+            .scrape(status, gateway.node.getServices())
+            .getBytes(StandardCharsets.UTF_8));
   }
 
   /** Netty yields one character per byte of a header. */
@@ -220,8 +225,11 @@ final class HttpApi {
 
   private void handlePublicRequest(String path, Consumer<FullHttpResponse> responder) {
     switch (path) {
-      case READINESS_PATH -> responder.accept(createHealthResponse(gateway.node.isReady()));
-      case LIVENESS_PATH -> responder.accept(createHealthResponse(gateway.node.isLive()));
+      case READINESS_PATH ->
+          responder.accept(
+              createHealthResponse(gateway.node.isReady(), gateway.node.findServiceProblems()));
+      case LIVENESS_PATH ->
+          responder.accept(createHealthResponse(gateway.node.isLive(), List.of()));
       default -> {
         StaticFiles.File file = gateway.staticFiles.getFile(path);
         FullHttpResponse response = createResponse(200, file.getContentType(), file.getContent());
@@ -231,11 +239,14 @@ final class HttpApi {
     }
   }
 
-  private static FullHttpResponse createHealthResponse(boolean isHealthy) {
+  private static FullHttpResponse createHealthResponse(
+      boolean isNodeHealthy, List<String> problems) {
+    boolean isHealthy = isNodeHealthy && problems.isEmpty();
+    String details = problems.stream().map(problem -> problem + "\n").collect(Collectors.joining());
     return createResponse(
         isHealthy ? 200 : 503,
         HttpHeaderValues.TEXT_PLAIN,
-        (isHealthy ? "ok\n" : "unavailable\n").getBytes(StandardCharsets.UTF_8));
+        (isHealthy ? "ok\n" : "unavailable\n" + details).getBytes(StandardCharsets.UTF_8));
   }
 
   /** Formats the status off the I/O thread, because it may list thousands of members. */

@@ -1,0 +1,13 @@
+package io.kinetra.api;
+
+import java.util.List;
+
+/** Performs all waiting calls of an effect at once. It may block and must be thread-safe. */
+@FunctionalInterface
+public interface BatchEffectHandler<I, O> {
+  /**
+   * Returns one result for each input, in order; an exception reaches every caller as {@link
+   * Outcome.Unknown}.
+   */
+  List<O> handle(List<I> inputs) throws Exception;
+}

@@ -1,0 +1,27 @@
+package io.kinetra.api;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part of an application that a real node starts and reports on, such as the client of a
+ * database. The simulator ignores it. Its methods are thread-safe, and only {@link #start} blocks.
+ */
+public interface Service {
+  /** Receives metrics in the Prometheus data model; the node prefixes no name. */
+  interface MetricSink {
+    void addCounter(String name, String help, double value);
+
+    void addGauge(String name, String help, double value);
+  }
+
+  /** Runs before the node joins a cluster; an exception prevents the node's start. */
+  default void start(NodeEnvironment environment) throws IOException {}
+
+  /** Returns why the node's readiness check should fail, or null. Its actors run either way. */
+  default @Nullable String findProblem() {
+    return null;
+  }
+
+  default void collectMetrics(MetricSink sink) {}
+}

@@ -1,0 +1,165 @@
+package io.kinetra.store;
+
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorLocal;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.store.CheckpointStore.Loaded;
+import io.kinetra.store.CheckpointStore.Write;
+import io.kinetra.store.CheckpointStore.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One activation's claim on its checkpoint. One write is in flight at a time, and one waits behind
+ * it; a further write replaces the waiting one. If another activation holds the claim, this one
+ * stops and its callbacks do not run.
+ */
+final class CheckpointSession implements ActorLocal {
+  /** Receives null for a durable write, or else why the store failed. */
+  interface WriteCallback {
+    void complete(@Nullable String failure);
+  }
+
+  private final ActorContext<?, ?> context;
+  private final Writer writer;
+  private List<WriteCallback> waitingCallbacks = List.of();
+  private @Nullable StoredState waitingState;
+
+  /** Null until this activation has seen the stored state. */
+  private @Nullable StateRewriter rewriter;
+
+  private long sequence;
+  private boolean isWriting;
+
+  private CheckpointSession(ActorContext<?, ?> context) {
+    this.context = context;
+    writer =
+        new Writer(
+            context.getSelf().kind().name(),
+            context.getSelf().getName(),
+            context.getFencingToken(),
+            1 + (int) Long.remainderUnsigned(context.getRandom().nextLong(), Writer.MAX_CLAIM_ID));
+  }
+
+  static CheckpointSession of(ActorContext<?, ?> context) {
+    return context.getLocal(CheckpointSession.class, () -> new CheckpointSession(context));
+  }
+
+  /** Makes one attempt to load; {@code onLoaded} receives null for an absent checkpoint. */
+  void load(
+      byte[] schema,
+      BiConsumer<byte @Nullable [], StateRewriter> onLoaded,
+      Consumer<String> onFailure) {
+    context.runEffect(
+        CheckpointStore.LOAD,
+        writer,
+        outcome -> {
+          if (!(outcome instanceof Outcome.Ok<Loaded> ok)) {
+            onFailure.accept(describeFailure(outcome));
+          } else if (checkOwner(ok.value())) {
+            StateRewriter loadedRewriter = new StateRewriter(ok.value().state(), schema);
+            rewriter = rewriter == null ? loadedRewriter : rewriter;
+            onLoaded.accept(ok.value().state(), loadedRewriter);
+          }
+        });
+  }
+
+  /** Writes {@code state}, or deletes the checkpoint if it is null. */
+  void write(@Nullable StoredState state, WriteCallback callback) {
+    if (state == null) {
+      rewriter = new StateRewriter(null, new byte[0]);
+    }
+    if (rewriter != null) {
+      rewriter.checkRewritable();
+    }
+    waitingState = state;
+    waitingCallbacks = waitingCallbacks.isEmpty() ? new ArrayList<>(2) : waitingCallbacks;
+    waitingCallbacks.add(callback);
+    if (!isWriting) {
+      startWaitingWrite();
+    }
+  }
+
+  @Override
+  public void onStop() {
+    startWaitingWrite();
+  }
+
+  private void startWaitingWrite() {
+    List<WriteCallback> callbacks = waitingCallbacks;
+    StoredState state = waitingState;
+    isWriting = !callbacks.isEmpty();
+    if (!isWriting) {
+      return;
+    }
+    waitingCallbacks = List.of();
+    waitingState = null;
+    if (state != null && rewriter != null) {
+      state = rewriter.rewrite(state);
+    }
+    Write write = new Write(writer, ++sequence, state == null ? null : state.toBytes());
+    if (rewriter != null || state == null) {
+      context.runEffect(CheckpointStore.SAVE, write, outcome -> handleSaved(outcome, callbacks));
+    } else {
+      byte[] schema = state.schema();
+      context.runEffect(
+          StoreEffects.LOAD_AND_SAVE,
+          write,
+          outcome -> handleFirstSaved(outcome, schema, callbacks));
+    }
+  }
+
+  private void handleSaved(Outcome<Boolean> outcome, List<WriteCallback> callbacks) {
+    if (outcome instanceof Outcome.Ok<Boolean> ok && !ok.value()) {
+      context.stop();
+    } else {
+      completeWrite(outcome, callbacks);
+    }
+  }
+
+  private void handleFirstSaved(
+      Outcome<Loaded> outcome, byte[] schema, List<WriteCallback> callbacks) {
+    if (outcome instanceof Outcome.Ok<Loaded> ok) {
+      if (!checkOwner(ok.value())) {
+        return;
+      }
+      StateRewriter loadedRewriter = new StateRewriter(ok.value().state(), schema);
+      loadedRewriter.checkRewritable();
+      rewriter = rewriter == null ? loadedRewriter : rewriter;
+    }
+    completeWrite(outcome, callbacks);
+  }
+
+  private void completeWrite(Outcome<?> outcome, List<WriteCallback> callbacks) {
+    String failure = outcome instanceof Outcome.Ok ? null : describeFailure(outcome);
+    startWaitingWrite();
+    callbacks.forEach(callback -> callback.complete(failure));
+  }
+
+  /** Stops the activation unless it holds the claim; its successor then gets a higher token. */
+  private boolean checkOwner(Loaded loaded) {
+    if (!loaded.isOwner()) {
+      context.stop();
+    }
+    return loaded.isOwner();
+  }
+
+  /** Returns the cause of a failed call, or fails the actor if no repetition could succeed. */
+  private static String describeFailure(Outcome<?> outcome) {
+    if (outcome instanceof Outcome.Unknown<?> unknown) {
+      return unknown.cause();
+    }
+    Refusal reason = ((Outcome.Refused<?>) outcome).reason();
+    if (reason == Refusal.UNKNOWN_KIND) {
+      throw new IllegalStateException("this node has no CheckpointStore among its applications");
+    }
+    if (reason == Refusal.TOO_LARGE) {
+      throw new IllegalArgumentException("the checkpoint exceeds actor.max_message_size");
+    }
+    return "the node refused the call to the store: " + reason;
+  }
+}

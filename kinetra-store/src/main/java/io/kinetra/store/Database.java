@@ -1,0 +1,130 @@
+package io.kinetra.store;
+
+import com.zaxxer.hikari.HikariDataSource;
+import io.kinetra.api.Service;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of a {@link JdbcCheckpointStore}. It opens them on first use, reports each result
+ * to the monitor, and probes a failing database, so that readiness returns without any traffic.
+ */
+final class Database implements Service, AutoCloseable {
+  private static final long PROBE_INTERVAL_MILLIS = 1_000;
+
+  /** Work on one connection. */
+  interface Operation<T> {
+    T run(SqlDialect dialect, Connection connection) throws SQLException;
+  }
+
+  final StoreMonitor monitor = new StoreMonitor();
+
+  private final Callable<DataSource> opener;
+  private final boolean ownsPool;
+  private final AtomicBoolean isProbeScheduled = new AtomicBoolean();
+  private @Nullable DataSource dataSource;
+  private volatile @Nullable SqlDialect dialect;
+  private volatile boolean isClosed;
+
+  Database(Callable<DataSource> opener, boolean ownsPool) {
+    this.opener = opener;
+    this.ownsPool = ownsPool;
+  }
+
+  <T> T execute(Operation<T> operation) throws SQLException {
+    long startNanos = System.nanoTime();
+    try (Connection connection = getDataSource().getConnection()) {
+      T result = executeOn(connection, operation);
+      monitor.recordSuccess(System.nanoTime() - startNanos);
+      return result;
+    } catch (Exception cause) {
+      StoreFailure failure = StoreFailure.classify(cause);
+      monitor.recordFailure(failure);
+      scheduleProbe();
+      throw failure;
+    }
+  }
+
+  @Override
+  public @Nullable String findProblem() {
+    return monitor.findProblem();
+  }
+
+  @Override
+  public void collectMetrics(MetricSink sink) {
+    monitor.collectMetrics(sink);
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    if (ownsPool && dataSource instanceof HikariDataSource pool) {
+      pool.close();
+    }
+  }
+
+  private synchronized DataSource getDataSource() throws Exception {
+    if (isClosed) {
+      throw new IllegalStateException("the store is closed");
+    }
+    dataSource = dataSource == null ? opener.call() : dataSource;
+    return dataSource;
+  }
+
+  private <T> T executeOn(Connection connection, Operation<T> operation) throws SQLException {
+    try {
+      connection.setAutoCommit(true);
+      SqlDialect prepared = dialect;
+      if (prepared == null) {
+        boolean isSqlite = connection.getMetaData().getDatabaseProductName().equals("SQLite");
+        prepared = isSqlite ? new SqliteDialect() : new PostgresDialect();
+        prepared.prepareTables(connection);
+        // An empty batch fails as a full one does if the user may not write.
+        prepared.saveAll(connection, List.of());
+        dialect = prepared;
+      }
+      return operation.run(prepared, connection);
+    } catch (SQLException failure) {
+      if (StoreFailure.isFromStandby(failure)) {
+        connection.abort(Runnable::run);
+      }
+      throw failure;
+    }
+  }
+
+  private void scheduleProbe() {
+    if (!isClosed && isProbeScheduled.compareAndSet(false, true)) {
+      CompletableFuture.delayedExecutor(
+              PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Database::startDaemon)
+          .execute(this::runProbe);
+    }
+  }
+
+  private static void startDaemon(Runnable task) {
+    Thread thread = new Thread(task, "kinetra-store-probe");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private void runProbe() {
+    boolean hasFailed = false;
+    try {
+      if (!isClosed) {
+        execute((prepared, connection) -> prepared.saveAll(connection, List.of()));
+      }
+    } catch (SQLException alreadyRecorded) {
+      hasFailed = true;
+    }
+    isProbeScheduled.set(false);
+    if (hasFailed) {
+      scheduleProbe();
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.kinetra.store;
+
+import io.kinetra.api.NodeEnvironment;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+import java.util.Objects;
+
+/**
+ * Finds the one SQLite file of a cluster on loopback.
+ *
+ * <p>A node's own path lies beside its data directory, so it outlives a cluster that is founded
+ * anew. The first node of a cluster publishes its file under the cluster's id, in a link in the
+ * machine's temporary directory, and the others' own paths become links to that file. Two existing
+ * files are never reconciled: the node refuses, and names both.
+ */
+final class DefaultStoreFile {
+  static final String FILE_NAME = "kinetra-checkpoints.db";
+
+  private final NodeEnvironment environment;
+  private final Path ownPath;
+  private final Path linkDirectory;
+
+  /**
+   * Adopts a file in {@code workingDirectory} unless the node has one.
+   *
+   * @throws IllegalArgumentException if the nodes cannot share a file, or there are two
+   */
+  DefaultStoreFile(NodeEnvironment environment, Path workingDirectory, Path linkDirectory)
+      throws IOException {
+    this.environment = environment;
+    this.linkDirectory = linkDirectory;
+    Path workingFile = workingDirectory.resolve(FILE_NAME);
+    Path dataDirectory = environment.dataDirectory();
+    ownPath =
+        dataDirectory == null
+            ? workingFile
+            : dataDirectory.toAbsolutePath().normalize().resolveSibling(FILE_NAME);
+    if (!environment.isLoopback()) {
+      Path existing = Files.exists(workingFile) ? workingFile : ownPath;
+      throw new IllegalArgumentException(
+          "this node's address is beyond loopback, where nodes cannot share the default checkpoint"
+              + " store; set "
+              + JdbcCheckpointStore.URL_VARIABLE
+              + " to a jdbc:postgresql: URL, or, if all nodes are on this machine, to jdbc:sqlite:"
+              + (Files.exists(existing) ? existing + ", which holds checkpoints" : "FILE"));
+    }
+    if (Files.exists(workingFile)) {
+      linkOwnPath(workingFile.toRealPath());
+    }
+  }
+
+  long getClusterId() {
+    return environment.clusterId().getAsLong();
+  }
+
+  /** Returns the cluster's file; the node must have joined. */
+  Path resolveFile() throws IOException {
+    Path link =
+        linkDirectory.resolve("kinetra-store-" + HexFormat.of().toHexDigits(getClusterId()));
+    if (Files.isSymbolicLink(ownPath) && !Files.exists(ownPath)) {
+      throw new IOException(
+          ownPath + " links to " + Files.readSymbolicLink(ownPath) + ", which no longer exists");
+    }
+    createLink(link, ownPath);
+    if (!Files.getOwner(link, LinkOption.NOFOLLOW_LINKS).equals(getProcessOwner())) {
+      throw new IOException(link + " belongs to another user, whose store this node cannot share");
+    }
+    Path clusterPath = Files.readSymbolicLink(link);
+    createPrivateFile(clusterPath);
+    Path file = clusterPath.toRealPath();
+    linkOwnPath(file);
+    return file;
+  }
+
+  /** Creates {@code file} unless it exists; SQLite gives its journal files the same mode. */
+  static void createPrivateFile(Path file) throws IOException {
+    try {
+      if (file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+        Files.createFile(
+            file,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      }
+    } catch (FileAlreadyExistsException e) {
+      return;
+    }
+  }
+
+  private Object getProcessOwner() throws IOException {
+    Path probe = Files.createTempFile(linkDirectory, "kinetra-store-", null);
+    try {
+      return Files.getOwner(probe);
+    } finally {
+      Files.delete(probe);
+    }
+  }
+
+  private void linkOwnPath(Path file) throws IOException {
+    Files.createDirectories(Objects.requireNonNull(ownPath.getParent()));
+    createLink(ownPath, file);
+    if (!Files.exists(ownPath) || !Files.isSameFile(ownPath, file)) {
+      throw new IllegalArgumentException(
+          "there are two default checkpoint stores, "
+              + (Files.exists(ownPath) ? ownPath.toRealPath() : ownPath)
+              + " and "
+              + file
+              + "; remove one, or choose one with "
+              + JdbcCheckpointStore.URL_VARIABLE
+              + "=jdbc:sqlite:FILE on every node");
+    }
+  }
+
+  private static void createLink(Path link, Path target) throws IOException {
+    try {
+      Files.createSymbolicLink(link, target);
+    } catch (FileAlreadyExistsException e) {
+      return; // The caller examines what exists.
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.kinetra.store;
+
+import io.kinetra.store.CheckpointStore.Loaded;
+import io.kinetra.store.CheckpointStore.Write;
+import io.kinetra.store.CheckpointStore.Writer;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * The statements of one database product. The rows of a batch have distinct names, and each method
+ * commits durably before it returns.
+ *
+ * <p>The column {@code sequence} holds the claim id above the write's sequence number, so a table
+ * whose users may not alter it needs no migration.
+ */
+interface SqlDialect {
+  /** The suffix is the format version. Names are bytes, because text columns reject U+0000. */
+  String CREATE_TABLE_SQL =
+      """
+      CREATE TABLE IF NOT EXISTS kinetra_checkpoint_v1 (
+        kind TEXT NOT NULL, name BYTEA NOT NULL, fencing_token BIGINT NOT NULL,
+        sequence BIGINT NOT NULL, state BYTEA, PRIMARY KEY (kind, name))""";
+
+  String CREATE_INDEX_SQL =
+      "CREATE INDEX IF NOT EXISTS kinetra_checkpoint_v1_token ON kinetra_checkpoint_v1 (fencing_token)";
+  String INSERT_SQL =
+      "INSERT INTO kinetra_checkpoint_v1 AS stored (kind, name, fencing_token, sequence, state) ";
+  String MAY_CLAIM_SQL =
+      " WHERE stored.fencing_token < excluded.fencing_token"
+          + " OR stored.fencing_token = excluded.fencing_token AND (stored.sequence >> "
+          + Write.SEQUENCE_BITS
+          + ") = (excluded.sequence >> "
+          + Write.SEQUENCE_BITS
+          + ")";
+
+  /** A repeated claim rewrites the row too, so that its commit waits for the earlier one's. */
+  String ON_CLAIM_CONFLICT_SQL =
+      " ON CONFLICT (kind, name) DO UPDATE SET fencing_token = excluded.fencing_token,"
+          + " sequence = CASE WHEN stored.fencing_token = excluded.fencing_token"
+          + " THEN stored.sequence ELSE excluded.sequence END"
+          + MAY_CLAIM_SQL;
+
+  String ON_SAVE_CONFLICT_SQL =
+      " ON CONFLICT (kind, name) DO UPDATE SET fencing_token = excluded.fencing_token,"
+          + " sequence = excluded.sequence, state = excluded.state"
+          + MAY_CLAIM_SQL
+          + " AND stored.sequence <= excluded.sequence";
+
+  /** Creates the tables that are missing. */
+  void prepareTables(Connection connection) throws SQLException;
+
+  /** Claims and reads the rows of {@code claims}, which have no sequence number or state. */
+  List<Loaded> loadAll(Connection connection, List<Write> claims) throws SQLException;
+
+  List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException;
+
+  static long getSequenceColumn(Write write) {
+    return (long) write.writer().claimId() << Write.SEQUENCE_BITS | write.sequence();
+  }
+
+  static byte[] getNameColumn(Write write) {
+    return write.writer().name().getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Reads the columns {@code fencing_token}, {@code sequence} and {@code state} of a claim. */
+  static Loaded readLoaded(ResultSet row, Writer writer) throws SQLException {
+    long token = row.getLong(1);
+    boolean isOwner =
+        token == writer.fencingToken()
+            && row.getLong(2) >>> Write.SEQUENCE_BITS == writer.claimId();
+    return new Loaded(isOwner, isOwner ? row.getBytes(3) : null, token);
+  }
+}

@@ -1,0 +1,94 @@
+package io.kinetra.store;
+
+import io.kinetra.store.CheckpointStore.Loaded;
+import io.kinetra.store.CheckpointStore.Write;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A batch is one transaction, which holds the file's write lock from its start. */
+final class SqliteDialect implements SqlDialect {
+  private static final String VALUES_SQL = INSERT_SQL + "VALUES (?, ?, ?, ?, ?)";
+  private static final String READ_SQL =
+      "SELECT fencing_token, sequence, state FROM kinetra_checkpoint_v1 WHERE kind = ? AND name = ?";
+
+  private interface Transaction<T> {
+    T run() throws SQLException;
+  }
+
+  @Override
+  public void prepareTables(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(CREATE_TABLE_SQL);
+      statement.execute(CREATE_INDEX_SQL);
+    }
+  }
+
+  @Override
+  public List<Loaded> loadAll(Connection connection, List<Write> claims) throws SQLException {
+    return runTransaction(
+        connection,
+        () -> {
+          upsertRows(connection, ON_CLAIM_CONFLICT_SQL, claims);
+          List<Loaded> results = new ArrayList<>();
+          try (PreparedStatement statement = connection.prepareStatement(READ_SQL)) {
+            for (Write claim : claims) {
+              try (ResultSet rows = bindKey(statement, claim).executeQuery()) {
+                rows.next();
+                results.add(SqlDialect.readLoaded(rows, claim.writer()));
+              }
+            }
+          }
+          return results;
+        });
+  }
+
+  @Override
+  public List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException {
+    return runTransaction(connection, () -> upsertRows(connection, ON_SAVE_CONFLICT_SQL, writes));
+  }
+
+  private static List<Boolean> upsertRows(
+      Connection connection, String conflictSql, List<Write> writes) throws SQLException {
+    List<Boolean> results = new ArrayList<>();
+    try (PreparedStatement statement = connection.prepareStatement(VALUES_SQL + conflictSql)) {
+      for (Write write : writes) {
+        bindKey(statement, write).setLong(3, write.writer().fencingToken());
+        statement.setLong(4, SqlDialect.getSequenceColumn(write));
+        statement.setBytes(5, write.state());
+        results.add(statement.executeUpdate() > 0);
+      }
+    }
+    return results;
+  }
+
+  private static PreparedStatement bindKey(PreparedStatement statement, Write write)
+      throws SQLException {
+    statement.setString(1, write.writer().kind());
+    statement.setBytes(2, SqlDialect.getNameColumn(write));
+    return statement;
+  }
+
+  private static <T> T runTransaction(Connection connection, Transaction<T> transaction)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN IMMEDIATE");
+      try {
+        T result = transaction.run();
+        statement.execute("COMMIT");
+        return result;
+      } catch (SQLException | RuntimeException failure) {
+        try {
+          statement.execute("ROLLBACK");
+        } catch (SQLException alreadyRolledBack) {
+          failure.addSuppressed(alreadyRolledBack);
+        }
+        throw failure;
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.kinetra.store;
+
+import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.UnknownComponents;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a stored state against this release's schema, and keeps its unknown components. */
+final class StateRewriter {
+  private final byte[] ownSchema;
+  private @Nullable UnknownComponents unknownComponents;
+  private @Nullable String readConflict;
+  private @Nullable String rewriteConflict;
+
+  /** {@code storedBytes} is null for an absent checkpoint. */
+  StateRewriter(byte @Nullable [] storedBytes, byte[] ownSchema) {
+    this.ownSchema = ownSchema;
+    try {
+      if (storedBytes != null) {
+        inspect(StoredState.fromBytes(storedBytes));
+      }
+    } catch (IncompatibleSchemaException | MalformedMessageException e) {
+      readConflict = e.getMessage();
+      rewriteConflict = readConflict;
+    }
+  }
+
+  boolean hasSchema(byte[] schema) {
+    return Arrays.equals(ownSchema, schema);
+  }
+
+  void checkReadable() {
+    if (readConflict != null) {
+      throw new IncompatibleSchemaException("the stored state cannot be read: " + readConflict);
+    }
+  }
+
+  void checkRewritable() {
+    if (rewriteConflict != null) {
+      throw new IncompatibleSchemaException(
+          "the stored state cannot be replaced: " + rewriteConflict);
+    }
+  }
+
+  /** Returns {@code state} with the stored state's unknown components. */
+  StoredState rewrite(StoredState state) {
+    checkRewritable();
+    if (unknownComponents == null || unknownComponents.isEmpty() || !hasSchema(state.schema())) {
+      return state;
+    }
+    return new StoredState(
+        unknownComponents.insertInto(state.value()),
+        unknownComponents.createMergedSchema().toBytes());
+  }
+
+  private void inspect(StoredState stored) {
+    if (ownSchema.length == 0) {
+      return;
+    }
+    Schema schema = Schema.fromBytes(ownSchema);
+    boolean hasStoredSchema = stored.schema().length > 0;
+    try {
+      unknownComponents =
+          UnknownComponents.extract(
+              stored.value(), hasStoredSchema ? Schema.fromBytes(stored.schema()) : schema, schema);
+      rewriteConflict = unknownComponents.getRewriteConflict();
+    } catch (IncompatibleSchemaException | MalformedMessageException e) {
+      if (hasStoredSchema) {
+        throw e;
+      }
+      // Nothing says what the bytes mean, so the codec alone decides whether they can be read.
+    }
+  }
+}

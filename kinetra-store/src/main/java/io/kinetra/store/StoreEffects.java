@@ -1,0 +1,89 @@
+package io.kinetra.store;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Effect;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.store.CheckpointStore.Loaded;
+import io.kinetra.store.CheckpointStore.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** Connects a {@link CheckpointStore} to a node. */
+final class StoreEffects {
+  /**
+   * The save of an activation that has not seen the stored state. It keeps that state's unknown
+   * components, writes nothing if it cannot, and returns that state. It is one effect, because an
+   * activation that is stopping gets no callback in which to start a second.
+   */
+  static final Effect<Write, Loaded> LOAD_AND_SAVE =
+      new Effect<>(
+          "kinetra.checkpoint.load_and_save",
+          CheckpointStore.SAVE.inputCodec(),
+          CheckpointStore.LOAD.outputCodec());
+
+  private static final Effect<Boolean, Long> GET_HIGHEST_TOKEN =
+      new Effect<>("kinetra.checkpoint.get_highest_token", Codecs.BOOLEAN, Codecs.LONG);
+  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private StoreEffects() {}
+
+  static void addEffects(CheckpointStore store, ApplicationBuilder builder) {
+    builder
+        .addBatchEffect(CheckpointStore.LOAD, store::loadAll)
+        .addBatchEffect(CheckpointStore.SAVE, store::saveAll)
+        .addBatchEffect(LOAD_AND_SAVE, writes -> loadAndSaveAll(store, writes))
+        .addEffect(GET_HIGHEST_TOKEN, unused -> store.getHighestToken())
+        .addStartTask(system -> reportHighestToken(system, MIN_RETRY_NANOS));
+  }
+
+  /** Lets a cluster that is younger than its store issue tokens above every stored claim. */
+  private static void reportHighestToken(ActorSystem system, long retryNanos) {
+    system.runEffect(
+        GET_HIGHEST_TOKEN,
+        true,
+        outcome -> {
+          if (!(outcome instanceof Outcome.Ok)) {
+            system.schedule(
+                retryNanos,
+                () -> reportHighestToken(system, Math.min(2 * retryNanos, MAX_RETRY_NANOS)));
+          }
+        });
+  }
+
+  private static List<Loaded> loadAndSaveAll(CheckpointStore store, List<Write> writes)
+      throws Exception {
+    List<Loaded> results =
+        new ArrayList<>(store.loadAll(writes.stream().map(Write::writer).toList()));
+    List<Write> mergedWrites = new ArrayList<>();
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = 0; index < writes.size(); index++) {
+      try {
+        if (results.get(index).isOwner()) {
+          mergedWrites.add(mergeWrite(writes.get(index), results.get(index)));
+          indexes.add(index);
+        }
+      } catch (IncompatibleSchemaException e) {
+        // The activation finds the same conflict in the state that it gets back.
+      }
+    }
+    List<Boolean> saveResults = store.saveAll(mergedWrites);
+    for (int index = 0; index < indexes.size(); index++) {
+      if (!saveResults.get(index)) {
+        results.set(indexes.get(index), new Loaded(false, null));
+      }
+    }
+    return results;
+  }
+
+  private static Write mergeWrite(Write write, Loaded loaded) {
+    StoredState state = StoredState.fromBytes(Objects.requireNonNull(write.state()));
+    StateRewriter rewriter = new StateRewriter(loaded.state(), state.schema());
+    return new Write(write.writer(), write.sequence(), rewriter.rewrite(state).toBytes());
+  }
+}

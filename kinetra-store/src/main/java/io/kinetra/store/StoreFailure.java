@@ -1,0 +1,75 @@
+package io.kinetra.store;
+
+import java.sql.SQLException;
+
+/**
+ * A failure of the database. Its message reaches callers and their clients, so it names only the
+ * kind of fault; its cause, which the node logs, names hosts, users and files.
+ */
+final class StoreFailure extends SQLException {
+  private static final long serialVersionUID = 1;
+  private static final String READ_ONLY_STATE = "25006";
+  private static final int SQLITE_READONLY = 8;
+  private static final int SQLITE_FULL = 13;
+  private static final int SQLITE_CANTOPEN = 14;
+  private static final int SQLITE_NOTADB = 26;
+
+  private final boolean isMisconfiguration;
+
+  private StoreFailure(String problem, boolean isMisconfiguration, Exception cause) {
+    super("the checkpoint store " + problem, getState(cause), cause);
+    this.isMisconfiguration = isMisconfiguration;
+  }
+
+  static StoreFailure classify(Exception cause) {
+    if (!(cause instanceof SQLException outer)) {
+      return new StoreFailure("cannot be opened; see the node's log", true, cause);
+    }
+    // The pool wraps the driver's failure to connect.
+    SQLException driverFailure = cause.getCause() instanceof SQLException inner ? inner : outer;
+    String state = getState(driverFailure);
+    int code = driverFailure.getErrorCode();
+    if (state.startsWith("28") || state.equals("42501")) {
+      return new StoreFailure("denies access", true, driverFailure);
+    }
+    if (state.startsWith("3D") || state.startsWith("3F") || state.startsWith("42")) {
+      return new StoreFailure("has no such database, table or column", true, driverFailure);
+    }
+    if (code == SQLITE_READONLY || code == SQLITE_CANTOPEN || code == SQLITE_NOTADB) {
+      return new StoreFailure("has a file that cannot be written", true, driverFailure);
+    }
+    String problem;
+    if (state.equals(READ_ONLY_STATE)) {
+      problem = "is read-only";
+    } else if (state.equals("53100") || code == SQLITE_FULL) {
+      problem = "has a full disk";
+    } else if (state.isEmpty() || state.startsWith("08") || state.startsWith("57")) {
+      problem = "does not answer";
+    } else {
+      problem = "failed with SQLSTATE " + state;
+    }
+    return new StoreFailure(problem, false, driverFailure);
+  }
+
+  /** Returns whether {@code failure} comes from a server that has become a standby. */
+  static boolean isFromStandby(SQLException failure) {
+    return READ_ONLY_STATE.equals(failure.getSQLState());
+  }
+
+  /** Returns whether the fault lasts until an operator changes a setting. */
+  boolean isMisconfiguration() {
+    return isMisconfiguration;
+  }
+
+  @Override
+  @SuppressWarnings("OverrideThrowableToString") // An effect's caller receives this text.
+  public String toString() {
+    return String.valueOf(getMessage());
+  }
+
+  private static String getState(Exception failure) {
+    return failure instanceof SQLException sql && sql.getSQLState() != null
+        ? sql.getSQLState()
+        : "";
+  }
+}

@@ -1,0 +1,64 @@
+package io.kinetra.store;
+
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import java.util.Arrays;
+
+/**
+ * The content of a checkpoint. Layout: the value; the format version (uint8); the schema (with a
+ * length prefix); the value's length (int32); a magic number (int64). The value comes first, so a
+ * codec can read it as it is. Bytes without the magic number are a value alone.
+ *
+ * @param value the output of the application's codec
+ * @param schema the encoded {@link Schema} of {@code value}, or empty if its codec has none
+ */
+record StoredState(byte[] value, byte[] schema) {
+  private static final byte[] NO_SCHEMA = {};
+  private static final int VERSION = 1;
+
+  /** No string ends with this, because 0xFF is not UTF-8. */
+  private static final long MAGIC = 0xFF_C0_9D_41_52_54_4E_4BL;
+
+  private static final int FOOTER_LENGTH = Integer.BYTES + Long.BYTES;
+
+  static <S> StoredState encode(Codec<S> codec, S state) {
+    return new StoredState(Codecs.toBytes(codec, state), getSchema(codec));
+  }
+
+  static byte[] getSchema(Codec<?> codec) {
+    return codec instanceof Schema.Provider provider ? provider.getEncodedSchema() : NO_SCHEMA;
+  }
+
+  static StoredState fromBytes(byte[] bytes) {
+    int footerOffset = bytes.length - FOOTER_LENGTH;
+    if (footerOffset < 0) {
+      return new StoredState(bytes, NO_SCHEMA);
+    }
+    WireReader reader = new WireReader().wrap(bytes, footerOffset, FOOTER_LENGTH);
+    int valueLength = reader.readInt();
+    if (reader.readLong() != MAGIC) {
+      return new StoredState(bytes, NO_SCHEMA);
+    }
+    reader.wrap(bytes, 0, footerOffset).skip(valueLength);
+    int version = reader.readUnsignedByte();
+    if (version != VERSION) {
+      throw new IncompatibleSchemaException(
+          "the state has format version=" + version + ", but this release reads " + VERSION);
+    }
+    return new StoredState(Arrays.copyOf(bytes, valueLength), reader.readBytes());
+  }
+
+  byte[] toBytes() {
+    return new WireWriter(value.length + schema.length + 2 * FOOTER_LENGTH)
+        .writeRawBytes(value, 0, value.length)
+        .writeByte(VERSION)
+        .writeBytes(schema)
+        .writeInt(value.length)
+        .writeLong(MAGIC)
+        .toByteArray();
+  }
+}
