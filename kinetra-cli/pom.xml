@@ -14,7 +14,7 @@
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-gateway</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-harness</artifactId></dependency>
-    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-demo</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-viewer</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-replay</artifactId></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>

@@ -10,8 +10,36 @@
   <description>Plays the example game on a local cluster while nodes fail.</description>
 
   <dependencies>
-    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-harness</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-cli</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>match-backend</artifactId></dependency>
-    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Puts the demo and the example game below the command's jars, off the class path of nodes. -->
+    <profile>
+      <id>launcher</id>
+      <activation><property><name>launcher.directory</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <configuration><outputDirectory>${launcher.directory}/demo</outputDirectory></configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals><goal>copy-dependencies</goal></goals>
+                <configuration>
+                  <includeArtifactIds>match-backend</includeArtifactIds>
+                  <outputDirectory>${launcher.directory}/demo</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

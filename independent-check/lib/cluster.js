@@ -1,12 +1,9 @@
 // Five `kinetra node` processes with default timers, their bundlers, and the faults applied to them.
-import { execFile, spawn } from "node:child_process";
-import { once } from "node:events";
-import { closeSync, cpSync, openSync, rmSync } from "node:fs";
+import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
-import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
+import { APPLICATION_JAR, KEY_FILE, Processes, waitUntilOk } from "./processes.js";
 import { getNowMs } from "./record.js";
 import { NODES } from "./schedules.js";
 
@@ -15,20 +12,14 @@ import { NODES } from "./schedules.js";
  * @import { Schedule, Step } from "./schedules.js"
  */
 
-const DISTRIBUTION = fileURLToPath(new URL("../target/live", import.meta.url));
-const LAUNCHER = join(DISTRIBUTION, "kinetra");
-const JAVA_OPTS = "-XX:+UseSerialGC -Xmx512m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1";
-const READY_TIMEOUT_MS = 60_000;
 const PORTS_PER_NODE = 5;
-const KEY_FILE = "cluster.key";
 
 export class Cluster {
   /** @type {Fault[]} */
   faults = [];
   /** @type {Fault["kind"] | undefined} */
   activeFaultKind;
-  /** @type {Map<string, {child: import("node:child_process").ChildProcess, exit: Promise<any[]>}>} */
-  #processes = new Map();
+  #processes;
   #bundleCounts = new Int32Array(
     new SharedArrayBuffer(NODES.length * Int32Array.BYTES_PER_ELEMENT),
   );
@@ -53,14 +44,14 @@ export class Cluster {
     this.network = new Worker(new URL("network.js", import.meta.url), {
       workerData: { endpoints, bundlerPort: this.bundlerPort, bundleCounts: this.#bundleCounts },
     });
-    process.on("exit", () => this.#processes.forEach(({ child }) => child.kill("SIGKILL")));
+    this.#processes = new Processes(directory);
   }
 
   async start() {
     await this.#runKeyCommand("generate");
     this.#listBundlerHosts(NODES).forEach((host) => this.#startBundler(host));
     NODES.forEach((node) => this.#startNode(node));
-    await Promise.all(NODES.map((node) => this.#waitUntilOk(node, "/health/live")));
+    await this.#waitUntilLive();
     await this.#runClusterCommand("init");
     await this.#waitUntilReady();
   }
@@ -111,13 +102,13 @@ export class Cluster {
     switch (kind) {
       case "short-pause":
       case "long-pause":
-        await this.#pauseProcesses(nodeNames, durationMs);
+        await this.#processes.pause(nodeNames, durationMs);
         break;
       case "bundler-freeze":
-        await this.#pauseProcesses(bundlerNames, durationMs);
+        await this.#processes.pause(bundlerNames, durationMs);
         break;
       case "bundler-kill":
-        await this.#stopProcesses(bundlerNames, "SIGKILL", durationMs);
+        await this.#processes.stop(bundlerNames, "SIGKILL", durationMs);
         hosts.forEach((host) => this.#startBundler(host));
         break;
       case "key-rotation":
@@ -130,8 +121,12 @@ export class Cluster {
       case "kill":
       case "majority-loss": {
         const signal = kind === "drain" ? "SIGTERM" : "SIGKILL";
-        const exitStatus = await this.#stopProcesses(nodeNames, signal, durationMs);
+        const exitStatus = await this.#processes.stop(nodeNames, signal, durationMs);
         nodes.forEach((node) => this.#startNode(node, disk));
+        if (kind === "majority-loss") {
+          await this.#waitUntilLive();
+          await this.#runClusterCommand("recover");
+        }
         return exitStatus;
       }
       default:
@@ -148,54 +143,22 @@ export class Cluster {
     return this.bundlerPort ? [...new Set(hosts)] : [];
   }
 
-  /**
-   * @param {string[]} names
-   * @param {number} durationMs
-   */
-  async #pauseProcesses(names, durationMs) {
-    this.#sendSignal(names, "SIGSTOP");
-    await sleep(durationMs);
-    this.#sendSignal(names, "SIGCONT");
-  }
-
-  /**
-   * Returns the first process's exit status, `durationMs` after the last one has exited.
-   *
-   * @param {string[]} names
-   * @param {NodeJS.Signals} signal
-   * @param {number} durationMs
-   */
-  async #stopProcesses(names, signal, durationMs) {
-    this.#sendSignal(names, signal);
-    const exits = await Promise.all(names.map((name) => this.#processes.get(name)?.exit));
-    await sleep(durationMs);
-    return exits[0]?.[0];
-  }
-
-  /**
-   * @param {string[]} names
-   * @param {NodeJS.Signals} signal
-   */
-  #sendSignal(names, signal) {
-    names.forEach((name) => this.#processes.get(name)?.child.kill(signal));
-  }
-
   /** @param {string} subcommand */
   async #runKeyCommand(subcommand) {
-    await promisify(execFile)(LAUNCHER, ["key", subcommand, join(this.directory, KEY_FILE)]);
+    await this.#processes.run("key", subcommand, KEY_FILE);
   }
 
   /** @param {string} subcommand */
   async #runClusterCommand(subcommand) {
     const seeds = NODES.map((node) => `127.0.0.1:${this.basePort + PORTS_PER_NODE * node}`);
-    const options = ["--seeds", seeds.join(), "--key-file", join(this.directory, KEY_FILE)];
-    await promisify(execFile)(LAUNCHER, ["cluster", subcommand, ...options]);
+    const options = ["--seeds", seeds.join(), "--key-file", KEY_FILE];
+    await this.#processes.run("cluster", subcommand, ...options);
   }
 
   /** @param {string} host */
   #startBundler(host) {
     const options = ["--bind", `${host}:${this.bundlerPort}`, "--key-file", KEY_FILE];
-    this.#startProcess(`bundler-${host}`, ["bundler", ...options]);
+    this.#processes.start(`bundler-${host}`, ["bundler", ...options]);
   }
 
   /**
@@ -214,57 +177,23 @@ export class Cluster {
       bind: `127.0.0.1:${this.basePort + PORTS_PER_NODE * node}`,
       advertise: this.addresses[node],
       seeds: this.addresses.join(),
-      seeds_complete: true,
       machine: this.bundlerPort ? this.schedule.hosts[node] : `machine-${node}`,
       key_file: KEY_FILE,
       data_directory: dataDirectory,
-      app: join(DISTRIBUTION, "application.jar"),
+      app: APPLICATION_JAR,
       "gateway.bind": this.gateways[node],
       "config.gateway.player_request_rate": 10_000,
       "config.ownership.policy": this.schedule.policy ?? "exclusive",
       "config.node.bundler_port": this.bundlerPort ?? 0,
     };
-    const options = Object.entries(settings).flatMap(([key, value]) => [
-      "--set",
-      `${key}=${value}`,
-    ]);
-    this.#startProcess(`node-${node}`, ["node", ...options]);
-  }
-
-  /**
-   * @param {string} name
-   * @param {string[]} commandArguments
-   */
-  #startProcess(name, commandArguments) {
-    const log = openSync(join(this.directory, `${name}.log`), "a");
-    const child = spawn(LAUNCHER, commandArguments, {
-      cwd: this.directory,
-      env: { JAVA_OPTS, ...process.env },
-      stdio: ["ignore", log, log],
-    });
-    closeSync(log);
-    this.#processes.set(name, { child, exit: once(child, "exit") });
+    this.#processes.startNode(`node-${node}`, settings);
   }
 
   async #waitUntilReady() {
-    await Promise.all(NODES.map((node) => this.#waitUntilOk(node, "/health/ready")));
+    await Promise.all(this.gateways.map((gateway) => waitUntilOk(gateway, "/health/ready")));
   }
 
-  /**
-   * @param {number} node
-   * @param {string} path
-   */
-  async #waitUntilOk(node, path) {
-    const signal = AbortSignal.timeout(READY_TIMEOUT_MS);
-    while (!signal.aborted) {
-      const isOk = await fetch(`http://${this.gateways[node]}${path}`, { signal })
-        .then((response) => response.text().then(() => response.ok))
-        .catch(() => false);
-      if (isOk) {
-        return;
-      }
-      await sleep(100);
-    }
-    throw new Error(`node=${node} did not answer ${path} with success in ${READY_TIMEOUT_MS} ms`);
+  async #waitUntilLive() {
+    await Promise.all(this.gateways.map((gateway) => waitUntilOk(gateway, "/health/live")));
   }
 }

@@ -1,18 +1,35 @@
 // Exit status: 0 if every promise held, 1 if not, 3 if the run did not complete.
 import { spawnSync } from "node:child_process";
-import { mkdirSync, mkdtempSync } from "node:fs";
+import { existsSync, mkdirSync, mkdtempSync, readFileSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { parseArgs } from "node:util";
 import { Clients } from "./clients.js";
 import { Cluster } from "./cluster.js";
+import { DURABILITY_CHECKS } from "./durability/checks.js";
+import { DurabilityRun } from "./durability/run.js";
 import { groupBy } from "./history.js";
 import { readRecord, writeRecord } from "./record.js";
 import { SCHEDULES } from "./schedules.js";
 import { StatusPoller } from "./statuses.js";
-import { checkRecord } from "./verdicts.js";
+import { applyChecks, checkRecord } from "./verdicts.js";
 
 const MAX_PRINTED_VIOLATIONS = 3;
+const SCHEDULE_NAMES = [...Object.keys(SCHEDULES), "durability"];
+const DURABILITY_FILE = "durability-v1.json";
+
+/**
+ * @param {string} directory
+ * @param {number} basePort
+ */
+async function recordDurabilityRun(directory, basePort) {
+  const run = new DurabilityRun(directory, basePort);
+  try {
+    await run.runPhases();
+  } finally {
+    writeFileSync(join(directory, DURABILITY_FILE), JSON.stringify(run.getRecord()));
+  }
+}
 
 /**
  * @param {string} directory
@@ -20,13 +37,14 @@ const MAX_PRINTED_VIOLATIONS = 3;
  * @param {string} scheduleName
  */
 async function recordRun(directory, basePort, scheduleName) {
+  console.error(`output: ${directory}`);
+  if (scheduleName === "durability") {
+    return recordDurabilityRun(directory, basePort);
+  }
   const schedule = SCHEDULES[scheduleName];
   if (!schedule) {
-    throw new Error(
-      `schedule=${scheduleName} is unknown; expected one of ${Object.keys(SCHEDULES)}`,
-    );
+    throw new Error(`schedule=${scheduleName} is unknown; expected one of ${SCHEDULE_NAMES}`);
   }
-  console.error(`output: ${directory}`);
   const cluster = new Cluster(directory, basePort, schedule);
   await cluster.start();
   const clients = new Clients(cluster.gateways, () => cluster.activeFaultKind === "garbage");
@@ -51,7 +69,7 @@ async function recordRun(directory, basePort, scheduleName) {
  * @param {string} basePort
  */
 function runAllSchedules(directory, basePort) {
-  const exitStatuses = Object.keys(SCHEDULES).map((name) => {
+  const exitStatuses = SCHEDULE_NAMES.map((name) => {
     console.log(`schedule: ${name}`);
     const options = [
       "--schedule",
@@ -79,7 +97,16 @@ function printCounts(title, labels) {
 }
 
 /** @param {string} directory */
-function printVerdicts(directory) {
+function checkDirectory(directory) {
+  if (existsSync(join(directory, DURABILITY_FILE))) {
+    /** @type {import("./durability/checks.js").DurabilityRecord} */
+    const record = JSON.parse(readFileSync(join(directory, DURABILITY_FILE), "utf8"));
+    printCounts(
+      "appends",
+      record.appends.map(({ outcome, reason }) => reason ?? outcome),
+    );
+    return applyChecks(record, DURABILITY_CHECKS);
+  }
   const record = readRecord(directory);
   printCounts(
     "requests",
@@ -90,7 +117,12 @@ function printVerdicts(directory) {
     "actors",
     transitions.map(({ type, detail }) => (detail ? `${type}:${detail}` : type)),
   );
-  const results = checkRecord(record);
+  return checkRecord(record);
+}
+
+/** @param {string} directory */
+function printVerdicts(directory) {
+  const results = checkDirectory(directory);
   for (const { name, verdict, observationCount, violations } of results) {
     console.log(
       `${name.padEnd(20)} ${verdict.padEnd(8)} observations=${observationCount} violations=${violations.length}`,

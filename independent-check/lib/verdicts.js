@@ -52,7 +52,15 @@ function selectChecks({ faults, policy }) {
  * @param {Record<string, Check>} checks
  */
 export function checkRecord(record, checks = selectChecks(record)) {
-  const history = new History(record);
+  return applyChecks(new History(record), checks);
+}
+
+/**
+ * @template T
+ * @param {T} history
+ * @param {Record<string, (history: T) => Iterable<[boolean, ...unknown[]]>>} checks
+ */
+export function applyChecks(history, checks) {
   return Object.entries(checks).map(([name, check]) => {
     const observations = [...check(history)];
     const violations = observations.filter(([isHeld]) => !isHeld).map((entry) => entry.slice(1));

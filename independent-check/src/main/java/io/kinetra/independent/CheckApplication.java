@@ -7,11 +7,14 @@ import io.kinetra.gateway.GatewayApplication;
 import io.kinetra.gateway.Routes;
 import io.kinetra.independent.Counter.Count;
 import io.kinetra.independent.Counter.Increment;
+import io.kinetra.independent.Journal.Receipt;
+import io.kinetra.independent.Journal.Request;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.util.List;
 
 /**
- * Exposes {@link Counter} on demand (counter), by creation (room) and with checkpoints (ledger).
+ * Exposes {@link Counter} on demand (counter), by creation (room) and with checkpoints (ledger),
+ * and {@link Journal} in the version that {@code CHECK_VERSION} selects.
  */
 public final class CheckApplication implements GatewayApplication {
   private final ActorLog log = new ActorLog();
@@ -20,6 +23,24 @@ public final class CheckApplication implements GatewayApplication {
           createKind("counter", false).withActivationOnDemand(),
           createKind("room", false),
           createKind("ledger", true).withActivationOnDemand());
+
+  private final boolean isSecondVersion = "2".equals(System.getenv("CHECK_VERSION"));
+  private final List<ActorKind<Request, Receipt>> journalKinds =
+      isSecondVersion
+          ? List.of(
+              createJournalKind("journal", new Versions.Second()),
+              createJournalKind("new-journal", new Versions.Second()))
+          : List.of(createJournalKind("journal", new Versions.First()));
+
+  private static <S> ActorKind<Request, Receipt> createJournalKind(
+      String name, Journal.Schema<S> schema) {
+    return ActorKind.of(
+            name,
+            Codecs.forType(Request.class),
+            Codecs.forType(Receipt.class),
+            () -> new Journal<>(schema))
+        .withActivationOnDemand();
+  }
 
   private ActorKind<Increment, Count> createKind(String name, boolean isDurable) {
     return ActorKind.of(
@@ -33,6 +54,7 @@ public final class CheckApplication implements GatewayApplication {
   public void configure(ApplicationBuilder builder) {
     JdbcCheckpointStore.openDefault().configure(builder);
     kinds.forEach(builder::addKind);
+    journalKinds.forEach(builder::addKind);
   }
 
   @Override
@@ -44,5 +66,7 @@ public final class CheckApplication implements GatewayApplication {
           .allowCreate()
           .allowWatch();
     }
+    journalKinds.forEach(
+        kind -> routes.expose(kind).addMethod("append", Request.class, (caller, body) -> body));
   }
 }

@@ -10,7 +10,6 @@ import io.kinetra.cli.replay.ReplayCommand;
 import io.kinetra.cli.run.RunCommand;
 import io.kinetra.cli.run.SearchCommand;
 import io.kinetra.cli.run.ShrinkCommand;
-import io.kinetra.cli.sockets.DemoCommand;
 import io.kinetra.cli.trace.CheckCommand;
 import io.kinetra.cli.trace.TraceCommand;
 import io.kinetra.config.BadInputException;
@@ -20,6 +19,7 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,7 +32,6 @@ import picocli.CommandLine.Option;
     name = "kinetra",
     description = "An actor cluster for game backends with one owner per name.",
     subcommands = {
-      DemoCommand.class,
       RecordingsCommand.class,
       ReplayCommand.class,
       RunCommand.class,
@@ -61,8 +60,10 @@ public final class KinetraCommand {
   /** Runs one command line and returns its exit status. */
   public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
     try {
-      return new CommandLine(new KinetraCommand())
-          .setOut(out)
+      CommandLine root = new CommandLine(new KinetraCommand());
+      ServiceLoader.load(ExtraCommand.class, KinetraCommand.class.getClassLoader())
+          .forEach(root::addSubcommand);
+      return root.setOut(out)
           .setErr(err)
           .setCaseInsensitiveEnumValuesAllowed(true)
           .setExpandAtFiles(false)

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -18,54 +17,23 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/**
- * The {@code cluster} commands. All but {@code up} and {@code down} work on remote clusters too.
- */
+/** The {@code cluster} commands. Those without a {@link ClusterTarget} need the local cluster. */
 @Command(
     name = "cluster",
     description = "Start a local cluster, or operate any cluster.",
-    subcommands = UpCommand.class)
+    subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      RestartCommand.class,
+      FaultCommands.Kill.class,
+      FaultCommands.Freeze.class,
+      FaultCommands.Resume.class
+    })
 public final class ClusterCommand {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(45);
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
-  private static final long POLL_INTERVAL_MILLIS = 20;
 
   @Spec CommandSpec spec;
-
-  @Command(name = "down", description = "Stop the cluster that `cluster up` started.")
-  void stopCluster(@Mixin LocalCluster cluster) throws IOException, InterruptedException {
-    List<ProcessHandle> processes = cluster.findProcesses();
-    processes.forEach(ProcessHandle::destroy);
-    BooleanSupplier haveExited = () -> processes.stream().noneMatch(ClusterCommand::isRunning);
-    if (!waitUntil(haveExited)) {
-      spec.commandLine()
-          .getErr()
-          .println("Killing the nodes that still run after " + STOP_TIMEOUT.toSeconds() + " s");
-      processes.forEach(ProcessHandle::destroyForcibly);
-      if (!waitUntil(haveExited)) {
-        throw new IOException("processes " + cluster.findProcesses() + " are still running");
-      }
-    }
-    getOut()
-        .println(
-            processes.isEmpty()
-                ? "No cluster is running in " + cluster.getDirectory()
-                : "Stopped " + processes.size() + " nodes");
-  }
-
-  /** A zombie counts as alive until it is reaped, but has no command any more. */
-  private static boolean isRunning(ProcessHandle process) {
-    return process.isAlive() && process.info().command().isPresent();
-  }
-
-  private static boolean waitUntil(BooleanSupplier condition) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    while (!condition.getAsBoolean() && System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()) {
-      Thread.sleep(POLL_INTERVAL_MILLIS);
-    }
-    return condition.getAsBoolean();
-  }
 
   @Command(
       name = "status",
@@ -154,7 +122,7 @@ public final class ClusterCommand {
     }
   }
 
-  private static long resolveNode(String text) {
+  static long resolveNode(String text) {
     try {
       List<Long> addresses = HostPort.parse(text).resolveAll();
       if (addresses.size() > 1) {

@@ -1,18 +1,39 @@
 package io.kinetra.cli.cluster;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.KinetraCommand;
+import io.kinetra.cli.node.Setting;
+import io.kinetra.cli.node.Settings;
+import io.kinetra.config.BadInputException;
+import io.kinetra.node.process.JvmLauncher;
+import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.storage.DataDirectory;
+import io.kinetra.node.storage.FileTrees;
+import io.kinetra.node.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import picocli.CommandLine.Option;
 
 /**
  * The directory of the cluster that {@code cluster up} starts: {@code node.yaml}, {@code
- * cluster.key}, and for each node {@code node-N/} and {@code node-N.log}.
+ * cluster.key}, and for each node {@code node-N/}, {@code node-N.app/} and {@code node-N.log}.
  */
 final class LocalCluster {
+  static final int GATEWAY_PORT_OFFSET = 2;
+
+  private static final long POLL_INTERVAL_MILLIS = 20;
+
   @Option(
       names = "--dir",
       paramLabel = "DIR",
@@ -59,5 +80,130 @@ final class LocalCluster {
       DataDirectory.findOwner(dataDirectory).ifPresent(processes::add);
     }
     return processes;
+  }
+
+  Settings readSettings() {
+    return new Settings().addFile(Files.exists(getConfigFile()) ? getConfigFile() : null);
+  }
+
+  void writeSettings(Map<String, Object> content) throws IOException {
+    PrivateFiles.replace(
+        getConfigFile(),
+        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(content));
+  }
+
+  /** Returns each node's {@code host:port}; the list is empty if no cluster has been started. */
+  List<String> readAddresses() {
+    return readSettings().getList(Setting.SEEDS, seed -> seed);
+  }
+
+  /** Returns the index of {@code node}, which is an index or a {@code host:port}. */
+  int findIndex(String node) {
+    List<String> addresses = readAddresses();
+    int index = node.matches("\\d{1,3}") ? Integer.parseInt(node) : addresses.indexOf(node);
+    if (addresses.isEmpty()) {
+      throw new BadInputException("no cluster has been started in " + getDirectory());
+    } else if (index < 0 || index >= addresses.size()) {
+      throw new BadInputException(
+          "node '"
+              + node
+              + "' must be an index from 0 to "
+              + (addresses.size() - 1)
+              + " or one of "
+              + addresses);
+    }
+    return index;
+  }
+
+  Optional<ProcessHandle> findProcess(int index) throws IOException {
+    return DataDirectory.findOwner(getDataDirectory(index));
+  }
+
+  /** Waits until the process of a node that is stopping has released its ports and files. */
+  void waitForExit(int index, ProcessHandle process) throws IOException, InterruptedException {
+    if (!waitForExit(List.of(process), Duration.ofMinutes(1))) {
+      throw new IOException("node " + index + " still runs as process " + process.pid());
+    }
+  }
+
+  /** Returns false if one of {@code processes} still runs after {@code timeout}. */
+  boolean waitForExit(List<ProcessHandle> processes, Duration timeout)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    // A zombie counts as alive but has no command, and loses it before its last thread frees the
+    // lock.
+    while (processes.stream()
+            .anyMatch(process -> process.isAlive() && process.info().command().isPresent())
+        || !Collections.disjoint(findProcesses(), processes)) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+    return true;
+  }
+
+  Process startNode(JvmLauncher launcher, int index) throws IOException {
+    HostPort address = HostPort.parse(readAddresses().get(index));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "node",
+                "--config=" + getConfigFile(),
+                "--bind=" + address,
+                "--data-directory=" + getDataDirectory(index),
+                "--gateway-bind="
+                    + new HostPort(address.host(), address.port() + GATEWAY_PORT_OFFSET),
+                "--machine=local-" + index));
+    copyJars(index).forEach(jar -> arguments.add("--app=" + jar));
+    return launcher.startDetached(KinetraCommand.class, arguments, getLogFile(index));
+  }
+
+  /**
+   * A build overwrites a jar in place, which breaks a running node that has not loaded all of it.
+   */
+  private List<Path> copyJars(int index) throws IOException {
+    Path copyDirectory = getDirectory().resolve("node-" + index + ".app");
+    FileTrees.delete(copyDirectory);
+    List<Path> paths = new ArrayList<>();
+    for (Path jar : readSettings().getPaths(Setting.APP)) {
+      if (Files.isRegularFile(jar) && !refersToSiblings(jar)) {
+        PrivateFiles.createDirectories(copyDirectory);
+        paths.add(Files.copy(jar, copyDirectory.resolve(paths.size() + "-" + jar.getFileName())));
+      } else {
+        paths.add(jar);
+      }
+    }
+    return paths;
+  }
+
+  private static boolean refersToSiblings(Path jar) {
+    try (JarFile file = new JarFile(jar.toFile())) {
+      Manifest manifest = file.getManifest();
+      return manifest != null
+          && manifest.getMainAttributes().containsKey(Attributes.Name.CLASS_PATH);
+    } catch (IOException e) {
+      throw new BadInputException("app " + jar + " is not a jar: " + e.getMessage(), e);
+    }
+  }
+
+  /** Throws, with the end of the node's log, if {@code process} has exited. */
+  void checkRunning(int index, Process process) throws IOException {
+    if (!process.isAlive()) {
+      List<String> lines = Files.readAllLines(getLogFile(index));
+      String message =
+          "node "
+              + index
+              + " exited with status "
+              + process.exitValue()
+              + "; "
+              + getLogFile(index)
+              + " ends with: "
+              + (lines.isEmpty() ? "" : lines.get(lines.size() - 1));
+      if (process.exitValue() == ExitStatus.BAD_INPUT) {
+        throw new BadInputException(message);
+      }
+      throw new IOException(message);
+    }
   }
 }

@@ -1,9 +1,7 @@
 package io.kinetra.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.cli.ExitStatus;
-import io.kinetra.cli.KinetraCommand;
 import io.kinetra.cli.node.ApplicationOptions;
 import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.Setting;
@@ -42,7 +40,6 @@ import picocli.CommandLine.Spec;
 @Command(name = "up", description = "Start a cluster on this machine, in the background.")
 final class UpCommand implements Callable<Integer> {
   private static final int MAX_NODE_COUNT = 200;
-  private static final int GATEWAY_PORT_OFFSET = 2;
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(60);
 
   @Spec CommandSpec spec;
@@ -82,7 +79,7 @@ final class UpCommand implements Callable<Integer> {
     try (JvmLauncher launcher = new JvmLauncher()) {
       List<Process> processes = new ArrayList<>();
       for (int index = 0; index < nodeCount; index++) {
-        processes.add(startNode(launcher, index, addresses.get(index)));
+        processes.add(cluster.startNode(launcher, index));
       }
       waitForAll(client, processes, ClusterClient::isReachable);
       client.admin().call(addresses.get(0), AdminCommands.INITIALIZE, "");
@@ -106,7 +103,9 @@ final class UpCommand implements Callable<Integer> {
         .println(
             "Gateways: "
                 + addresses.stream()
-                    .map(address -> scheme + Addresses.format(address + GATEWAY_PORT_OFFSET))
+                    .map(
+                        address ->
+                            scheme + Addresses.format(address + LocalCluster.GATEWAY_PORT_OFFSET))
                     .collect(Collectors.joining(" ")));
     return ExitStatus.SUCCESS;
   }
@@ -149,44 +148,19 @@ final class UpCommand implements Callable<Integer> {
     String scheme = content.containsKey(Setting.GATEWAY_TLS_KEY_FILE.getKey()) ? "https" : "http";
     content.putIfAbsent(
         Setting.GATEWAY_PUBLIC_URL.getKey(),
-        scheme + "://{host}:{port+" + GATEWAY_PORT_OFFSET + "}");
+        scheme + "://{host}:{port+" + LocalCluster.GATEWAY_PORT_OFFSET + "}");
     content.put(Setting.KEY_FILE.getKey(), cluster.getKeyFile().toString());
     PrivateFiles.createDirectories(cluster.getDirectory());
     if (!Files.exists(cluster.getKeyFile())) {
       KeyRing.generate().write(cluster.getKeyFile());
     }
-    if (!seeds.equals(readPreviousSeeds())) {
+    if (!seeds.equals(cluster.readAddresses())) {
       // A complete seed list cannot change, so other addresses make this a new cluster.
       for (Path dataDirectory : cluster.listDataDirectories()) {
         DataDirectory.deleteHint(dataDirectory);
       }
     }
-    PrivateFiles.replace(
-        cluster.getConfigFile(),
-        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(content));
-  }
-
-  private List<String> readPreviousSeeds() {
-    return Files.exists(cluster.getConfigFile())
-        ? new Settings().addFile(cluster.getConfigFile()).getList(Setting.SEEDS, seed -> seed)
-        : List.of();
-  }
-
-  private Process startNode(JvmLauncher launcher, int index, long address) throws IOException {
-    List<String> arguments =
-        List.of(
-            "node",
-            "--config",
-            cluster.getConfigFile().toString(),
-            "--bind",
-            Addresses.format(address),
-            "--data-directory",
-            cluster.getDataDirectory(index).toString(),
-            "--gateway-bind",
-            Addresses.format(address + GATEWAY_PORT_OFFSET),
-            "--machine",
-            "local-" + index);
-    return launcher.startDetached(KinetraCommand.class, arguments, cluster.getLogFile(index));
+    cluster.writeSettings(content);
   }
 
   private void waitForAll(
@@ -214,23 +188,7 @@ final class UpCommand implements Callable<Integer> {
 
   private void checkProcesses(List<Process> processes) throws IOException {
     for (int index = 0; index < nodeCount; index++) {
-      Process process = processes.get(index);
-      if (!process.isAlive()) {
-        List<String> lines = Files.readAllLines(cluster.getLogFile(index));
-        String message =
-            "node "
-                + index
-                + " exited with status "
-                + process.exitValue()
-                + "; "
-                + cluster.getLogFile(index)
-                + " ends with: "
-                + (lines.isEmpty() ? "" : lines.get(lines.size() - 1));
-        if (process.exitValue() == ExitStatus.BAD_INPUT) {
-          throw new BadInputException(message);
-        }
-        throw new IOException(message);
-      }
+      cluster.checkRunning(index, processes.get(index));
     }
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +35,12 @@ import picocli.CommandLine.Spec;
           + " override the file; see docs/configuration.md."
     })
 public final class NodeCommand implements Callable<Integer> {
+  /** The admin command after which a drain ends in {@link #RESTART_STATUS}. */
+  public static final String PREPARE_RESTART = "prepare-restart";
+
+  /** EX_TEMPFAIL, on which a supervisor starts the node again. */
+  private static final int RESTART_STATUS = 75;
+
   @Spec CommandSpec spec;
 
   @Option(names = "--config", paramLabel = "FILE", description = "YAML file of settings.")
@@ -120,6 +127,9 @@ public final class NodeCommand implements Callable<Integer> {
             .addEnvironment(System.getenv())
             .addOptions(spec.commandLine().getParseResult());
     try (KinetraNode node = startNode(settings)) {
+      AtomicInteger statusAfterDrain = new AtomicInteger(ExitStatus.SUCCESS);
+      node.addAdminCommand(
+          PREPARE_RESTART, (argument, response) -> statusAfterDrain.set(RESTART_STATUS));
       if (!StopSignals.tryInstallHandler(
           () -> {
             var unused = node.drain();
@@ -127,7 +137,8 @@ public final class NodeCommand implements Callable<Integer> {
         node.drainOnShutdown();
       }
       return node.getTermination()
-          .handle((result, failure) -> failure == null ? ExitStatus.SUCCESS : ExitStatus.FAILURE)
+          .handle(
+              (result, failure) -> failure == null ? statusAfterDrain.get() : ExitStatus.FAILURE)
           .join();
     }
   }

@@ -1,7 +1,7 @@
-package io.kinetra.cli.sockets;
+package io.kinetra.demo;
 
 import io.kinetra.cli.ExitStatus;
-import io.kinetra.demo.Demo;
+import io.kinetra.cli.ExtraCommand;
 import io.kinetra.harness.SocketRun;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.report.Report;
@@ -11,7 +11,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,7 +23,7 @@ import picocli.CommandLine.Spec;
     name = "demo",
     description =
         "Play matches on a real local cluster while one node is killed and one is frozen.")
-public final class DemoCommand implements Callable<Integer> {
+public final class DemoCommand implements ExtraCommand {
   @Spec CommandSpec spec;
 
   @Option(

@@ -1,0 +1,76 @@
+// A PostgreSQL server on loopback, from Debian's binaries or those on PATH.
+import { execFile, execFileSync } from "node:child_process";
+import { chmodSync, existsSync, mkdtempSync, readdirSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+
+const DEBIAN_DIRECTORY = "/usr/lib/postgresql";
+
+/**
+ * @param {string} name
+ * @param {string[]} toolArguments
+ * @returns {[string, string[]]}
+ */
+function buildCommand(name, ...toolArguments) {
+  const version = existsSync(DEBIAN_DIRECTORY) && readdirSync(DEBIAN_DIRECTORY).sort().at(-1);
+  const tool = version ? join(DEBIAN_DIRECTORY, version, "bin", name) : name;
+  // PostgreSQL refuses to run as root.
+  return process.getuid?.() === 0
+    ? ["runuser", ["-u", "nobody", "--", tool, ...toolArguments]]
+    : [tool, toolArguments];
+}
+
+export class Postgres {
+  #options = { cwd: mkdtempSync(join(tmpdir(), "kinetra-postgres-")) };
+  #port;
+  #isRunning = false;
+
+  /** @param {number} port */
+  constructor(port) {
+    this.#port = port;
+    this.url = `jdbc:postgresql://127.0.0.1:${port}/postgres?user=kinetra`;
+    chmodSync(this.#options.cwd, 0o1777);
+    const initdb = buildCommand(
+      "initdb",
+      "--no-sync",
+      "--auth=trust",
+      "-U",
+      "kinetra",
+      "-D",
+      "data",
+    );
+    execFileSync(...initdb, this.#options);
+    process.on("exit", () => {
+      this.crash();
+      rmSync(this.#options.cwd, { recursive: true, force: true });
+    });
+  }
+
+  /** The server's default is to confirm a commit before it is written, which a store must override. */
+  async start() {
+    const settings = `-h 127.0.0.1 -p ${this.#port} -c unix_socket_directories='' -c synchronous_commit=off`;
+    const command = buildCommand(
+      "pg_ctl",
+      "start",
+      "-D",
+      "data",
+      "-l",
+      "server.log",
+      "-o",
+      settings,
+    );
+    await promisify(execFile)(...command, this.#options);
+    this.#isRunning = true;
+  }
+
+  crash() {
+    if (this.#isRunning) {
+      this.#isRunning = false;
+      execFileSync(
+        ...buildCommand("pg_ctl", "stop", "-D", "data", "-m", "immediate"),
+        this.#options,
+      );
+    }
+  }
+}

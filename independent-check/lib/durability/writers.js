@@ -1,0 +1,111 @@
+// Clients that append unique ids to journals, and record every outcome.
+import { setTimeout as sleep } from "node:timers/promises";
+import { getNowMs } from "../record.js";
+
+/** @import { Append } from "./checks.js" */
+
+const NAME_COUNT = 18;
+const WRITERS_PER_NAME = 2;
+const PAUSE_MS = 100;
+const ANSWER_TIMEOUT_MS = 30_000;
+
+/** @param {string} kind */
+const listActors = (kind) => Array.from({ length: NAME_COUNT }, (_, index) => `${kind}/${index}`);
+
+const OLD_ACTORS = ["journal"].flatMap(listActors);
+const NEW_ACTORS = ["new-journal"].flatMap(listActors);
+
+export class Writers {
+  /** @type {Append[]} */
+  appends = [];
+  /** @type {string[]} */
+  gateways = [];
+  phase = 0;
+  #nextId = 1;
+  #isStopped = false;
+  /** @type {Promise<void>[]} */
+  #loops = [];
+
+  start() {
+    this.#loops = [...OLD_ACTORS, ...NEW_ACTORS].flatMap((actor) =>
+      Array.from({ length: WRITERS_PER_NAME }, async () => {
+        while (!this.#isStopped) {
+          // Its result is not awaited for long, so that a frozen gateway stops no writer.
+          await Promise.race([this.append(actor), sleep(500)]);
+          await sleep(2 * PAUSE_MS * Math.random());
+        }
+      }),
+    );
+  }
+
+  async stop() {
+    this.#isStopped = true;
+    await Promise.all(this.#loops);
+  }
+
+  /** @param {string} actor */
+  async append(actor, freeze = "NEVER") {
+    /** @type {Append} */
+    const append = {
+      id: this.#nextId++,
+      actor,
+      phase: this.phase,
+      sentMs: getNowMs(),
+      endedMs: 0,
+      outcome: "disconnected",
+    };
+    this.appends.push(append);
+    const { outcome, reason, fencing_token, value } = await this.#call(actor, append.id, freeze);
+    Object.assign(append, { endedMs: getNowMs(), outcome, reason, token: fencing_token, value });
+  }
+
+  /**
+   * Returns the actors that confirm no save that is sent from now on.
+   *
+   * @param {number} version the application version of all nodes
+   */
+  async findSilentActors(version) {
+    const firstIndex = this.appends.length;
+    const deadlineMs = getNowMs() + ANSWER_TIMEOUT_MS;
+    const actors = new Set(version === 2 ? [...OLD_ACTORS, ...NEW_ACTORS] : OLD_ACTORS);
+    while (actors.size > 0 && getNowMs() < deadlineMs) {
+      await sleep(200);
+      for (const { actor, value } of this.appends.slice(firstIndex)) {
+        if (value?.isSaved) {
+          actors.delete(actor);
+        }
+      }
+    }
+    return [...actors];
+  }
+
+  async readStates() {
+    const deadlineMs = getNowMs() + ANSWER_TIMEOUT_MS;
+    const entries = [...OLD_ACTORS, ...NEW_ACTORS].map(async (actor) => {
+      let result = await this.#call(actor, 0, "NEVER");
+      while (result.outcome !== "ok" && getNowMs() < deadlineMs) {
+        await sleep(PAUSE_MS);
+        result = await this.#call(actor, 0, "NEVER");
+      }
+      return [actor, result.value];
+    });
+    return Object.fromEntries((await Promise.all(entries)).filter(([, state]) => state));
+  }
+
+  /**
+   * @param {string} actor
+   * @param {number} id
+   * @param {string} freeze
+   * @returns {Promise<any>}
+   */
+  #call(actor, id, freeze) {
+    const gateway = this.gateways[Math.floor(Math.random() * this.gateways.length)];
+    return fetch(`http://${gateway}/v1/actors/${actor}/append`, {
+      method: "POST",
+      body: JSON.stringify({ id, freeze }),
+      signal: AbortSignal.timeout(ANSWER_TIMEOUT_MS),
+    })
+      .then((response) => response.json())
+      .catch(() => ({ outcome: "disconnected" }));
+  }
+}

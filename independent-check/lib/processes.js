@@ -1,0 +1,120 @@
+// The `kinetra` processes of one run, which end with this one.
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { closeSync, openSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+const DISTRIBUTION = fileURLToPath(new URL("../target/live", import.meta.url));
+const LAUNCHER = join(DISTRIBUTION, "kinetra");
+const JAVA_OPTS = "-XX:+UseSerialGC -Xmx512m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1";
+const READY_TIMEOUT_MS = 60_000;
+
+export const APPLICATION_JAR = join(DISTRIBUTION, "application.jar");
+export const KEY_FILE = "cluster.key";
+
+export class Processes {
+  /** @type {Map<string, {child: import("node:child_process").ChildProcess, exit: Promise<any[]>}>} */
+  #processes = new Map();
+  #directory;
+
+  /** @param {string} directory the working directory, which also gets the logs */
+  constructor(directory) {
+    this.#directory = directory;
+    process.on("exit", () => this.sendSignal([...this.#processes.keys()], "SIGKILL"));
+  }
+
+  /**
+   * @param {string} name
+   * @param {string[]} commandArguments
+   * @param {Record<string, string>} [variables]
+   */
+  start(name, commandArguments, variables) {
+    const log = openSync(join(this.#directory, `${name}.log`), "a");
+    const child = spawn(LAUNCHER, commandArguments, {
+      cwd: this.#directory,
+      env: { JAVA_OPTS, ...process.env, ...variables },
+      stdio: ["ignore", log, log],
+    });
+    closeSync(log);
+    this.#processes.set(name, { child, exit: once(child, "exit") });
+  }
+
+  /**
+   * @param {string} name
+   * @param {Record<string, unknown>} settings
+   * @param {Record<string, string>} [variables]
+   */
+  startNode(name, settings, variables) {
+    const options = Object.entries(settings).map(([key, value]) => `--set=${key}=${value}`);
+    this.start(name, ["node", ...options], variables);
+  }
+
+  /**
+   * Runs a command to its end, and throws unless it succeeds.
+   *
+   * @param {string[]} commandArguments
+   */
+  async run(...commandArguments) {
+    const options = { cwd: this.#directory, env: { JAVA_OPTS, ...process.env } };
+    await promisify(execFile)(LAUNCHER, commandArguments, options);
+  }
+
+  /**
+   * @param {string[]} names
+   * @param {NodeJS.Signals} signal
+   */
+  sendSignal(names, signal) {
+    names.forEach((name) => this.#processes.get(name)?.child.kill(signal));
+  }
+
+  /** @param {string} name */
+  isFrozen(name) {
+    const pid = this.#processes.get(name)?.child.pid;
+    return /^State:\s+T/m.test(readFileSync(`/proc/${pid}/status`, "utf8"));
+  }
+
+  /**
+   * @param {string[]} names
+   * @param {number} durationMs
+   */
+  async pause(names, durationMs) {
+    this.sendSignal(names, "SIGSTOP");
+    await sleep(durationMs);
+    this.sendSignal(names, "SIGCONT");
+  }
+
+  /**
+   * Returns the first process's exit status, `durationMs` after the last one has exited.
+   *
+   * @param {string[]} names
+   * @param {NodeJS.Signals} signal
+   * @returns {Promise<number | null | undefined>}
+   */
+  async stop(names, signal, durationMs = 0) {
+    this.sendSignal(names, signal);
+    const exits = await Promise.all(names.map((name) => this.#processes.get(name)?.exit));
+    await sleep(durationMs);
+    return exits[0]?.[0];
+  }
+}
+
+/**
+ * @param {string | undefined} gateway
+ * @param {string} path
+ */
+export async function waitUntilOk(gateway, path) {
+  const signal = AbortSignal.timeout(READY_TIMEOUT_MS);
+  while (!signal.aborted) {
+    const isOk = await fetch(`http://${gateway}${path}`, { signal })
+      .then((response) => response.text().then(() => response.ok))
+      .catch(() => false);
+    if (isOk) {
+      return;
+    }
+    await sleep(100);
+  }
+  throw new Error(`${gateway} did not answer ${path} with success in ${READY_TIMEOUT_MS} ms`);
+}

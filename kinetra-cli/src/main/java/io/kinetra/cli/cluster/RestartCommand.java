@@ -1,0 +1,221 @@
+package io.kinetra.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.cli.Durations;
+import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.node.ApplicationOptions;
+import io.kinetra.cli.node.NodeCommand;
+import io.kinetra.cli.node.Setting;
+import io.kinetra.cli.node.Settings;
+import io.kinetra.config.BadInputException;
+import io.kinetra.core.transport.Addresses;
+import io.kinetra.node.AdminCommands;
+import io.kinetra.node.process.JvmLauncher;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/**
+ * A rolling restart. It drains a node only while all others are ready, and goes on only when that
+ * node is back, so a version that cannot start costs one node.
+ */
+@Command(
+    name = "restart",
+    sortOptions = false,
+    description = {
+      "Drain and restart nodes, one after another.",
+      "It starts the nodes of `cluster up` itself, also those that are down. Any other node exits with"
+          + " status 75, and its supervisor must start it."
+    })
+final class RestartCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "NODE",
+      description = "HOST:PORT, or an index in the local cluster. The default is every node.")
+  List<String> nodes = new ArrayList<>();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "How long to wait for a node to be ready (default 2m).")
+  String timeoutText = "2m";
+
+  @Option(
+      names = "--keep-going",
+      description = "Continue after a drain that lost actors. The status is still 3.")
+  boolean keepsGoing;
+
+  @Mixin ApplicationOptions applicationOptions;
+  @Mixin ClusterTarget target;
+
+  private Duration timeout = Duration.ZERO;
+  private boolean hasDrainFailed;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    timeout = Durations.parseOption("--timeout", timeoutText);
+    ClusterClient client = target.createClient();
+    LocalCluster cluster = target.localCluster;
+    if (cluster.readAddresses().stream()
+        .map(ClusterCommand::resolveNode)
+        .toList()
+        .equals(client.seeds())) {
+      restartLocalNodes(client, cluster);
+    } else if (!readNewSettings().isEmpty()) {
+      throw new BadInputException("--app and --set apply only to the cluster of `cluster up`");
+    } else {
+      for (var address :
+          nodes.isEmpty()
+              ? client.findMembers()
+              : nodes.stream().map(ClusterCommand::resolveNode).toList()) {
+        restartSupervisedNode(client, address);
+      }
+    }
+    return hasDrainFailed ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
+  }
+
+  private Map<String, Object> readNewSettings() {
+    Map<String, Object> content =
+        new Settings().addOptions(spec.commandLine().getParseResult()).toMap();
+    content.keySet().removeAll(Set.of(Setting.SEEDS.getKey(), Setting.KEY_FILE.getKey()));
+    return content;
+  }
+
+  private void restartLocalNodes(ClusterClient client, LocalCluster cluster)
+      throws IOException, InterruptedException {
+    List<Integer> stoppedIndexes = new ArrayList<>();
+    List<Integer> runningIndexes = new ArrayList<>();
+    for (int index :
+        (nodes.isEmpty() ? cluster.readAddresses() : nodes)
+            .stream().map(cluster::findIndex).distinct().toList()) {
+      (cluster.findProcess(index).isPresent() ? runningIndexes : stoppedIndexes).add(index);
+    }
+    Map<String, Object> content = cluster.readSettings().toMap();
+    content.putAll(readNewSettings());
+    cluster.writeSettings(content);
+    // Together, because one of them may not make a quorum.
+    startNodes(client, cluster, stoppedIndexes);
+    for (int index : runningIndexes) {
+      var address = client.seeds().get(index);
+      ProcessHandle process =
+          cluster
+              .findProcess(index)
+              .orElseThrow(() -> new IOException("node " + index + " has exited"));
+      waitUntilSafe(client, address);
+      drainNode(client, address);
+      cluster.waitForExit(index, process);
+      startNodes(client, cluster, List.of(index));
+      checkDrains();
+    }
+  }
+
+  private void startNodes(ClusterClient client, LocalCluster cluster, List<Integer> indexes)
+      throws IOException, InterruptedException {
+    Map<Integer, Process> processesByIndex = new TreeMap<>();
+    try (JvmLauncher launcher = new JvmLauncher()) {
+      for (int index : indexes) {
+        processesByIndex.put(index, cluster.startNode(launcher, index));
+      }
+      launcher.releaseChildren();
+    }
+    for (Map.Entry<Integer, Process> node : processesByIndex.entrySet()) {
+      Process process = node.getValue();
+      JsonNode status =
+          client.waitUntil(
+              client.seeds().get(node.getKey()),
+              current -> isReady(current) || !process.isAlive(),
+              timeout);
+      cluster.checkRunning(node.getKey(), process);
+      reportReturn(status, isReady(status), "see " + cluster.getLogFile(node.getKey()));
+    }
+  }
+
+  private void restartSupervisedNode(ClusterClient client, long address)
+      throws IOException, InterruptedException {
+    int generation = waitUntilSafe(client, address).path("generation").asInt();
+    client.admin().call(address, NodeCommand.PREPARE_RESTART, "");
+    drainNode(client, address);
+    Predicate<JsonNode> isBack =
+        status -> isReady(status) && status.path("generation").asInt() != generation;
+    JsonNode status = client.waitUntil(address, isBack, timeout);
+    reportReturn(
+        status, isBack.test(status), "its supervisor must restart it after exit status 75");
+    checkDrains();
+  }
+
+  /** Returns the node's status once it and every other member of its view are ready. */
+  private JsonNode waitUntilSafe(ClusterClient client, long address)
+      throws IOException, InterruptedException {
+    JsonNode status =
+        client.waitUntil(address, current -> findObstacle(client, current).isEmpty(), timeout);
+    Optional<String> obstacle = findObstacle(client, status);
+    if (obstacle.isPresent()) {
+      throw new IOException(
+          "not restarting " + status.path("address").asText() + ": " + obstacle.get());
+    }
+    if (status.path("members").size() < 2) {
+      throw new IOException(
+          "not restarting "
+              + status.path("address").asText()
+              + ": it is the only member, so its actors cannot move");
+    }
+    return status;
+  }
+
+  private static Optional<String> findObstacle(ClusterClient client, JsonNode status) {
+    return Stream.concat(
+            Stream.of(status), client.queryNodes(ClusterClient.listMembers(status)).stream())
+        .filter(member -> !isReady(member))
+        .findFirst()
+        .map(
+            member ->
+                member.path("address").asText()
+                    + " is not ready"
+                    + (member.has("error") ? ": " + member.path("error").asText() : ""));
+  }
+
+  private static boolean isReady(JsonNode status) {
+    return status.path("is_ready").asBoolean();
+  }
+
+  private void drainNode(ClusterClient client, long address) {
+    spec.commandLine().getErr().println("Draining " + Addresses.format(address));
+    try {
+      client.admin().call(address, AdminCommands.DRAIN, "");
+    } catch (IOException e) {
+      hasDrainFailed = true;
+      spec.commandLine().getErr().println("kinetra: " + e.getMessage());
+    }
+  }
+
+  private void checkDrains() throws IOException {
+    if (hasDrainFailed && !keepsGoing) {
+      throw new IOException(
+          "stopped after a failed drain; --keep-going restarts the other nodes all the same");
+    }
+  }
+
+  private void reportReturn(JsonNode status, boolean isBack, String advice) throws IOException {
+    String address = status.path("address").asText();
+    if (!isBack) {
+      throw new IOException(
+          address + " is not ready after --timeout " + timeoutText + "; " + advice);
+    }
+    spec.commandLine().getOut().println(address + " has restarted and is ready");
+  }
+}

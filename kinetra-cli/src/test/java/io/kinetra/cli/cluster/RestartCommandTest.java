@@ -1,0 +1,99 @@
+package io.kinetra.cli.cluster;
+
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.KinetraCommand;
+import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.KinetraNode;
+import io.kinetra.node.process.FreePorts;
+import io.kinetra.node.process.JvmLauncher;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class RestartCommandTest {
+  @TempDir Path directory;
+
+  private String runCommand(int expectedStatus, String commandLine) {
+    StringWriter output = new StringWriter();
+    String[] arguments = ("cluster " + commandLine + " --dir=" + directory).split(" ", -1);
+    int status =
+        KinetraCommand.execute(new PrintWriter(output), new PrintWriter(output), arguments);
+    assertThat(status).as("%s", output).isEqualTo(expectedStatus);
+    return output.toString();
+  }
+
+  @Test
+  void killsFreezesAndRestartsTheNodesOfTheLocalCluster() throws Exception {
+    assertThat(runCommand(ExitStatus.BAD_INPUT, "kill 0")).contains("no cluster has been started");
+    try {
+      runCommand(ExitStatus.SUCCESS, "up --nodes=3 --base-port=0");
+      assertThat(runCommand(ExitStatus.BAD_INPUT, "kill 3")).contains("from 0 to 2");
+      runCommand(ExitStatus.SUCCESS, "freeze 1");
+      runCommand(ExitStatus.SUCCESS, "resume 1");
+      runCommand(ExitStatus.SUCCESS, "kill 2");
+      assertThat(runCommand(ExitStatus.BAD_INPUT, "freeze 2")).contains("not running");
+
+      assertThat(
+              runCommand(ExitStatus.SUCCESS, "restart --set=zone=second")
+                  .lines()
+                  .filter(line -> line.contains("has restarted")))
+          .hasSize(3);
+      JsonNode members =
+          new ObjectMapper()
+              .readTree(runCommand(ExitStatus.SUCCESS, "status --json"))
+              .path("members");
+      assertThat(members)
+          .map(member -> member.at("/node/zone").asText())
+          .containsExactly("second", "second", "second");
+
+      assertThat(runCommand(ExitStatus.BAD_INPUT, "restart --app=missing.jar"))
+          .contains("missing.jar: no such file");
+      assertThat(runCommand(ExitStatus.SUCCESS, "status")).contains("2 members");
+    } finally {
+      runCommand(ExitStatus.SUCCESS, "down");
+    }
+  }
+
+  @Test
+  void letsASupervisorRestartANodeButLeavesAnEmbeddedOneRunning() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, builder -> {});
+        JvmLauncher launcher = new JvmLauncher()) {
+      KinetraNode embedded = cluster.startAll(builder -> builder).get(0);
+      String seed = embedded.getStatus().address();
+      String restart = "restart --seeds=" + seed + " ";
+      assertThat(runCommand(ExitStatus.FAILURE, restart + seed)).contains("only member");
+      String address = "127.0.0.1:" + FreePorts.findNodePorts(1).get(0);
+      List<String> arguments =
+          List.of(
+              "node",
+              "--bind=" + address,
+              "--seeds=" + seed,
+              "--data-directory=" + directory.resolve("data"));
+      Callable<Process> starter =
+          () ->
+              launcher.start(KinetraCommand.class, List.of(), arguments, directory.resolve("log"));
+      Process first = starter.call();
+      waitUntil(() -> embedded.getStatus().members().size() == 2);
+
+      assertThat(runCommand(ExitStatus.FAILURE, restart + seed)).contains("unknown command");
+      CompletableFuture<String> output =
+          CompletableFuture.supplyAsync(() -> runCommand(ExitStatus.SUCCESS, restart + address));
+      assertThat(first.waitFor()).isEqualTo(75);
+      starter.call();
+      assertThat(output.join()).contains(address + " has restarted");
+      assertThat(embedded.isReady()).isTrue();
+    }
+  }
+}
