@@ -8,6 +8,7 @@ import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.core.cluster.ControlOutput;
 import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.admin.AdminServer;
@@ -72,6 +73,7 @@ final class NodeRuntime {
 
   private final Deque<Closeable> resources;
   private final LogQueue logQueue;
+  private final DrainMonitor drainMonitor = new DrainMonitor();
   private final @Nullable DataDirectory dataDirectory;
   private final @Nullable Recorder recorder;
   private final Thread controlThread;
@@ -152,7 +154,10 @@ final class NodeRuntime {
   private ChannelStack createStack(NodeBuilder builder, Channel channel) throws IOException {
     UdpSocket socket = register(NodeSockets.openSocket(settings.bindAddress(), channel, config));
     long address = settings.identity().address();
-    ChannelHooks hooks = builder.createHooks(channel, new LoggingEventSink(address, logQueue));
+    ChannelHooks hooks =
+        builder.createHooks(
+            channel,
+            new CompositeEventSink(List.of(new LoggingEventSink(address, logQueue), drainMonitor)));
     return new ChannelStack(
         address,
         channel,
@@ -274,6 +279,7 @@ final class NodeRuntime {
 
   /** Starts a drain, which ends in a stop request at the latest after the drain timeout. */
   void startDrain() {
+    drainMonitor.start();
     submitCommand(new ControlCommand.Drain());
     long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(config.get(NodeConfig.DRAIN_TIMEOUT));
     CompletableFuture.delayedExecutor(timeoutMillis, TimeUnit.MILLISECONDS, Runnable::run)
@@ -313,7 +319,11 @@ final class NodeRuntime {
       LOGGER.info("Node {} has {}", address, hasLeft ? "left the cluster" : "stopped");
       termination.complete(null);
     } else {
-      LOGGER.error("Node {} has stopped without leaving the cluster", address, failure);
+      LOGGER.error(
+          "Node {} has {}",
+          address,
+          hasLeft ? "left the cluster" : "stopped without leaving the cluster",
+          failure);
       termination.completeExceptionally(failure);
     }
   }
@@ -346,7 +356,7 @@ final class NodeRuntime {
     @Override
     public void onLeft() {
       hasLeft = true;
-      stopRequest.complete(null);
+      drainMonitor.complete(stopRequest);
     }
   }
 }

@@ -138,6 +138,20 @@ public final class LoggingEventSink implements EventSink {
   }
 
   @Override
+  public void onMoveFailure(
+      long nowNanos, String kindName, ActorKey key, long fencingToken, String reason) {
+    if (lossThrottle.tryAdmit(nowNanos)) {
+      queue.submit(
+          () ->
+              ACTORS.error(
+                  "Actor {} with fencing token {} did not move intact: {}",
+                  LogText.quote(kindName + "/" + key.getName()),
+                  fencingToken,
+                  reason));
+    }
+  }
+
+  @Override
   public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
     if (failureThrottle.tryAdmit(nowNanos)) {
       queue.submit(
