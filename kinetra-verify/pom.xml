@@ -12,6 +12,7 @@
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-core</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-config</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
     <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>

@@ -10,6 +10,7 @@ import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
 import io.kinetra.node.storage.PrivateFiles;
+import io.kinetra.store.JdbcCheckpointStore;
 import io.kinetra.verify.scenario.ClusterSpec;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.FaultEffect;
@@ -67,6 +68,13 @@ final class RunPlanner {
       throw new BadInputException("--hosts needs --key-file, with the same key on every host");
     }
     int hostCount = hosts == null ? 0 : hosts.getHostCount();
+    if (hostCount > 1
+        && scenario.workload().durableShare() > 0
+        && System.getenv(JdbcCheckpointStore.URL_VARIABLE) == null) {
+      throw new BadInputException(
+          "workload.durable_share with several --hosts needs a shared store; set "
+              + JdbcCheckpointStore.URL_VARIABLE);
+    }
     if (settings.gatherHost() < SocketSettings.NO_GATHERING || settings.gatherHost() >= hostCount) {
       throw new BadInputException(
           "--gather-to " + settings.gatherHost() + " must be an index into --hosts");

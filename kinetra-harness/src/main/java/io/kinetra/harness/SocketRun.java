@@ -23,6 +23,7 @@ import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioWriter;
 import io.kinetra.verify.scenario.TimelineEvent;
 import io.kinetra.verify.trace.CheckSettings;
+import io.kinetra.verify.trace.NameSample;
 import io.kinetra.verify.trace.RunDirectory;
 import io.kinetra.verify.trace.RunManifest;
 import java.io.IOException;
@@ -115,7 +116,7 @@ public final class SocketRun {
     }
     RunDirectory directory =
         RunDirectory.create(files.outputDirectory(), createManifest(coordination));
-    Files.writeString(files.outputDirectory().resolve("scenario.yaml"), scenarioText);
+    Files.writeString(files.outputDirectory().resolve(ScenarioWriter.FILE_NAME), scenarioText);
     long cpuNanos;
     List<String> failures;
     try (RunJournal journal = new RunJournal(directory, hostIndex, coordination, listener);
@@ -167,9 +168,7 @@ public final class SocketRun {
                     settings.applicationJars(),
                     extension == null ? "" : extension.getName()));
     long scenarioNanos = journal.getScenarioNanos();
-    HostList hosts = settings.hosts();
-    return IntStream.range(0, addresses.size())
-        .filter(node -> hosts == null || hosts.getHost(scenario.cluster(), node) == hostIndex)
+    return listLocalNodes()
         .mapToObj(
             node ->
                 new NodeSlot(
@@ -200,6 +199,12 @@ public final class SocketRun {
       }
     }
     return processCount == 0 ? 1 + restartCount : processCount;
+  }
+
+  private IntStream listLocalNodes() {
+    HostList hosts = settings.hosts();
+    return IntStream.range(0, addresses.size())
+        .filter(node -> hosts == null || hosts.getHost(scenario.cluster(), node) == hostIndex);
   }
 
   private void announceStart(RunJournal journal) throws IOException {
@@ -236,7 +241,9 @@ public final class SocketRun {
             isExclusive)
         .withNetwork(
             scenario.network().lossRate(), InjectedFaults.getBaseDelayNanos(scenario.network()))
-        .withChecks(CheckSettings.of(scenario, 1))
+        .withChecks(
+            CheckSettings.of(scenario, NameSample.forProcesses(scenario))
+                .withLocalNodes(listLocalNodes().min().orElse(0), (int) listLocalNodes().count()))
         .withHost(hostIndex, 0, coordination.getClockErrorNanos());
   }
 

@@ -31,6 +31,7 @@ final class TimelinePlayer {
   /** How often CPU time is read, which bounds what a process that exits by itself takes along. */
   private static final long CPU_INTERVAL_NANOS = 1_000_000_000;
 
+  private final long rampNanos;
   private final long durationNanos;
   private final SortedMap<Integer, NodeSlot> slotsByNode = new TreeMap<>();
   private final Deque<TimelineEvent.OnNode> steps = new ArrayDeque<>();
@@ -51,6 +52,7 @@ final class TimelinePlayer {
       RunJournal journal,
       RunListener listener) {
     this.durationNanos = scenario.durationNanos();
+    this.rampNanos = scenario.workload().rampNanos();
     this.journal = journal;
     this.listener = listener;
     slots.forEach(slot -> slotsByNode.put(slot.getNode(), slot));
@@ -68,9 +70,12 @@ final class TimelinePlayer {
     }
   }
 
-  /** Returns the CPU time of all local node processes during the scenario's duration. */
+  /**
+   * Returns the CPU time of all local node processes from the end of the ramp to that of the
+   * duration.
+   */
   long play() throws IOException, InterruptedException {
-    playUntil(0);
+    playUntil(rampNanos);
     long startCpuNanos = readCpuNanos();
     playUntil(durationNanos);
     long cpuNanos = readCpuNanos() - startCpuNanos;

@@ -55,11 +55,14 @@ public final class ScenarioRunner {
   public static Report run(Scenario scenario, SimulationOptions options, ViewObserver observer) {
     ProgressReporter progress = new ProgressReporter(options.progress());
     WorkloadDriver workload = new WorkloadDriver(scenario, options, observer);
+    int partitionCount = Fabric.getPartitionCount(scenario.cluster());
+    long lookaheadNanos = Fabric.getLookaheadNanos(scenario.network());
+    // All nodes share the checkpoint store, so its calls need one order.
     Scheduler scheduler =
-        Scheduler.createParallel(
-            Fabric.getPartitionCount(scenario.cluster()),
-            Fabric.getLookaheadNanos(scenario.network()),
-            options.getMachineThreadCount());
+        scenario.workload().durableShare() > 0
+            ? Scheduler.createSequential(partitionCount, lookaheadNanos)
+            : Scheduler.createParallel(
+                partitionCount, lookaheadNanos, options.getMachineThreadCount());
     try (Simulation simulation =
         new Simulation(
             scenario,
@@ -109,10 +112,10 @@ public final class ScenarioRunner {
     return true;
   }
 
-  /** Returns the nodes' CPU time during the duration. */
+  /** Returns the nodes' CPU time from the end of the ramp to that of the duration. */
   private long applyLoad() {
     long startNanos = simulation.getNowNanos();
-    long startCpuNanos = fabric.getCpuNanos();
+
     FaultTimeline timeline = FaultTimeline.resolve(scenario);
     FaultRecorder recorder =
         new FaultRecorder(
@@ -126,6 +129,8 @@ public final class ScenarioRunner {
     scheduleFaults(timeline, startNanos);
     workload.startLoad(fabric.getProcesses(), startNanos);
     progress.startLoad();
+    simulation.advanceTo(startNanos + scenario.workload().rampNanos());
+    long startCpuNanos = fabric.getCpuNanos();
     simulation.advanceTo(startNanos + scenario.durationNanos());
     progress.reportLoad(scenario.durationNanos());
     long cpuNanos = fabric.getCpuNanos() - startCpuNanos;

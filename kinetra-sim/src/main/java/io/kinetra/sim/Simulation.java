@@ -12,6 +12,7 @@ import io.kinetra.verify.report.Report;
 import io.kinetra.verify.scenario.NetworkSpec;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.trace.CheckSettings;
+import io.kinetra.verify.trace.NameSample;
 import io.kinetra.verify.trace.RunManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -178,6 +179,6 @@ final class Simulation implements AutoCloseable {
             scenario.cluster().machineCount(),
             scenario.config().get(ControlConfig.POLICY) == OwnershipPolicy.EXCLUSIVE)
         .withNetwork(network.lossRate(), network.latencyNanos() + network.jitterNanos())
-        .withChecks(CheckSettings.of(scenario, 1));
+        .withChecks(CheckSettings.of(scenario, NameSample.forSimulator(scenario)));
   }
 }

@@ -6,7 +6,11 @@ import io.kinetra.core.view.View;
 import io.kinetra.sim.fabric.NodeSoftware;
 import io.kinetra.sim.fabric.SimulatedNode;
 import io.kinetra.sim.fabric.SimulatedProcess;
+import io.kinetra.store.CheckpointStore;
+import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.trace.NameSample;
+import io.kinetra.verify.workload.Instruments;
 import io.kinetra.verify.workload.SlotSampler;
 import io.kinetra.verify.workload.Workload;
 import java.io.PrintWriter;
@@ -27,6 +31,7 @@ final class WorkloadDriver implements NodeSoftware {
   private final SimulationOptions options;
   private final ViewObserver observer;
   private final SlotSampler sampler;
+  private final CheckpointStore store = new InMemoryCheckpointStore();
 
   /** The workload of each node's latest process; only that node's thread writes an element. */
   private final @Nullable Workload[] workloads;
@@ -48,13 +53,20 @@ final class WorkloadDriver implements NodeSoftware {
     int node = process.getNode().getIndex();
     Workload workload =
         new Workload(
-            scenario, node, process.getNode().getStartCount() - 1, process.getDataTrace(), sampler);
+            scenario,
+            node,
+            process.getNode().getStartCount() - 1,
+            Instruments.create(process.getDataTrace(), NameSample.forSimulator(scenario), true),
+            sampler);
     workloads[node] = workload;
     if (loadStartNanos != NOT_STARTED) {
       startLoad(process);
     }
     List<Application> all = new ArrayList<>(options.applications());
     all.add(workload);
+    if (scenario.workload().durableShare() > 0) {
+      all.add(store);
+    }
     return all;
   }
 
@@ -110,7 +122,7 @@ final class WorkloadDriver implements NodeSoftware {
   /** Returns whether no running process waits for the end of a request. */
   boolean isDrained(List<SimulatedProcess> processes) {
     return processes.stream()
-        .allMatch(process -> process.isPaused() || getWorkload(process).getPendingCount() == 0);
+        .allMatch(process -> process.isPaused() || getWorkload(process).isDrained());
   }
 
   private void startLoad(SimulatedProcess process) {

@@ -8,6 +8,7 @@ import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.ReportFile;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioWriter;
 import java.io.IOException;
@@ -120,7 +121,9 @@ public final class RunCommand implements Callable<Integer> {
     SocketRun.Result result =
         socketOptions.run(scenario, directory, options.jars, this::printProgress);
     printProgress("checking the output in " + directory);
-    int status = printReport(RunChecker.check(result.directories()));
+    Report report = RunChecker.check(result.directories());
+    ReportFile.write(directory, report);
+    int status = printReport(report);
     result.failures().forEach(failure -> printProgress("kinetra: " + failure));
     return status != ExitStatus.VIOLATION && !result.failures().isEmpty()
         ? ExitStatus.FAILURE

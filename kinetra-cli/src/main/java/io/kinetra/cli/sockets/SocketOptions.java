@@ -130,7 +130,7 @@ public final class SocketOptions {
               + result.hostCount()
               + " of "
               + hosts.size()
-              + " hosts; pass the output of all hosts to 'kinetra check'");
+              + " hosts; pass the output of all hosts to 'kinetra check', or their report.json to 'kinetra check --reports'");
     }
     return result;
   }

@@ -6,7 +6,12 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.verify.check.FigureWindow;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.ReportFile;
+import io.kinetra.verify.report.ReportMerger;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,11 +45,30 @@ public final class CheckCommand implements Callable<Integer> {
       description = "End the figures this long after the load began.")
   @Nullable String to;
 
+  @Option(
+      names = "--reports",
+      description =
+          "Merge the report.json that each machine wrote of its own nodes, and read no trace.")
+  boolean isMergingReports;
+
   @Override
   public Integer call() throws IOException {
-    Report report = RunChecker.check(input.directories, parseWindow());
+    Report report =
+        isMergingReports ? mergeReports() : RunChecker.check(input.directories, parseWindow());
     spec.commandLine().getOut().print(isJson ? report.toJson() + "\n" : report.toText());
     return ExitStatus.of(report.verdict());
+  }
+
+  private Report mergeReports() throws IOException {
+    if (from != null || to != null) {
+      throw new BadInputException(
+          "--reports cannot be combined with --from or --to, which need the traces");
+    }
+    List<Report> parts = new ArrayList<>();
+    for (Path path : input.directories) {
+      parts.add(ReportFile.read(path));
+    }
+    return ReportMerger.merge(parts);
   }
 
   private FigureWindow parseWindow() {

@@ -4,7 +4,10 @@ package io.kinetra.harness.child;
 public enum DatagramDetail {
   /** No datagram, which gives the smallest output. */
   NONE,
-  /** Control datagrams in full, and the header of each delivered data datagram. */
+  /**
+   * Control datagrams in full, and, if all names are traced, the header of each delivered data
+   * datagram.
+   */
   CONTROL,
   /** Every datagram in full. */
   ALL

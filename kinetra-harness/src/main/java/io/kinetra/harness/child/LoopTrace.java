@@ -5,6 +5,7 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.node.loop.LoopObserver;
 import io.kinetra.verify.trace.DropReason;
 import io.kinetra.verify.trace.DurableStream;
+import io.kinetra.verify.trace.NameSample;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.NodeTrace;
 import io.kinetra.verify.trace.RunDirectory;
@@ -26,7 +27,8 @@ final class LoopTrace implements LoopObserver, FaultInjector.DropListener, Close
   private final boolean hasAllDatagrams;
   private long inputNanos;
 
-  LoopTrace(NodePlan plan, Channel channel, NodeAddresses addresses, NodeClock clock)
+  LoopTrace(
+      NodePlan plan, Channel channel, NodeAddresses addresses, NodeClock clock, NameSample sample)
       throws IOException {
     this.node = plan.node();
     this.channel = channel;
@@ -41,7 +43,12 @@ final class LoopTrace implements LoopObserver, FaultInjector.DropListener, Close
     stream = new DurableStream(new RunDirectory(plan.files().outputDirectory()), streamName);
     writer = stream.getWriter();
     events = new NodeTrace(writer, node, channel, addresses, clock::toRunTime);
-    hasDeliveries = plan.datagramDetail() != DatagramDetail.NONE;
+    hasDeliveries =
+        switch (plan.datagramDetail()) {
+          case NONE -> false;
+          case CONTROL -> channel == Channel.CONTROL || sample.isComplete();
+          case ALL -> true;
+        };
     hasAllDatagrams =
         hasDeliveries
             && (channel == Channel.CONTROL || plan.datagramDetail() == DatagramDetail.ALL);

@@ -9,11 +9,14 @@ import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.node.NodeConfig;
+import io.kinetra.store.JdbcCheckpointStore;
 import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioReader;
 import io.kinetra.verify.scenario.TimelineEvent;
+import io.kinetra.verify.trace.NameSample;
 import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.workload.Instruments;
 import io.kinetra.verify.workload.Workload;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -61,8 +64,9 @@ public final class NodeMain {
             plan.originNanos(),
             SeededRandom.deriveSeed(plan.node(), plan.processIndex()));
     reporter = new StateReporter(output, clock);
+    NameSample sample = NameSample.forProcesses(scenario);
     for (Channel channel : Channel.values()) {
-      LoopTrace trace = new LoopTrace(plan, channel, addresses, clock);
+      LoopTrace trace = new LoopTrace(plan, channel, addresses, clock, sample);
       traces.add(trace);
       builder.addObserver(channel, trace).addEventSink(channel, trace.getEvents());
     }
@@ -72,7 +76,7 @@ public final class NodeMain {
             scenario,
             plan.node(),
             plan.processIndex(),
-            traces.get(Channel.DATA.ordinal()).getEvents());
+            Instruments.create(traces.get(Channel.DATA.ordinal()).getEvents(), sample, false));
     configureNode(scenario);
     installFaults(scenario, timeline, addresses);
     extensionTask =
@@ -124,6 +128,13 @@ public final class NodeMain {
         .clock(clock)
         .wallClock(clock::getWallClockMillis)
         .addApplication(workload);
+    if (scenario.workload().durableShare() > 0) {
+      String url = System.getenv(JdbcCheckpointStore.URL_VARIABLE);
+      builder.addApplication(
+          url == null
+              ? JdbcCheckpointStore.openEmbedded(plan.files().getStoreFile())
+              : JdbcCheckpointStore.open(url));
+    }
     ApplicationLoader.loadApplications(plan.applicationJars()).forEach(builder::addApplication);
   }
 
@@ -206,6 +217,7 @@ public final class NodeMain {
     if (!isStopRequested) {
       haltAfterFailure(failure);
     }
+    workload.flush(clock.getAsLong());
     try {
       for (LoopTrace trace : traces) {
         trace.close();

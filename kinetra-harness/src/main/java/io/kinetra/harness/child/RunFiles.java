@@ -43,6 +43,11 @@ public record RunFiles(Path outputDirectory, Path dataRoot, Path keyFile) {
     return dataRoot.resolve(RECORDINGS).resolve(formatNodeName(node));
   }
 
+  /** Returns the embedded store of the workload's checkpoints. */
+  public Path getStoreFile() {
+    return dataRoot.resolve(NODES).resolve(SHARED).resolve("workload.db");
+  }
+
   public Path getLogFile(int node) {
     return outputDirectory.resolve(LOGS).resolve(formatNodeName(node) + ".log");
   }

@@ -2,12 +2,15 @@ package io.kinetra.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.scenario.ScenarioReader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the workload's figures through whole runs, in which the checkers verify each reply. */
 class WorkloadTest {
@@ -63,6 +66,51 @@ class WorkloadTest {
             "workload: {actors: 100, rate: 1000}\nfaults: [{at: 1s, type: pause, nodes: all, length: 200ms}]");
     assertThat(report.requests().ok()).isCloseTo(8_000, within(10L));
     assertThat(report.latency().p99()).isBetween(170.0, 230.0);
+  }
+
+  @Test
+  void reportsTheSameFiguresFromASampleOfNames() {
+    String load =
+        "workload: {actors: 2000, rate: 1000, fan_out: 1, traced_share: %s}\nfaults: [{at: 1210ms, type: crash, nodes: [3]}]";
+    Report complete = run("4s", load.formatted("1"));
+    Report sampled = run("4s", load.formatted("0.05"));
+    assertThat(complete.requests().refused() + complete.requests().unknown()).isGreaterThan(1_000);
+    // The crashed process loses what it has counted since its sample at 1.2 s.
+    assertThat(sampled.requests().ok()).isCloseTo(complete.requests().ok(), within(30L));
+    assertThat(sampled.requests().unknown()).isCloseTo(complete.requests().unknown(), within(100L));
+    assertThat(sampled.latency().p50()).isCloseTo(complete.latency().p50(), within(0.05));
+    assertThat(sampled.coverage().tracedShare()).isEqualTo(0.05);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "0.1"})
+  void leavesTheRampOutOfTheFigures(String tracedShare) {
+    Report report =
+        run(
+            "6s",
+            "workload: {actors: 100, rate: 500, ramp: 4s, traced_share: " + tracedShare + "}");
+    Report held = run("2s", "workload: {actors: 100, rate: 500}");
+    assertThat(report.durationSeconds()).isEqualTo(2);
+    assertThat(report.requests().ok()).isCloseTo(4_000, within(4L));
+    assertThat(report.messageCount()).isCloseTo(4_000, within(20L));
+    assertThat(report.cpuSeconds()).isCloseTo(held.cpuSeconds(), withinPercentage(20));
+    assertThat(report.repliesPerCpuSecond())
+        .isEqualTo(Math.round(report.requests().ok() / report.cpuSeconds()));
+  }
+
+  @Test
+  void restoresAndMovesState() {
+    Report report =
+        run(
+            "30s",
+            """
+            workload: {actors: 100, rate: 50, durable_share: 0.5}
+            faults:
+              - {at: 2s, type: leave, nodes: [0]}
+              - {at: 16s, type: crash, nodes: [1]}
+            """);
+    assertThat(report.coverage().moveCount()).isGreaterThan(10);
+    assertThat(report.coverage().restoreCount()).isGreaterThan(10);
   }
 
   @Test

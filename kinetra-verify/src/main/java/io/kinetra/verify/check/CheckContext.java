@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.RunManifest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,11 @@ final class CheckContext {
   /** Each node's processes, after one that stands for the time before its first start. */
   private final List<List<ProcessLife>> processesByNode = new ArrayList<>();
 
-  CheckContext(RunManifest manifest, int shardCount, FigureWindow window) {
-    measurement = new Measurement(window);
+  private final BitSet assumedNodes;
+
+  CheckContext(RunManifest manifest, int shardCount, FigureWindow window, BitSet assumedNodes) {
+    this.assumedNodes = assumedNodes;
+    measurement = new Measurement(window, manifest.checks().rampNanos());
     this.manifest = manifest;
     this.shardCount = shardCount;
     limits = Limits.of(manifest);
@@ -43,6 +47,14 @@ final class CheckContext {
     return measurement;
   }
 
+  /**
+   * Returns the nodes of the machines whose output is not checked. Their processes are taken to
+   * start and end as the scenario plans, with the generations that the views give them.
+   */
+  BitSet getAssumedNodes() {
+    return assumedNodes;
+  }
+
   /** Returns the node's latest process. */
   ProcessLife getProcess(int node) {
     List<ProcessLife> processes = processesByNode.get(node);
@@ -56,13 +68,23 @@ final class CheckContext {
 
   ProcessLife startProcess(int node) {
     processesByNode.get(node).add(new ProcessLife(node));
+    if (assumedNodes.get(node)) {
+      getProcess(node).beginGap(Limits.LONG_AGO);
+    }
     return getProcess(node);
   }
 
   /** Returns whether any events of the node are missing. */
   boolean hasGap(int node) {
-    return node != NodeAddresses.NO_NODE
-        && processesByNode.get(node).stream()
-            .anyMatch(process -> !process.isObserved(Limits.NEVER - 1));
+    if (node == NodeAddresses.NO_NODE) {
+      return false;
+    }
+    List<ProcessLife> processes = processesByNode.get(node);
+    for (int i = processes.size() - 1; i >= 0; i--) {
+      if (!processes.get(i).isObserved(Limits.NEVER - 1)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

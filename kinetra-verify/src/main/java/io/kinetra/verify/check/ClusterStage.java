@@ -30,12 +30,13 @@ final class ClusterStage {
    */
   private boolean hasNewInstallation;
 
-  ClusterStage(RunManifest manifest, Limits limits, Measurement measurement) {
-
-    this.measurement = measurement;
+  ClusterStage(CheckContext context) {
+    RunManifest manifest = context.getManifest();
+    measurement = context.getMeasurement();
     nodeCount = manifest.nodeCount();
     isExclusive = manifest.isExclusive();
-    processes = new ProcessTable(nodeCount, limits.pauseNanos());
+    processes =
+        new ProcessTable(nodeCount, context.getLimits().pauseNanos(), context.getAssumedNodes());
     views = new ViewHistory(manifest, violations);
     truth = new GroundTruth(manifest, processes, views);
     tables = new MemberTables(nodeCount);
@@ -120,6 +121,7 @@ final class ClusterStage {
           node,
           view.change(),
           2 * view.change().memberCount() >= processes.countRunning())) {
+        processes.assumeGenerations(views.getLatestGenerations());
         truth.invalidate();
       }
       views.drainRemovals(falseDeaths::onRemoval);
@@ -187,6 +189,9 @@ final class ClusterStage {
             : views.getLatestGenerations()[node];
     if (event == ProcessEvent.CRASH && generation != 0 && !isShuttingDown) {
       detection.onCrash(nowNanos, node, generation);
+    }
+    if (event == ProcessEvent.START) {
+      processes.setEarlierGeneration(node, views.getLatestGenerations()[node]);
     }
     if (processes.apply(nowNanos, node, event)) {
       truth.invalidate();

@@ -121,7 +121,10 @@ final class ConvergenceChecker {
   }
 
   private @Nullable String findDisagreement(long nowNanos, BitSet core) {
-    int first = core.nextSetBit(0);
+    int first = core.stream().filter(node -> !processes.isAssumed(node)).findFirst().orElse(-1);
+    if (first < 0) {
+      return null;
+    }
     int[] generations = views.findGenerations(viewIds[first]);
     if (generations == null) {
       return "node=" + first + " has no view";
@@ -138,6 +141,9 @@ final class ConvergenceChecker {
       expectedHash += MemberTables.hashEntry(node, expected);
     }
     for (int node = first; node >= 0; node = core.nextSetBit(node + 1)) {
+      if (processes.isAssumed(node)) {
+        continue;
+      }
       if (viewIds[node] != viewIds[first]) {
         return "node=" + node + " and node=" + first + " have different views";
       } else if (tables.getHash(node) != expectedHash) {

@@ -111,14 +111,19 @@ final class DeliveryChecker {
         return false;
       }
     } else if ((flags & RequestWindow.OK) != 0) {
-      if (!isExpired) {
-        return false;
+      if (context.getAssumedNodes().get(window.getHost(counter))) {
+        return true;
       }
       if (!context.hasGap(window.getHost(counter))) {
+        if (!isExpired) {
+          return false;
+        }
         report(
             sentNanos,
             counter,
             "ended ok with " + describeStored(counter) + ", which never handled it");
+      } else if (!isExpired && window.getSize() <= RETAINED_ENTRY_COUNT / handledLimits.length) {
+        return false;
       }
     } else if (!isExpired && window.getSize() <= RETAINED_ENTRY_COUNT / handledLimits.length) {
       return false;

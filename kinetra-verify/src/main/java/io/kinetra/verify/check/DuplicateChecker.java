@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.verify.report.Overlap;
+import io.kinetra.verify.report.Violation;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,7 @@ final class DuplicateChecker {
     if (overlaps.contains(overlap) || overlaps.contains(new Pair(activation, other))) {
       return false;
     }
-    if (overlapCount++ < Violations.MAX_LISTED_COUNT) {
+    if (overlapCount++ < Violation.MAX_LISTED_COUNT) {
       firstOverlaps.add(new Overlap(timeNanos, activation.getName(), activation.getHost()));
     }
     return overlaps.add(overlap);

@@ -66,8 +66,11 @@ final class FalseDeathChecker {
   }
 
   void onRemoval(ViewHistory.Removal removal) {
+    // A machine that was cut off learns of a removal later than it happened.
+    boolean isTimeKnown = removal.isWitnessed() || !processes.hasAssumedNodes();
     boolean wasHealthy =
-        !removal.isForced()
+        isTimeKnown
+            && !removal.isForced()
             && processes.getGeneration(removal.node()) == removal.generation()
             && truth.holdsThroughout(
                 removal.timeNanos() - evictionWindowNanos,

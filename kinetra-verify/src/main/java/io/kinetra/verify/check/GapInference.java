@@ -34,7 +34,8 @@ final class GapInference {
   private final long tornNanos;
   private boolean isTorn;
 
-  GapInference(Trace trace, IntFunction<TraceWriter> writers) {
+  GapInference(Trace trace, IntFunction<TraceWriter> writers, BitSet assumedNodes) {
+    started.or(assumedNodes);
     this.writers = writers;
     nodeCount = trace.getManifest().nodeCount();
     tornNanos =

@@ -174,9 +174,14 @@ final class GroundTruth {
     return timeNanos - findLastDisturbance(timeNanos) >= Limits.CONVERGENCE_NANOS;
   }
 
-  /** Returns whether a view had removed the generation by {@code timeNanos}. */
+  /** Returns whether a view had removed the generation by {@code timeNanos}, or may have unseen. */
   boolean isRemoved(int node, int generation, long timeNanos) {
-    return views.getRemovalNanos(node, generation) <= timeNanos;
+    return views.getRemovalNanos(node, generation) <= timeNanos
+        || (processes.hasAssumedNodes()
+            && !holdsThroughout(
+                timeNanos - Limits.CONVERGENCE_NANOS,
+                timeNanos,
+                situation -> situation.quorum().get(node)));
   }
 
   /** Returns the mean of {@code figure} between the two times, or 0 if they are equal. */

@@ -7,6 +7,7 @@ import io.kinetra.verify.trace.RunManifest;
 import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.verify.trace.TraceWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -27,12 +28,20 @@ final class HistoryChecker {
   private final ProbeStatistics probes;
   private long globalEventCount;
 
-  HistoryChecker(RunManifest manifest, int partitionCount, TaskPool pool, FigureWindow window) {
+  HistoryChecker(
+      RunManifest manifest,
+      int partitionCount,
+      TaskPool pool,
+      FigureWindow window,
+      BitSet assumedNodes) {
     this.pool = pool;
     context =
         new CheckContext(
-            manifest, Math.max(1, Math.min(MAX_SHARD_COUNT, manifest.nodeCount() / 4)), window);
-    clusterStage = new ClusterStage(manifest, context.getLimits(), context.getMeasurement());
+            manifest,
+            Math.max(1, Math.min(MAX_SHARD_COUNT, manifest.nodeCount() / 4)),
+            window,
+            assumedNodes);
+    clusterStage = new ClusterStage(context);
     superseded = new SupersededActivations(manifest.nodeCount(), context.getLimits());
     probes = new ProbeStatistics(context.getMeasurement());
     for (int i = 0; i < partitionCount; i++) {

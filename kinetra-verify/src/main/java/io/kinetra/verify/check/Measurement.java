@@ -9,8 +9,18 @@ final class Measurement {
   private long endNanos = Limits.NEVER;
   private long firstFaultNanos = Limits.NEVER;
 
-  Measurement(FigureWindow window) {
-    this.window = window;
+  private final boolean isCpuInterval;
+
+  /** A window from the start leaves out the ramp, unless it lies within it. */
+  Measurement(FigureWindow window, long rampNanos) {
+    boolean skipsRamp = window.fromNanos() == 0 && window.toNanos() > rampNanos;
+    this.window = skipsRamp ? new FigureWindow(rampNanos, window.toNanos()) : window;
+    isCpuInterval = this.window.equals(new FigureWindow(rampNanos, FigureWindow.WHOLE.toNanos()));
+  }
+
+  /** Returns whether the figures cover the interval in which a run measures its CPU time. */
+  boolean isCpuInterval() {
+    return isCpuInterval;
   }
 
   void onPhase(long nowNanos, RunPhase phase) {

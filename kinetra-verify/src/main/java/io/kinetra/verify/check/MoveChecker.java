@@ -60,6 +60,10 @@ final class MoveChecker {
     while (successor != null && successor.previous != origin) {
       successor = successor.previous;
     }
+
+    if (origin.stopReason == StopReason.MIGRATED && !context.getAssumedNodes().isEmpty()) {
+      return; // The successor may run on a machine whose events are not checked.
+    }
     moveCount++;
     long expectedCount = Math.max(0, origin.inheritedCount) + origin.handledCount;
     if (origin.stopReason == StopReason.SHUTDOWN) {

@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.Report;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -36,9 +37,9 @@ final class ProbeStatistics {
   Report.ProbeRoundTrip summarize() {
     closeWindows(Long.MAX_VALUE);
     return new Report.ProbeRoundTrip(
-        TrafficStatistics.getMillis(overall, 50),
-        TrafficStatistics.getMillis(overall, 99),
-        TrafficStatistics.getMillis(idle.getTotalCount() > 0 ? idle : warmUp, 99),
+        LoadFigures.getMillis(overall, 50),
+        LoadFigures.getMillis(overall, 99),
+        LoadFigures.getMillis(idle.getTotalCount() > 0 ? idle : warmUp, 99),
         worstWindowMillis);
   }
 
@@ -59,7 +60,7 @@ final class ProbeStatistics {
   private void closeWindows(long firstOpenWindow) {
     Map<Long, Histogram> closed = windows.headMap(firstOpenWindow);
     for (Histogram window : closed.values()) {
-      worstWindowMillis = Math.max(worstWindowMillis, TrafficStatistics.getMillis(window, 99));
+      worstWindowMillis = Math.max(worstWindowMillis, LoadFigures.getMillis(window, 99));
     }
     closed.clear();
   }

@@ -20,7 +20,14 @@ final class ProcessTable {
   private final long[] earlierPauseNanos;
   private long nextFreezeNanos = Limits.NEVER;
 
-  ProcessTable(int nodeCount, long maxPauseNanos) {
+  private final BitSet assumed;
+
+  /** For each node, its generation in the latest view when its present process started. */
+  private final int[] earlierGenerations;
+
+  ProcessTable(int nodeCount, long maxPauseNanos, BitSet assumed) {
+    this.assumed = assumed;
+    earlierGenerations = new int[nodeCount];
     this.maxPauseNanos = maxPauseNanos;
     generations = new int[nodeCount];
     pauseStartNanos = new long[nodeCount];
@@ -91,6 +98,29 @@ final class ProcessTable {
   /** Sets the generation that the node's process reported as its own. */
   void setGeneration(int node, int generation) {
     generations[node] = generation;
+  }
+
+  void setEarlierGeneration(int node, int generation) {
+    earlierGenerations[node] = generation;
+  }
+
+  /** Gives each process without events of its own the generation that a view has admitted. */
+  void assumeGenerations(int[] viewGenerations) {
+    assumed.stream()
+        .filter(
+            node ->
+                running.get(node)
+                    && viewGenerations[node] != 0
+                    && viewGenerations[node] != earlierGenerations[node])
+        .forEach(node -> generations[node] = viewGenerations[node]);
+  }
+
+  boolean isAssumed(int node) {
+    return assumed.get(node);
+  }
+
+  boolean hasAssumedNodes() {
+    return !assumed.isEmpty();
   }
 
   int getGeneration(int node) {

@@ -1,10 +1,12 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.Overlap;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
+import io.kinetra.verify.trace.LoadSample;
 import io.kinetra.verify.trace.NodeRanges;
 import io.kinetra.verify.trace.RunManifest;
 import java.util.ArrayList;
@@ -68,6 +70,8 @@ final class ReportBuilder {
         inputDefects.isEmpty()
             ? CoverageJudge.listInconclusiveReasons(context, cluster.getTruth(), calls, runEndNanos)
             : inputDefects;
+    LoadFigures load = traffic.getLoad();
+    Report.Requests requests = load.summarizeRequests(traffic.getRestartRefusalCount());
     return new Report(
         manifest.name(),
         manifest.transport(),
@@ -80,9 +84,12 @@ final class ReportBuilder {
         durationSeconds,
         usage.wallSeconds(),
         usage.cpuSeconds(),
-        traffic.getHandledCount(),
-        traffic.summarizeRequests(),
-        traffic.summarizeLatency(),
+        context.getMeasurement().isCpuInterval()
+            ? Report.computeRepliesPerCpuSecond(requests, usage.cpuSeconds())
+            : null,
+        load.getCount(LoadSample.HANDLED),
+        requests,
+        load.summarizeMillis(LoadSample.LATENCY),
         Limits.toSeconds(cluster.getDetection().getMaxNanos()),
         Limits.toSeconds(findMax(stage -> stage.getFailover().getFailoverNanos())),
         Limits.toSeconds(
@@ -92,13 +99,14 @@ final class ReportBuilder {
         cluster.getFalseDeaths().getFalseDeathCount(),
         sum(stage -> stage.getDuplicates().getOverlapCount()),
         listOverlaps(),
-        traffic.summarizeRefusals(),
+        load.summarizeRefusals(),
         traffic.summarizeLookups(),
         summarizeMembership(durationSeconds),
         summarizeActors(),
         summarizeCoverage(startNanos, endNanos),
         globalEventCount + traffic.getEventCount(),
-        listWarnings());
+        listWarnings(),
+        load);
   }
 
   private Report.Coverage summarizeCoverage(long startNanos, long endNanos) {
@@ -116,7 +124,9 @@ final class ReportBuilder {
         calls.countSettledCalls(),
         sum(stage -> stage.getCheckpoints().getRestoreCount()),
         sum(stage -> stage.getMoves().getMoveCount()),
-        context.getManifest().checks().tracedShare());
+        context.getManifest().checks().tracedShare(),
+        context.getManifest().nodeCount(),
+        context.getManifest().nodeCount() - context.getAssumedNodes().cardinality());
   }
 
   private static double roundShare(double share) {
@@ -148,7 +158,7 @@ final class ReportBuilder {
     return nameStages.stream()
         .flatMap(stage -> stage.getDuplicates().getFirstOverlaps().stream())
         .sorted(Comparator.comparingLong(Overlap::timeNanos).thenComparing(Overlap::name))
-        .limit(Violations.MAX_LISTED_COUNT)
+        .limit(Violation.MAX_LISTED_COUNT)
         .toList();
   }
 

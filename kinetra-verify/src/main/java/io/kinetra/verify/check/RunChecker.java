@@ -26,6 +26,7 @@ public final class RunChecker {
   private final Trace trace;
   private final RunManifest manifest;
   private final int partitionCount;
+  private final AssumedProcesses assumed;
   private final HistoryChecker checker;
   private final BatchedStreams streams;
 
@@ -41,7 +42,8 @@ public final class RunChecker {
         trace.getManifests().stream().mapToLong(RunManifest::clockErrorNanos).max().orElse(0);
     manifest = trace.getManifest().withHost(0, 0, clockErrorNanos);
     partitionCount = Math.min(MAX_PARTITION_COUNT, manifest.nodeCount());
-    checker = new HistoryChecker(manifest, partitionCount, pool, window);
+    assumed = new AssumedProcesses(trace, this::getWriter);
+    checker = new HistoryChecker(manifest, partitionCount, pool, window, assumed.getNodes());
     streams = new BatchedStreams(partitionCount, pool, this::processBatch);
   }
 
@@ -110,10 +112,11 @@ public final class RunChecker {
   }
 
   private Report run() throws IOException {
-    GapInference gaps = new GapInference(trace, this::getWriter);
+    GapInference gaps = new GapInference(trace, this::getWriter, assumed.getNodes());
     TraceReader reader = trace.read();
     long nowNanos = 0;
     for (TraceEvent event = reader.readNext(); event != null; event = reader.readNext()) {
+      assumed.advanceTo(event);
       if (event.getTimeNanos() / EPOCH_NANOS > nowNanos / EPOCH_NANOS) {
         streams.submitIfDue(event.getTimeNanos() / EPOCH_NANOS * EPOCH_NANOS);
       }

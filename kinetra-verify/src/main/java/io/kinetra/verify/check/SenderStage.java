@@ -26,7 +26,10 @@ final class SenderStage {
     for (Outbox outbox : outboxes) {
       DeliveryLog log = outbox.getDeliveries(shard);
       while (log.advance()) {
-        getChecker(log.getSender(), Sequences.getStartIndex(log.getSequence())).apply(log);
+        // Of another machine's sender, only the few messages that were handled here are known.
+        if (!context.getAssumedNodes().get(log.getSender())) {
+          getChecker(log.getSender(), Sequences.getStartIndex(log.getSequence())).apply(log);
+        }
         superseded.checkOutput(log, violations);
       }
     }

@@ -18,7 +18,7 @@ final class SettledFailures {
     Group merge(Group other) {
       return new Group(
           count + other.count,
-          Violations.ORDER.compare(first, other.first) <= 0 ? first : other.first);
+          Violation.ORDER.compare(first, other.first) <= 0 ? first : other.first);
     }
   }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ public final class TraceSession implements AutoCloseable {
             : new IndexBuilder(directory.getHistoryPath(), manifest.nodeCount());
     pool = new TaskPool(threadCount);
     streams = new BatchedStreams(partitionCount, pool, this::processBatch);
-    checker = new HistoryChecker(manifest, partitionCount, pool, FigureWindow.WHOLE);
+    checker = new HistoryChecker(manifest, partitionCount, pool, FigureWindow.WHOLE, new BitSet());
     digest = new TraceDigest(partitionCount + 1);
   }
 

@@ -2,6 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.trace.LoadSample;
 import io.kinetra.verify.trace.Records;
@@ -10,17 +11,15 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** The counters and the latency histogram of one partition's nodes. */
 final class TrafficStatistics {
   private final Measurement measurement;
-  private final long[] resultCounts = new long[RequestResult.values().length];
-  private final long[] refusalCounts = new long[Refusal.values().length];
-  private final Histogram latencyMicros = new Histogram(3);
+  private final LoadFigures load = new LoadFigures();
+  private final Histogram latencyMicros = load.getHistogram(LoadSample.LATENCY);
   private final Int2LongOpenHashMap controlByteCounts = new Int2LongOpenHashMap();
   private final CallCounts calls = new CallCounts();
   private final BitSet nodesWithGaps = new BitSet();
@@ -65,11 +64,13 @@ final class TrafficStatistics {
     if (!measurement.contains(request.scheduledNanos())) {
       return;
     }
-    resultCounts[request.result().ordinal()]++;
+
     if (request.result() == RequestResult.OK) {
       latencyMicros.recordValue(Math.max(0, nowNanos - request.scheduledNanos() + 500) / 1_000);
     } else if (request.refusal() != null) {
-      refusalCounts[request.refusal().ordinal()]++;
+      load.addCount(LoadSample.getCounterName(request.refusal()), 1);
+    } else {
+      load.addCount(LoadSample.UNKNOWN, 1);
     }
   }
 
@@ -98,7 +99,28 @@ final class TrafficStatistics {
    * Adds a sample, and returns how many of its requests failed for another reason than overload.
    */
   long addSample(LoadSample sample) {
-    return 0;
+    int second = sample.second();
+    if (!measurement.hasStarted(Limits.NEVER - 1)
+        || measurement.hasEnded(measurement.getSecondNanos(second))) {
+      return 0;
+    }
+    if (measurement.contains(measurement.getSecondNanos(second))) {
+      load.add(sample);
+    }
+    long unknownCount = sample.getCount(LoadSample.UNKNOWN);
+    long overloadedCount = sample.getCount(LoadSample.getCounterName(Refusal.OVERLOADED));
+    long failedCount =
+        unknownCount
+            + Stream.of(Refusal.values())
+                .map(LoadSample::getCounterName)
+                .mapToLong(sample::getCount)
+                .sum();
+    calls.add(
+        second, CallCounts.Column.CALLS, failedCount + sample.countValues(LoadSample.LATENCY));
+    calls.add(second, CallCounts.Column.FAILED, failedCount);
+    calls.add(second, CallCounts.Column.UNKNOWN, unknownCount);
+    calls.add(second, CallCounts.Column.OVERLOADED, overloadedCount);
+    return failedCount - overloadedCount;
   }
 
   /** Notes a datagram that a full queue dropped. */
@@ -111,14 +133,12 @@ final class TrafficStatistics {
   }
 
   void add(TrafficStatistics other) {
-    Arrays.setAll(resultCounts, i -> resultCounts[i] + other.resultCounts[i]);
-    Arrays.setAll(refusalCounts, i -> refusalCounts[i] + other.refusalCounts[i]);
-    latencyMicros.add(other.latencyMicros);
+    load.add(other.load);
     controlByteCounts.putAll(other.controlByteCounts);
     calls.addAll(other.calls);
     nodesWithGaps.or(other.nodesWithGaps);
     eventCount += other.eventCount;
-    handledCount += other.handledCount;
+    load.addCount(LoadSample.HANDLED, other.handledCount);
     restartRefusalCount += other.restartRefusalCount;
     ownerCount += other.ownerCount;
     notFoundCount += other.notFoundCount;
@@ -129,42 +149,21 @@ final class TrafficStatistics {
     return eventCount;
   }
 
-  long getHandledCount() {
-    return handledCount;
+  /** Returns the figures of the statistics that were added to this one. */
+  LoadFigures getLoad() {
+    return load;
   }
 
   BitSet getNodesWithGaps() {
     return nodesWithGaps;
   }
 
-  Report.Requests summarizeRequests() {
-    return new Report.Requests(
-        resultCounts[RequestResult.OK.ordinal()],
-        resultCounts[RequestResult.REFUSED.ordinal()],
-        resultCounts[RequestResult.UNKNOWN.ordinal()],
-        restartRefusalCount);
-  }
-
-  Map<String, Long> summarizeRefusals() {
-    Map<String, Long> counts = new TreeMap<>();
-    for (Refusal refusal : Refusal.values()) {
-      if (refusalCounts[refusal.ordinal()] > 0) {
-        counts.put(Records.formatConstant(refusal), refusalCounts[refusal.ordinal()]);
-      }
-    }
-    return counts;
+  long getRestartRefusalCount() {
+    return restartRefusalCount;
   }
 
   Report.Lookups summarizeLookups() {
     return new Report.Lookups(ownerCount, notFoundCount, unavailableCount);
-  }
-
-  Report.Latency summarizeLatency() {
-    return new Report.Latency(
-        getMillis(latencyMicros, 50),
-        getMillis(latencyMicros, 99),
-        getMillis(latencyMicros, 99.9),
-        getMillis(latencyMicros, 100));
   }
 
   Report.ControlTraffic summarizeControlTraffic(double seconds) {
@@ -181,11 +180,6 @@ final class TrafficStatistics {
         (int) relays.getCount(),
         toRate(relays.getAverage(), seconds),
         toRate((double) relays.getMax(), seconds));
-  }
-
-  /** Returns a percentile of a histogram of microseconds, in milliseconds. */
-  static double getMillis(Histogram micros, double percentile) {
-    return micros.getValueAtPercentile(percentile) / 1e3;
   }
 
   private static double toRate(double count, double seconds) {

@@ -21,9 +21,16 @@ final class ViewHistory {
    * The first view without a generation.
    *
    * @param isForced whether it is a recovery's, and the survivors had no other way to continue
+   * @param isWitnessed whether the installer had the view just before it
    */
   record Removal(
-      long timeNanos, int node, int generation, int viewNumber, int installer, boolean isForced) {}
+      long timeNanos,
+      int node,
+      int generation,
+      int viewNumber,
+      int installer,
+      boolean isForced,
+      boolean isWitnessed) {}
 
   private record Entry(int number, int[] generations) {}
 
@@ -81,7 +88,12 @@ final class ViewHistory {
     // Under the available policy, a smaller side removes everyone else, and that binds nobody.
     if (isExclusive || isOnLargerSide) {
       noteRemovals(
-          nowNanos, node, isExclusive || previous == null ? latest : previous, view, isForced);
+          nowNanos,
+          node,
+          isExclusive || previous == null ? latest : previous,
+          view,
+          isForced,
+          previous != null && previous.number() + 1 == view.number());
     }
     if (view.number() <= latest.number()) {
       return false;
@@ -177,7 +189,12 @@ final class ViewHistory {
   }
 
   private void noteRemovals(
-      long nowNanos, int installer, Entry before, Entry after, boolean isForced) {
+      long nowNanos,
+      int installer,
+      Entry before,
+      Entry after,
+      boolean isForced,
+      boolean isWitnessed) {
     for (int node = 0;
         after.number() > before.number() && node < before.generations().length;
         node++) {
@@ -187,7 +204,8 @@ final class ViewHistory {
           && getRemovalNanos(node, generation) == Limits.NEVER) {
         removalTimes.put(toKey(node, generation), nowNanos);
         newRemovals.add(
-            new Removal(nowNanos, node, generation, after.number(), installer, isForced));
+            new Removal(
+                nowNanos, node, generation, after.number(), installer, isForced, isWitnessed));
       }
     }
   }

@@ -5,18 +5,12 @@ import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.TraceEvent;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the violations of one task, and formats only those that the report can list. */
 final class Violations {
-  /** The report lists this many violations of each invariant. */
-  static final int MAX_LISTED_COUNT = 20;
-
-  static final Comparator<Violation> ORDER =
-      Comparator.comparingLong(Violation::timeNanos).thenComparing(Violation::message);
 
   private final List<Violation> listed = new ArrayList<>();
   private final Object2IntOpenHashMap<String> listedCounts = new Object2IntOpenHashMap<>();
@@ -36,7 +30,7 @@ final class Violations {
       String format,
       Object... values) {
     count++;
-    if (listedCounts.getInt(invariant) < MAX_LISTED_COUNT) {
+    if (listedCounts.getInt(invariant) < Violation.MAX_LISTED_COUNT) {
       listedCounts.addTo(invariant, 1);
       listed.add(
           new Violation(
@@ -65,12 +59,6 @@ final class Violations {
 
   /** Returns the earliest violations of each invariant among {@code parts}, in time order. */
   static List<Violation> merge(List<Violations> parts) {
-    List<Violation> all = new ArrayList<>();
-    parts.forEach(part -> all.addAll(part.listed));
-    all.sort(ORDER);
-    Object2IntOpenHashMap<String> counts = new Object2IntOpenHashMap<>();
-    return all.stream()
-        .filter(violation -> counts.addTo(violation.invariant(), 1) < MAX_LISTED_COUNT)
-        .toList();
+    return Violation.selectEarliest(parts.stream().flatMap(part -> part.listed.stream()));
   }
 }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param violationCount the number of violations, listed or not
  * @param firstOverlaps the earliest overlaps, which violate S1 only under the exclusive policy
  * @param warnings the limits of this check, such as missing events
+ * @param repliesPerCpuSecond null unless the CPU time is known for the interval of the figures
+ * @param load the source of the load's figures, which only a {@link ReportFile} includes
  */
 public record Report(
     String name,
@@ -32,6 +34,7 @@ public record Report(
     @JsonProperty("duration_s") double durationSeconds,
     @JsonProperty("wall_s") double wallSeconds,
     @JsonProperty("cpu_s") double cpuSeconds,
+    @JsonProperty("replies_per_cpu_s") @Nullable Long repliesPerCpuSecond,
     long messageCount,
     Requests requests,
     @JsonProperty("latency_ms") Latency latency,
@@ -47,9 +50,10 @@ public record Report(
     Actors actors,
     Coverage coverage,
     long eventCount,
-    List<String> warnings) {
+    List<String> warnings,
+    LoadFigures load) {
 
-  private static final ObjectMapper MAPPER =
+  static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
   /** The ends of the requests that were scheduled during the measured interval. */
@@ -116,6 +120,7 @@ public record Report(
    * @param restoreCount the restores that S5 compared with an earlier activation's save
    * @param moveCount the moves of an actor's state that were compared with its origin, under S6
    * @param tracedShare the share of names that have an event for each message
+   * @param checkedNodeCount the nodes on the machines whose output was checked
    */
   public record Coverage(
       long detectionCount,
@@ -125,7 +130,13 @@ public record Report(
       long settledCallCount,
       long restoreCount,
       long moveCount,
-      double tracedShare) {}
+      double tracedShare,
+      int nodeCount,
+      int checkedNodeCount) {}
+
+  public static @Nullable Long computeRepliesPerCpuSecond(Requests requests, double cpuSeconds) {
+    return cpuSeconds > 0 ? Math.round(requests.ok() / cpuSeconds) : null;
+  }
 
   /** Returns the report as one line of JSON. */
   public String toJson() {
@@ -135,6 +146,7 @@ public record Report(
   /** Returns the report as one line of JSON, with {@code extraFields} at its end. */
   public String toJson(Map<String, ?> extraFields) {
     ObjectNode tree = MAPPER.valueToTree(this);
+    tree.remove("load");
     extraFields.forEach((key, value) -> tree.set(key, MAPPER.valueToTree(value)));
     return tree.toString();
   }

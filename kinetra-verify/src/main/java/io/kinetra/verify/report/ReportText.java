@@ -60,6 +60,13 @@ public final class ReportText {
         latency.p50(),
         latency.p99(),
         latency.p999());
+    if (report.repliesPerCpuSecond() != null) {
+      addRow(
+          "throughput",
+          "%,.0f replies/s, %,d per CPU-second",
+          requests.ok() / report.durationSeconds(),
+          report.repliesPerCpuSecond());
+    }
     Report.Lookups lookups = report.lookups();
     addRow(
         "lookups",
@@ -110,6 +117,13 @@ public final class ReportText {
         coverage.moveCount(),
         100 * coverage.quorumShare(),
         100 * coverage.tracedShare());
+    if (coverage.checkedNodeCount() < coverage.nodeCount()) {
+      addRow(
+          "",
+          "%,d of %,d nodes; the others are assumed to follow the scenario",
+          coverage.checkedNodeCount(),
+          coverage.nodeCount());
+    }
   }
 
   private void addVerdict(Report report) {

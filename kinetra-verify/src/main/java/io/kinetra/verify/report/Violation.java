@@ -2,6 +2,10 @@ package io.kinetra.verify.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +22,19 @@ public record Violation(
     @JsonProperty("time_ns") long timeNanos,
     String message,
     int node,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String name) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String name) {
+  /** A report lists this many violations of each invariant. */
+  public static final int MAX_LISTED_COUNT = 20;
+
+  public static final Comparator<Violation> ORDER =
+      Comparator.comparingLong(Violation::timeNanos).thenComparing(Violation::message);
+
+  /** Returns the earliest violations of each invariant, in time order. */
+  public static List<Violation> selectEarliest(Stream<Violation> violations) {
+    Object2IntOpenHashMap<String> counts = new Object2IntOpenHashMap<>();
+    return violations
+        .sorted(ORDER)
+        .filter(violation -> counts.addTo(violation.invariant(), 1) < MAX_LISTED_COUNT)
+        .toList();
+  }
+}

@@ -46,7 +46,17 @@ public final class ScenarioReader {
       List.of("latency", "jitter", "loss", "bandwidth", "queue", "mtu");
   private static final List<String> WORKLOAD_KEYS =
       List.of(
-          "actors", "lifetime", "rate", "lookup_rate", "zipf", "payload", "fan_out", "local_share");
+          "actors",
+          "lifetime",
+          "rate",
+          "lookup_rate",
+          "zipf",
+          "payload",
+          "fan_out",
+          "local_share",
+          "ramp",
+          "durable_share",
+          "traced_share");
 
   private ScenarioReader() {}
 
@@ -64,6 +74,11 @@ public final class ScenarioReader {
     }
     return read(
         root, String.valueOf(file.getFileName()).replaceFirst("(?i)\\.ya?ml$", ""), knownKeys);
+  }
+
+  /** Reads a file whose {@code config} may have keys that the caller does not know. */
+  public static Scenario readIgnoringConfig(Path file) {
+    return readFile(file, List.of("config={}"), List.of());
   }
 
   /** Reads {@code text}, accepting the core's keys under {@code config}. */
@@ -89,7 +104,7 @@ public final class ScenarioReader {
         cluster,
         readNetwork(root.getOrBlank("network")),
         root.getOrBlank("config").readConfig(Config.DEFAULT, knownKeys),
-        readWorkload(root.getOrBlank("workload")),
+        readWorkload(root.getOrBlank("workload"), durationNanos),
         new FaultReader(cluster, durationNanos).readFaults(root.getOrBlank("faults")),
         readExpectations(root));
   }
@@ -141,7 +156,7 @@ public final class ScenarioReader {
         NETWORK_KEYS.stream().filter(key -> network.find(key) != null).toList());
   }
 
-  private static WorkloadSpec readWorkload(YamlValue workload) {
+  private static WorkloadSpec readWorkload(YamlValue workload, long durationNanos) {
     workload.checkKeys(WORKLOAD_KEYS);
     WorkloadSpec defaults = WorkloadSpec.NONE;
     WorkloadSpec spec =
@@ -158,9 +173,14 @@ public final class ScenarioReader {
                 .intValue(),
             workload.parseOrDefault("fan_out", createIntegerParser(0, MAX_FAN_OUT), 0),
             workload.parseOrDefault("local_share", FRACTION, 0.0),
-            0,
-            0,
-            WorkloadSpec.AUTOMATIC);
+            workload.parseOrDefault("ramp", ValueParsers.TIME, 0L),
+            workload.parseOrDefault("durable_share", FRACTION, 0.0),
+            workload.parseOrDefault("traced_share", FRACTION, WorkloadSpec.AUTOMATIC));
+    if (spec.rampNanos() >= durationNanos) {
+      throw workload
+          .getRequired("ramp")
+          .createError("must be less than duration, which includes it");
+    }
     if (spec.actorCount() == 0 && spec.requestRate() + spec.lookupRate() > 0) {
       throw workload
           .getOrBlank("actors")

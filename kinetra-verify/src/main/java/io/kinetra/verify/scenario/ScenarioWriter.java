@@ -13,6 +13,9 @@ import java.util.StringJoiner;
 
 /** Writes a scenario as YAML that {@link ScenarioReader} reads back into the same values. */
 public final class ScenarioWriter {
+  /** The name of the scenario in the output of a run on real processes. */
+  public static final String FILE_NAME = "scenario.yaml";
+
   private record Unit(String symbol, long factor) {}
 
   private static final List<Unit> TIME_UNITS =
@@ -183,7 +186,13 @@ public final class ScenarioWriter {
             "payload",
             formatQuantity(workload.payloadBytes(), SIZE_UNITS))
         .addIf(workload.fanOut() > 0, "fan_out", workload.fanOut())
-        .addIf(workload.localShare() > 0, "local_share", formatNumber(workload.localShare()));
+        .addIf(workload.localShare() > 0, "local_share", formatNumber(workload.localShare()))
+        .addIf(workload.rampNanos() > 0, "ramp", formatTime(workload.rampNanos()))
+        .addIf(workload.durableShare() > 0, "durable_share", formatNumber(workload.durableShare()))
+        .addIf(
+            workload.tracedShare() != WorkloadSpec.AUTOMATIC,
+            "traced_share",
+            formatNumber(workload.tracedShare()));
   }
 
   private static String formatSelection(Selection selection) {

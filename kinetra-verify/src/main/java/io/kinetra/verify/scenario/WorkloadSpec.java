@@ -60,6 +60,10 @@ public record WorkloadSpec(
         AUTOMATIC);
   }
 
+  public Ramp getRamp() {
+    return new Ramp(rampNanos);
+  }
+
   public Builder toBuilder() {
     return new Builder(this);
   }

@@ -14,20 +14,36 @@ import java.util.TreeSet;
  * @param expectations the states that the scenario causes on purpose
  * @param rampNanos the first part of the load, which the figures leave out
  * @param tracedShare the share of the workload's names that have an event for each message
+ * @param firstLocalNode the first of the nodes that this directory's machine runs
+ * @param localNodeCount their number, or 0 if the run has only one directory
  */
 public record CheckSettings(
-    boolean hasWorkload, Set<Expectation> expectations, long rampNanos, double tracedShare) {
+    boolean hasWorkload,
+    Set<Expectation> expectations,
+    long rampNanos,
+    double tracedShare,
+    int firstLocalNode,
+    int localNodeCount) {
   /** The settings of a run without a scenario. */
   public static final CheckSettings DEFAULT =
-      new CheckSettings(false, Collections.emptySet(), 0, 1);
+      new CheckSettings(false, Collections.emptySet(), 0, 1, 0, 0);
 
   public CheckSettings {
     expectations = Collections.unmodifiableSet(new TreeSet<>(expectations));
   }
 
-  public static CheckSettings of(Scenario scenario, double tracedShare) {
+  public static CheckSettings of(Scenario scenario, NameSample sample) {
     WorkloadSpec workload = scenario.workload();
     return new CheckSettings(
-        workload.actorCount() > 0, scenario.expectations(), workload.rampNanos(), tracedShare);
+        workload.actorCount() > 0,
+        scenario.expectations(),
+        workload.rampNanos(),
+        sample.share(),
+        0,
+        0);
+  }
+
+  public CheckSettings withLocalNodes(int first, int count) {
+    return new CheckSettings(hasWorkload, expectations, rampNanos, tracedShare, first, count);
   }
 }

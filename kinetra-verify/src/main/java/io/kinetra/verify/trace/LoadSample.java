@@ -4,8 +4,13 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.HistogramIterationValue;
 
 /**
  * What one node has counted for one second of the load, in place of an event for each message. A
@@ -25,9 +30,14 @@ public record LoadSample(
   /** The histogram of the microseconds from a request's scheduled time to its reply. */
   public static final String LATENCY = "latency_us";
 
+  private static final List<String> REFUSAL_COUNTER_NAMES =
+      Stream.of(Refusal.values())
+          .map(reason -> "refused_" + Records.formatConstant(reason))
+          .toList();
+
   /** Returns the name of the counter of requests that were refused for {@code reason}. */
   public static String getCounterName(Refusal reason) {
-    return "refused_" + Records.formatConstant(reason);
+    return REFUSAL_COUNTER_NAMES.get(reason.ordinal());
   }
 
   public static LoadSample read(TraceEvent event) {
@@ -46,8 +56,24 @@ public record LoadSample(
     return sample;
   }
 
+  /** Returns the middle value and the count of each used bucket in turn. */
+  public static LongArrayList listBuckets(Histogram histogram) {
+    LongArrayList buckets = new LongArrayList();
+    for (HistogramIterationValue bucket : histogram.recordedValues()) {
+      buckets.add(histogram.medianEquivalentValue(bucket.getValueIteratedTo()));
+      buckets.add(bucket.getCountAtValueIteratedTo());
+    }
+    return buckets;
+  }
+
   public long getCount(String counterName) {
     return counters.getOrDefault(counterName, 0L);
+  }
+
+  /** Returns the number of values in a histogram. */
+  public long countValues(String histogramName) {
+    LongArrayList buckets = histograms.getOrDefault(histogramName, new LongArrayList());
+    return IntStream.range(0, buckets.size() / 2).mapToLong(i -> buckets.getLong(2 * i + 1)).sum();
   }
 
   void write(WireWriter body) {

@@ -2,6 +2,8 @@ package io.kinetra.verify.workload;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.verify.scenario.Ramp;
+import io.kinetra.verify.scenario.Scenario;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -14,8 +16,10 @@ final class ArrivalProcess implements Runnable {
   /** Older arrivals are skipped: a resumed process must not send a whole pause's load at once. */
   static final long MAX_LATENESS_NANOS = 250_000_000;
 
-  /** Arrivals closer together than this share one timer. */
   private static final long MIN_TIMER_INTERVAL_NANOS = 100_000;
+
+  /** The nodes of one machine together wake up for arrivals at most 30,000 times a second. */
+  private static final long MACHINE_TIMER_INTERVAL_NANOS = 33_333;
 
   /** A backlog is sent in parts, between which the loop reads its socket. */
   private static final int MAX_BATCH_SIZE = 512;
@@ -25,6 +29,11 @@ final class ArrivalProcess implements Runnable {
   private final ActorSystem system;
   private final SeededRandom random;
   private final double periodNanos;
+  private final Ramp ramp;
+
+  /** Arrivals closer together than this share one timer. */
+  private final long timerIntervalNanos;
+
   private final long originNanos;
   private final long endNanos;
   private final LongConsumer action;
@@ -39,14 +48,18 @@ final class ArrivalProcess implements Runnable {
       ActorSystem system,
       SeededRandom random,
       double ratePerSecond,
+      Scenario scenario,
       long originNanos,
-      long endNanos,
       LongConsumer action) {
     this.system = system;
     this.random = random;
     this.periodNanos = 1e9 / ratePerSecond;
     this.originNanos = originNanos;
-    this.endNanos = endNanos;
+    this.endNanos = originNanos + scenario.durationNanos();
+    this.ramp = scenario.workload().getRamp();
+    int nodesPerMachine = scenario.cluster().nodeCount() / scenario.cluster().machineCount();
+    this.timerIntervalNanos =
+        Math.max(MIN_TIMER_INTERVAL_NANOS, nodesPerMachine * MACHINE_TIMER_INTERVAL_NANOS);
     this.action = action;
   }
 
@@ -70,7 +83,7 @@ final class ArrivalProcess implements Runnable {
       action.accept(dueNanos);
       advance();
     }
-    scheduleTimer(nowNanos, MIN_TIMER_INTERVAL_NANOS);
+    scheduleTimer(nowNanos, timerIntervalNanos);
   }
 
   /**
@@ -91,7 +104,7 @@ final class ArrivalProcess implements Runnable {
   }
 
   private void skipUntil(long timeNanos) {
-    periodIndex = (long) ((timeNanos - originNanos) / periodNanos);
+    periodIndex = (long) (ramp.toFullRateNanos(timeNanos - originNanos) / periodNanos);
     do {
       advance();
     } while (dueNanos < timeNanos && dueNanos < endNanos);
@@ -103,7 +116,9 @@ final class ArrivalProcess implements Runnable {
 
   private long drawDueNanos(long period, SeededRandom source) {
     double offsetNanos = (period + source.nextDouble()) * periodNanos;
-    return offsetNanos < endNanos - originNanos ? originNanos + (long) offsetNanos : endNanos;
+    return offsetNanos < endNanos - originNanos
+        ? Math.min(endNanos, originNanos + ramp.toScenarioNanos((long) offsetNanos))
+        : endNanos;
   }
 
   private void scheduleTimer(long nowNanos, long minDelayNanos) {

@@ -1,6 +1,9 @@
 package io.kinetra.verify.workload;
 
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.verify.scenario.Ramp;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.WorkloadSpec;
 
 /**
  * The name of each of the workload's slots over time, which every node derives from the seed alone.
@@ -15,13 +18,21 @@ final class NameSchedule {
   private final long seed;
   private final int slotCount;
   private final long lifetimeNanos;
+  private final Ramp ramp;
   private long periodIndex;
   private long periodStartNanos;
 
-  NameSchedule(long scenarioSeed, int slotCount, long lifetimeNanos) {
+  NameSchedule(long scenarioSeed, int slotCount, long lifetimeNanos, Ramp ramp) {
+    this.ramp = ramp;
     this.seed = SeededRandom.deriveSeed(scenarioSeed, STREAM_LABEL);
     this.slotCount = slotCount;
     this.lifetimeNanos = lifetimeNanos;
+  }
+
+  static NameSchedule of(Scenario scenario) {
+    WorkloadSpec spec = scenario.workload();
+    return new NameSchedule(
+        scenario.seed(), spec.actorCount(), spec.lifetimeNanos(), spec.getRamp());
   }
 
   boolean hasChurn() {
@@ -32,11 +43,12 @@ final class NameSchedule {
     return slotCount;
   }
 
-  /** Returns the name that {@code slot} has at scenario time {@code timeNanos}. */
-  long getNameId(int slot, long timeNanos) {
-    if (lifetimeNanos == 0 || timeNanos < 0) {
+  /** Returns the name that {@code slot} has at {@code scenarioNanos}. */
+  long getNameId(int slot, long scenarioNanos) {
+    if (lifetimeNanos == 0 || scenarioNanos < 0) {
       return slot;
     }
+    long timeNanos = ramp.toFullRateNanos(scenarioNanos);
     if (timeNanos < periodStartNanos || timeNanos - periodStartNanos >= lifetimeNanos) {
       periodIndex = timeNanos / lifetimeNanos;
       periodStartNanos = periodIndex * lifetimeNanos;
@@ -47,7 +59,7 @@ final class NameSchedule {
 
   /** Returns the scenario time at which the name {@code nameId + slotCount} replaces this one. */
   long getEndNanos(long nameId) {
-    return nameId / slotCount * lifetimeNanos + getEndOffsetNanos(nameId);
+    return ramp.toScenarioNanos(nameId / slotCount * lifetimeNanos + getEndOffsetNanos(nameId));
   }
 
   /** Returns a uniform number in [0, 1) that depends only on the seed and the name. */

@@ -25,10 +25,12 @@ final class SaturatingLoad implements Consumer<Outcome<?>> {
     this.endNanos = endNanos;
   }
 
-  void start(long originNanos, int payloadBytes) {
+  /** Opens the window evenly over the ramp. */
+  void start(long originNanos, int payloadBytes, long rampNanos) {
     int windowSize = Math.max(1, Math.min(MAX_WINDOW_SIZE, MAX_WINDOW_BYTES / (payloadBytes + 1)));
     for (int i = 0; i < windowSize; i++) {
-      system.schedule(Math.max(0, originNanos - system.getNanoTime()), this::sendRequest);
+      long startNanos = originNanos + rampNanos / windowSize * i;
+      system.schedule(Math.max(0, startNanos - system.getNanoTime()), this::sendRequest);
     }
   }
 

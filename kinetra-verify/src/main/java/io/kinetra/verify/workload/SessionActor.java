@@ -6,14 +6,19 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.verify.trace.NodeTrace;
+import io.kinetra.verify.trace.Sequences;
 import io.kinetra.verify.trace.StateChange;
 import io.kinetra.verify.trace.WorkloadNames;
+import org.jspecify.annotations.Nullable;
 
-/** Counts its messages, and releases its name when the name's lifetime has ended. */
+/** Verifies and counts its messages, and releases its name when the name's lifetime has ended. */
 final class SessionActor implements Actor<SessionMessage, SessionReply> {
   private final Sessions sessions;
   private long nameId = WorkloadNames.NO_ID;
+  private long fencingToken;
   private long counter;
+  private @Nullable CheckpointWriter checkpoints;
 
   /** The messages that earlier activations handled before they migrated. */
   private long inheritedCount;
@@ -26,20 +31,19 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
   public void onStart(ActorContext<SessionMessage, SessionReply> context, StartReason reason) {
     long restoredNameId = nameId;
     nameId = WorkloadNames.parse(context.getSelf().getName());
-    if (reason == StartReason.MIGRATED && restoredNameId != nameId) {
-      throw new IllegalStateException(
-          "nameId=" + nameId + " migrated with the state of nameId=" + restoredNameId);
-    }
+    fencingToken = context.getFencingToken();
+    NodeTrace trace = sessions.getInstruments().trace();
     if (reason == StartReason.MIGRATED) {
       long nowNanos = context.getNanoTime();
-      sessions
-          .getTrace()
-          .recordState(
-              nowNanos,
-              StateChange.Step.INHERITED,
-              context.getFencingToken(),
-              inheritedCount,
-              nowNanos);
+      trace.recordState(
+          nowNanos, StateChange.Step.INHERITED, fencingToken, inheritedCount, nowNanos);
+      if (restoredNameId != nameId) {
+        report(nowNanos, "S6", "migrated with the state of nameId=" + restoredNameId);
+      }
+    }
+    if (sessions.isDurable(nameId)) {
+      checkpoints = new CheckpointWriter(context, trace);
+      checkpoints.restore();
     }
     sessions.scheduleRelease(context, nameId);
   }
@@ -49,23 +53,26 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
       ActorContext<SessionMessage, SessionReply> context,
       SessionMessage message,
       Reply<SessionReply> reply) {
-    if (message.nameId() != nameId) {
-      throw new IllegalStateException(
-          "a message for nameId=" + message.nameId() + " reached nameId=" + nameId);
-    }
+    long nowNanos = context.getNanoTime();
+    verify(nowNanos, message, context.getFencingToken());
     counter++;
-    sessions
-        .getTrace()
-        .recordHandled(
-            context.getNanoTime(),
-            message.sender(),
-            message.sequence(),
-            context.getFencingToken(),
-            counter);
+    if (message.isTraced()) {
+      sessions
+          .getInstruments()
+          .trace()
+          .recordHandled(nowNanos, message.sender(), message.sequence(), fencingToken, counter);
+    } else {
+      sessions.countHandled(nowNanos);
+    }
+    if (checkpoints != null) {
+      checkpoints.save();
+    }
     for (int i = 0; i < message.fanOut(); i++) {
       sessions.sendOneWay(context);
     }
-    reply.send(new SessionReply(counter));
+    reply.send(
+        new SessionReply(
+            counter, SessionReply.computeDigest(message.sequence(), nameId, fencingToken)));
   }
 
   @Override
@@ -81,5 +88,31 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
     WireReader reader = new WireReader().wrap(state);
     nameId = reader.readLong();
     inheritedCount = reader.readLong();
+  }
+
+  private void verify(long nowNanos, SessionMessage message, long presentToken) {
+    if (message.nameId() != nameId) {
+      report(nowNanos, "S3", "received a message for nameId=" + message.nameId());
+    }
+    if (!sessions.isIntact(message.padding())) {
+      report(nowNanos, "S3", "received a damaged message from node=" + message.sender());
+    }
+    if (presentToken != fencingToken || presentToken <= 0) {
+      report(
+          nowNanos,
+          "S1",
+          "started with fencing_token=" + fencingToken + " and has " + presentToken);
+    }
+    Instruments instruments = sessions.getInstruments();
+    if (!message.isTraced() || !instruments.isTraceCheckedWhole()) {
+      // The processes of one node are separate senders.
+      long sender =
+          Sequences.getFirst(Sequences.getStartIndex(message.sequence())) + message.sender();
+      instruments.checks().checkOrder(nowNanos, nameId, fencingToken, sender, message.sequence());
+    }
+  }
+
+  private void report(long nowNanos, String invariant, String problem) {
+    sessions.getInstruments().checks().report(nowNanos, invariant, nameId, problem);
   }
 }

@@ -1,47 +1,43 @@
 package io.kinetra.verify.workload;
 
 import io.kinetra.api.Codec;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
+import io.kinetra.api.Codecs;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.WorkloadSpec;
 
 /**
  * A message to a session actor.
  *
  * @param nameId the addressed name, which the actor compares with its own
  * @param fanOut the number of one-way messages that the actor sends when it handles this one
+ * @param isTraced whether the name is in the sample
+ * @param padding brings the encoded message to the scenario's payload size
  */
-record SessionMessage(int sender, long sequence, long nameId, int fanOut) {
-  /** Pads each message with zeros to the scenario's payload size. */
-  static final class PaddedCodec implements Codec<SessionMessage> {
-    private static final byte[] ZEROS = new byte[4_096];
+@SuppressWarnings("ArrayRecordComponent")
+record SessionMessage(
+    int sender, long sequence, long nameId, int fanOut, boolean isTraced, byte[] padding) {
+  static final Codec<SessionMessage> CODEC = Codecs.forType(SessionMessage.class);
 
-    private final int payloadBytes;
+  /** The size of the other components varies with their values; it is measured with this one. */
+  private static final long TYPICAL_SEQUENCE = 100_000;
 
-    PaddedCodec(int payloadBytes) {
-      this.payloadBytes = payloadBytes;
+  /** Returns the padding of every message of a scenario. It has no run of equal bytes. */
+  static byte[] createPadding(Scenario scenario) {
+    WorkloadSpec spec = scenario.workload();
+    SessionMessage typical =
+        new SessionMessage(
+            scenario.cluster().nodeCount() / 2,
+            TYPICAL_SEQUENCE,
+            spec.actorCount() / 2,
+            0,
+            false,
+            new byte[0]);
+    byte[] padding =
+        new byte[Math.max(0, spec.payloadBytes() - Codecs.toBytes(CODEC, typical).length)];
+    for (int i = 0; i < padding.length; i++) {
+      padding[i] = (byte) SeededRandom.mix(i);
     }
-
-    @Override
-    public void encode(SessionMessage message, WireWriter writer) {
-      int end = writer.getLength() + payloadBytes;
-      writer
-          .writeVarLong(message.sender)
-          .writeLong(message.sequence)
-          .writeLong(message.nameId)
-          .writeVarLong(message.fanOut);
-      while (writer.getLength() < end) {
-        writer.writeRawBytes(ZEROS, 0, Math.min(ZEROS.length, end - writer.getLength()));
-      }
-    }
-
-    @Override
-    public SessionMessage decode(WireReader reader) {
-      int start = reader.getPosition();
-      SessionMessage message =
-          new SessionMessage(
-              reader.readVarInt(), reader.readLong(), reader.readLong(), reader.readVarInt());
-      reader.skip(Math.max(0, start + payloadBytes - reader.getPosition()));
-      return message;
-    }
+    return padding;
   }
 }

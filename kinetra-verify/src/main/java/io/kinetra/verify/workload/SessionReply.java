@@ -1,25 +1,19 @@
 package io.kinetra.verify.workload;
 
 import io.kinetra.api.Codec;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
+import io.kinetra.api.Codecs;
+import io.kinetra.core.random.SeededRandom;
 
 /**
  * A session actor's reply.
  *
  * @param counter the number of messages that the activation has handled, this request included
+ * @param digest ties the reply to its request and to the activation's fencing token
  */
-record SessionReply(long counter) {
-  static final Codec<SessionReply> CODEC =
-      new Codec<>() {
-        @Override
-        public void encode(SessionReply reply, WireWriter writer) {
-          writer.writeVarLong(reply.counter);
-        }
+record SessionReply(long counter, byte digest) {
+  static final Codec<SessionReply> CODEC = Codecs.forType(SessionReply.class);
 
-        @Override
-        public SessionReply decode(WireReader reader) {
-          return new SessionReply(reader.readVarLong());
-        }
-      };
+  static byte computeDigest(long sequence, long nameId, long fencingToken) {
+    return (byte) SeededRandom.mix(fencingToken + 31 * (nameId + 31 * sequence));
+  }
 }

@@ -8,11 +8,13 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
+import io.kinetra.verify.trace.LoadSample;
 import io.kinetra.verify.trace.NodeTrace;
 import io.kinetra.verify.trace.Sequences;
 import io.kinetra.verify.trace.WorkloadNames;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +31,22 @@ final class Sessions {
   private final int node;
   private final int fanOut;
   private final long durationNanos;
+  private final double durableShare;
+  private final byte[] padding;
+  private final Instruments instruments;
   private final NodeTrace trace;
+  private final LoadTally.Counter handledCounter;
+  private final LoadTally.Distribution latencies;
   private final NameSchedule names;
   private final SlotSampler sampler;
   private final SeededRandom fanOutRandom;
   private final ActorKind<SessionMessage, SessionReply> kind;
   private final List<Runnable> tasksAwaitingStart = new ArrayList<>();
-  private long nextSequence;
+
+  /** Traced messages have numbers without gaps, and so the others have their own. */
+  private long nextTracedSequence;
+
+  private long nextUntracedSequence;
   private long originNanos = NOT_STARTED;
   private int pendingCount;
 
@@ -43,22 +54,28 @@ final class Sessions {
       Scenario scenario,
       int node,
       int processIndex,
-      NodeTrace trace,
+      Instruments instruments,
       SlotSampler sampler,
       SeededRandom fanOutRandom) {
     WorkloadSpec spec = scenario.workload();
     this.node = node;
     this.fanOut = spec.fanOut();
     this.durationNanos = scenario.durationNanos();
-    this.trace = trace;
-    this.names = new NameSchedule(scenario.seed(), spec.actorCount(), spec.lifetimeNanos());
+    this.durableShare = spec.durableShare();
+    this.padding = SessionMessage.createPadding(scenario);
+    this.instruments = instruments;
+    this.trace = instruments.trace();
+    this.handledCounter = instruments.tally().getCounter(LoadSample.HANDLED);
+    this.latencies = instruments.tally().getDistribution(LoadSample.LATENCY);
+    this.names = NameSchedule.of(scenario);
     this.sampler = sampler;
     this.fanOutRandom = fanOutRandom;
-    this.nextSequence = Sequences.getFirst(processIndex);
+    this.nextTracedSequence = Sequences.getFirst(processIndex);
+    this.nextUntracedSequence = nextTracedSequence;
     this.kind =
         ActorKind.<SessionMessage, SessionReply>of(
                 WorkloadNames.KIND_NAME,
-                new SessionMessage.PaddedCodec(spec.payloadBytes()),
+                SessionMessage.CODEC,
                 SessionReply.CODEC,
                 () -> new SessionActor(this))
             .withActivationOnDemand();
@@ -72,8 +89,21 @@ final class Sessions {
     return names;
   }
 
-  NodeTrace getTrace() {
-    return trace;
+  Instruments getInstruments() {
+    return instruments;
+  }
+
+  boolean isDurable(long nameId) {
+    // The complement keeps the choice independent of that of the placement.
+    return nameId != WorkloadNames.NO_ID && names.getFraction(~nameId) < durableShare;
+  }
+
+  boolean isIntact(byte[] receivedPadding) {
+    return Arrays.equals(receivedPadding, padding);
+  }
+
+  void countHandled(long nowNanos) {
+    handledCounter.add(nowNanos, 1);
   }
 
   /** Returns the number of requests and lookups that have not ended. */
@@ -105,17 +135,16 @@ final class Sessions {
       @Nullable Consumer<Outcome<?>> onEnd) {
     long startNanos = system.getNanoTime();
     long nameId = drawNameId(random, startNanos);
-    long sequence = nextSequence++;
+    ActorRef<SessionMessage, SessionReply> target = getRef(nameId);
+    SessionMessage message = createMessage(target, nameId, fanOut);
     pendingCount++;
     system.ask(
-        getRef(nameId),
-        new SessionMessage(node, sequence, nameId, fanOut),
+        target,
+        message,
         REQUEST_TIMEOUT,
         outcome -> {
           pendingCount--;
-          long counter = outcome instanceof Outcome.Ok<SessionReply> ok ? ok.value().counter() : 0;
-          trace.recordRequest(
-              system.getNanoTime(), sequence, nameId, scheduledNanos, startNanos, outcome, counter);
+          endRequest(system.getNanoTime(), message, scheduledNanos, startNanos, outcome);
           if (onEnd != null) {
             onEnd.accept(outcome);
           }
@@ -138,9 +167,12 @@ final class Sessions {
   void sendOneWay(ActorSystem system) {
     long nowNanos = system.getNanoTime();
     long nameId = drawNameId(fanOutRandom, nowNanos);
-    long sequence = nextSequence++;
-    boolean isAccepted = system.tell(getRef(nameId), new SessionMessage(node, sequence, nameId, 0));
-    trace.recordTell(nowNanos, sequence, nameId, isAccepted);
+    ActorRef<SessionMessage, SessionReply> target = getRef(nameId);
+    SessionMessage message = createMessage(target, nameId, 0);
+    boolean isAccepted = system.tell(target, message);
+    if (message.isTraced()) {
+      trace.recordTell(nowNanos, message.sequence(), nameId, isAccepted);
+    }
   }
 
   /** Arranges that the actor stops after its name has ended, if that is within the scenario. */
@@ -160,6 +192,56 @@ final class Sessions {
       tasksAwaitingStart.add(task);
     } else {
       task.run();
+    }
+  }
+
+  private SessionMessage createMessage(ActorRef<?, ?> target, long nameId, int messageFanOut) {
+    boolean isTraced = instruments.sample().contains(target.key());
+    long sequence = isTraced ? nextTracedSequence++ : nextUntracedSequence++;
+    return new SessionMessage(node, sequence, nameId, messageFanOut, isTraced, padding);
+  }
+
+  private void endRequest(
+      long nowNanos,
+      SessionMessage message,
+      long scheduledNanos,
+      long startNanos,
+      Outcome<SessionReply> outcome) {
+    long counter = 0;
+    if (outcome instanceof Outcome.Ok<SessionReply> ok) {
+      counter = ok.value().counter();
+      if (ok.value().digest()
+          != SessionReply.computeDigest(message.sequence(), message.nameId(), ok.fencingToken())) {
+        instruments
+            .checks()
+            .report(
+                nowNanos,
+                "S3",
+                message.nameId(),
+                "the reply to sequence="
+                    + message.sequence()
+                    + " is not that of this request and fencing_token="
+                    + ok.fencingToken());
+      }
+    }
+    if (message.isTraced()) {
+      trace.recordRequest(
+          nowNanos,
+          message.sequence(),
+          message.nameId(),
+          scheduledNanos,
+          startNanos,
+          outcome,
+          counter);
+    } else if (outcome instanceof Outcome.Ok) {
+      latencies.add(scheduledNanos, Math.max(0, nowNanos - scheduledNanos + 500) / 1_000);
+    } else if (outcome instanceof Outcome.Refused<SessionReply> refused) {
+      instruments
+          .tally()
+          .getCounter(LoadSample.getCounterName(refused.reason()))
+          .add(scheduledNanos, 1);
+    } else {
+      instruments.tally().getCounter(LoadSample.UNKNOWN).add(scheduledNanos, 1);
     }
   }
 

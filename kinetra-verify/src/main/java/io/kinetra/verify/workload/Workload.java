@@ -7,7 +7,6 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
-import io.kinetra.verify.trace.NodeTrace;
 import io.kinetra.verify.trace.WorkloadNames;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,7 @@ public final class Workload implements Application {
 
   private final Scenario scenario;
   private final long processSeed;
+  private final LoadTally tally;
   private final Sessions sessions;
   private final NameRegistrar registrar;
   private @Nullable ArrivalProcess requests;
@@ -36,22 +36,23 @@ public final class Workload implements Application {
    * Creates the workload of one process.
    *
    * @param processIndex the number of earlier processes of this node
-   * @param trace the trace of the process's data loop
    */
-  public Workload(Scenario scenario, int node, int processIndex, NodeTrace trace) {
-    this(scenario, node, processIndex, trace, SlotSampler.of(scenario.workload()));
+  public Workload(Scenario scenario, int node, int processIndex, Instruments instruments) {
+    this(scenario, node, processIndex, instruments, SlotSampler.of(scenario.workload()));
   }
 
   /** Creates a workload that shares the scenario's {@code sampler} with others in the same JVM. */
   public Workload(
-      Scenario scenario, int node, int processIndex, NodeTrace trace, SlotSampler sampler) {
+      Scenario scenario, int node, int processIndex, Instruments instruments, SlotSampler sampler) {
+    this.tally = instruments.tally();
     this.scenario = scenario;
     this.processSeed =
         SeededRandom.deriveSeed(
             SeededRandom.deriveSeed(scenario.seed(), STREAM_LABEL),
             (long) processIndex << 32 | node);
     this.sessions =
-        new Sessions(scenario, node, processIndex, trace, sampler, createRandom(Stream.FAN_OUT));
+        new Sessions(
+            scenario, node, processIndex, instruments, sampler, createRandom(Stream.FAN_OUT));
     this.registrar =
         new NameRegistrar(
             sessions, node, scenario.cluster().nodeCount(), scenario.workload().localShare());
@@ -75,20 +76,21 @@ public final class Workload implements Application {
   public void start(ActorSystem system, long originNanos) {
     WorkloadSpec spec = scenario.workload();
     long endNanos = originNanos + scenario.durationNanos();
+    tally.start(system, originNanos);
     sessions.start(originNanos);
     registrar.startChurn(system, originNanos, scenario.durationNanos());
     SeededRandom requestRandom = createRandom(Stream.REQUESTS);
     if (spec.requestRate() == WorkloadSpec.MAX_RATE) {
       new SaturatingLoad(system, sessions, requestRandom, endNanos)
-          .start(originNanos, spec.payloadBytes());
+          .start(originNanos, spec.payloadBytes(), spec.rampNanos());
     } else if (spec.requestRate() > 0) {
       requests =
           new ArrivalProcess(
               system,
               requestRandom,
               spec.requestRate(),
+              scenario,
               originNanos,
-              endNanos,
               scheduledNanos -> sessions.sendRequest(system, requestRandom, scheduledNanos, null));
       requests.start();
     }
@@ -99,8 +101,8 @@ public final class Workload implements Application {
               system,
               lookupRandom,
               spec.lookupRate(),
+              scenario,
               originNanos,
-              endNanos,
               scheduledNanos -> sessions.sendLookup(system, lookupRandom));
       lookups.start();
     }
@@ -122,15 +124,17 @@ public final class Workload implements Application {
 
   /** Returns the name that is the {@code rank}-th most popular, from 0, at a scenario time. */
   public static String getPopularName(Scenario scenario, int rank, long timeNanos) {
-    WorkloadSpec spec = scenario.workload();
-    return WorkloadNames.format(
-        new NameSchedule(scenario.seed(), spec.actorCount(), spec.lifetimeNanos())
-            .getNameId(rank, timeNanos));
+    return WorkloadNames.format(NameSchedule.of(scenario).getNameId(rank, timeNanos));
   }
 
-  /** Returns the number of requests and lookups that have not ended. */
-  public int getPendingCount() {
-    return sessions.getPendingCount();
+  /** Returns whether every request and lookup has ended and is in the trace. */
+  public boolean isDrained() {
+    return sessions.getPendingCount() == 0 && !tally.hasUnwrittenCounts();
+  }
+
+  /** Writes the last counts to the trace. Another thread may call it once the node has stopped. */
+  public void flush(long nowNanos) {
+    tally.flush(nowNanos);
   }
 
   private SeededRandom createRandom(Stream stream) {

@@ -95,7 +95,7 @@ public final class ScriptedHistory {
 
   /** Declares that the session actors run, which report the steps of their state. */
   public ScriptedHistory useWorkload() {
-    manifest = manifest.withChecks(new CheckSettings(true, Set.of(), 0, 1));
+    manifest = manifest.withChecks(new CheckSettings(true, Set.of(), 0, 1, 0, 0));
     return this;
   }
 

@@ -7,6 +7,7 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.trace.DurableStream;
@@ -42,6 +43,7 @@ class StoredTraceTest {
     for (Report report : List.of(stored, reread)) {
       assertThat(report)
           .usingRecursiveComparison()
+          .withEqualsForType(LoadFigures::equals, LoadFigures.class)
           .ignoringFields("wallSeconds", "durationSeconds", "coverage")
           .isEqualTo(inMemory);
     }

@@ -2,6 +2,7 @@ package io.kinetra.verify.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.verify.scenario.Ramp;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -9,7 +10,7 @@ class NameScheduleTest {
   private static final int SLOT_COUNT = 10_000;
   private static final long LIFETIME_NANOS = 60_000_000_000L;
 
-  private final NameSchedule names = new NameSchedule(7, SLOT_COUNT, LIFETIME_NANOS);
+  private final NameSchedule names = new NameSchedule(7, SLOT_COUNT, LIFETIME_NANOS, new Ramp(0));
 
   @Test
   void replacesEachNameExactlyAtItsEnd() {
@@ -32,6 +33,7 @@ class NameScheduleTest {
 
   @Test
   void keepsNamesWithoutALifetime() {
-    assertThat(new NameSchedule(7, SLOT_COUNT, 0).getNameId(5, 10 * LIFETIME_NANOS)).isEqualTo(5);
+    assertThat(new NameSchedule(7, SLOT_COUNT, 0, new Ramp(0)).getNameId(5, 10 * LIFETIME_NANOS))
+        .isEqualTo(5);
   }
 }

@@ -1,0 +1,197 @@
+package io.kinetra.verify.report;
+
+import io.kinetra.config.BadInputException;
+import io.kinetra.verify.trace.LoadSample;
+import io.kinetra.verify.trace.TraceDigest;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Combines the reports that the machines of one run made of their own nodes. Counts and histograms
+ * add up. Of a figure that every machine measures for the whole cluster, the worst value is taken.
+ */
+public final class ReportMerger {
+  private final List<Report> parts;
+  private final Report first;
+
+  private ReportMerger(List<Report> parts) {
+    this.parts = parts;
+    first = parts.get(0);
+  }
+
+  /** Throws {@link BadInputException} unless {@code parts} are different parts of one run. */
+  public static Report merge(List<Report> parts) {
+    ReportMerger merger = new ReportMerger(parts);
+    merger.validate();
+    return merger.build();
+  }
+
+  private void validate() {
+    List<String> runs =
+        parts.stream()
+            .map(
+                part ->
+                    "name="
+                        + part.name()
+                        + ", seed="
+                        + part.seed()
+                        + ", node_count="
+                        + part.coverage().nodeCount())
+            .distinct()
+            .toList();
+    if (runs.size() > 1) {
+      throw new BadInputException(
+          "the reports belong to different runs: " + String.join("; ", runs));
+    }
+    if (parts.stream().map(Report::traceDigest).distinct().count() < parts.size()
+        || countCheckedNodes() > first.coverage().nodeCount()) {
+      throw new BadInputException("the reports overlap; expected one for each machine");
+    }
+  }
+
+  private Report build() {
+    LoadFigures load = new LoadFigures();
+    parts.forEach(part -> load.add(part.load()));
+    Report.Requests requests =
+        load.summarizeRequests(sum(part -> part.requests().refusedByRestartingCaller()));
+    double cpuSeconds = parts.stream().mapToDouble(Report::cpuSeconds).sum();
+    long violationCount = sum(Report::violationCount);
+    List<String> reasons =
+        new ArrayList<>(
+            collect(Report::inconclusiveReasons)
+                .distinct()
+                .limit(Violation.MAX_LISTED_COUNT)
+                .toList());
+    if (countCheckedNodes() < first.coverage().nodeCount()) {
+      reasons.add(
+          "the reports cover only "
+              + countCheckedNodes()
+              + " of "
+              + first.coverage().nodeCount()
+              + " nodes");
+    }
+    List<String> warnings = new ArrayList<>(collect(Report::warnings).distinct().toList());
+    if (parts.size() > 1) {
+      warnings.add(
+          "S1, S4, S5 and P4 compare the activations of one machine only; check the traces together to compare all");
+    }
+    return new Report(
+        first.name(),
+        first.transport(),
+        first.seed(),
+        Verdict.of(violationCount, reasons),
+        reasons,
+        Violation.selectEarliest(collect(Report::violations)),
+        violationCount,
+        computeDigest(),
+        findMax(Report::durationSeconds),
+        findMax(Report::wallSeconds),
+        cpuSeconds,
+        Report.computeRepliesPerCpuSecond(requests, cpuSeconds),
+        load.getCount(LoadSample.HANDLED),
+        requests,
+        load.summarizeMillis(LoadSample.LATENCY),
+        findMax(Report::detectionMaxSeconds),
+        findMax(Report::failoverMaxSeconds),
+        findMax(Report::convergenceMaxSeconds),
+        findMaxCount(Report::falseDeathCount),
+        sum(Report::overlapCount),
+        collect(Report::firstOverlaps)
+            .sorted(Comparator.comparingLong(Overlap::timeNanos))
+            .limit(Violation.MAX_LISTED_COUNT)
+            .toList(),
+        load.summarizeRefusals(),
+        new Report.Lookups(
+            sum(part -> part.lookups().owner()),
+            sum(part -> part.lookups().notFound()),
+            sum(part -> part.lookups().unavailable())),
+        mergeMembership(),
+        new Report.Actors(
+            sum(part -> part.actors().startedCount()),
+            sum(part -> part.actors().suspendedCount()),
+            sum(part -> part.actors().resumedCount()),
+            sum(part -> part.actors().lostTakenCount()),
+            sum(part -> part.actors().lostUntakenCount())),
+        mergeCoverage(),
+        sum(Report::eventCount),
+        warnings,
+        load);
+  }
+
+  private Report.Membership mergeMembership() {
+    boolean hasFormed =
+        parts.stream().allMatch(part -> part.membership().formationSeconds() != null);
+    return new Report.Membership(
+        hasFormed
+            ? findMax(part -> Objects.requireNonNull(part.membership().formationSeconds()))
+            : null,
+        parts.stream().allMatch(part -> part.membership().isConverged()),
+        (int) findMaxCount(part -> part.membership().viewCount()),
+        findMaxCount(part -> part.membership().evictionCount()),
+        findMaxCount(part -> part.membership().healthyEvictionCount()),
+        selectWorst(part -> part.membership().probeRoundTrip().worstWindowP99())
+            .membership()
+            .probeRoundTrip(),
+        selectWorst(part -> part.membership().controlTraffic().relayMax())
+            .membership()
+            .controlTraffic());
+  }
+
+  private Report.Coverage mergeCoverage() {
+    return new Report.Coverage(
+        sum(part -> part.coverage().detectionCount()),
+        findMin(part -> part.coverage().settledSeconds()),
+        findMin(part -> part.coverage().healthyShare()),
+        findMin(part -> part.coverage().quorumShare()),
+        sum(part -> part.coverage().settledCallCount()),
+        sum(part -> part.coverage().restoreCount()),
+        sum(part -> part.coverage().moveCount()),
+        first.coverage().tracedShare(),
+        first.coverage().nodeCount(),
+        countCheckedNodes());
+  }
+
+  private String computeDigest() {
+    List<String> digests = parts.stream().map(Report::traceDigest).sorted().toList();
+    byte[] bytes = String.join(",", digests).getBytes(StandardCharsets.UTF_8);
+    TraceDigest digest = new TraceDigest(1);
+    digest.update(0, bytes, bytes.length);
+    return digest.format();
+  }
+
+  private int countCheckedNodes() {
+    return (int) sum(part -> part.coverage().checkedNodeCount());
+  }
+
+  private <T> Stream<T> collect(Function<Report, List<T>> items) {
+    return parts.stream().flatMap(part -> items.apply(part).stream());
+  }
+
+  private long sum(ToLongFunction<Report> figure) {
+    return parts.stream().mapToLong(figure).sum();
+  }
+
+  private long findMaxCount(ToLongFunction<Report> figure) {
+    return parts.stream().mapToLong(figure).max().orElseThrow();
+  }
+
+  private double findMax(ToDoubleFunction<Report> figure) {
+    return figure.applyAsDouble(selectWorst(figure));
+  }
+
+  private double findMin(ToDoubleFunction<Report> figure) {
+    return parts.stream().mapToDouble(figure).min().orElseThrow();
+  }
+
+  private Report selectWorst(ToDoubleFunction<Report> figure) {
+    return Collections.max(parts, Comparator.comparingDouble(figure));
+  }
+}

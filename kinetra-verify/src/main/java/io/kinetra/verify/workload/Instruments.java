@@ -1,0 +1,26 @@
+package io.kinetra.verify.workload;
+
+import io.kinetra.verify.trace.NameSample;
+import io.kinetra.verify.trace.NodeTrace;
+
+/**
+ * What the workload of one process reports to.
+ *
+ * @param trace the trace of the process's data loop
+ * @param isTraceCheckedWhole whether the checkers will see the events of every node. The handlers
+ *     then leave the order of traced messages to them.
+ */
+public record Instruments(
+    NodeTrace trace,
+    NameSample sample,
+    boolean isTraceCheckedWhole,
+    LoadTally tally,
+    LocalChecks checks) {
+
+  public static Instruments create(
+      NodeTrace trace, NameSample sample, boolean isTraceCheckedWhole) {
+
+    return new Instruments(
+        trace, sample, isTraceCheckedWhole, new LoadTally(trace), new LocalChecks(trace));
+  }
+}

@@ -1,0 +1,40 @@
+package io.kinetra.verify.workload;
+
+import io.kinetra.verify.check.ScriptedHistory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LocalChecksTest {
+  private final ScriptedHistory history = new ScriptedHistory();
+
+  @Test
+  void acceptsAnyOrderBetweenSendersAndActivations() {
+    history.atNode(
+        1,
+        2,
+        trace -> {
+          LocalChecks checks = new LocalChecks(trace);
+          for (int sequence = 100_000; sequence > 0; sequence--) {
+            checks.checkOrder(0, sequence % 1_000, 5, sequence / 1_000, sequence);
+          }
+        });
+    history.assertAccepted(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {8, 9})
+  void rejectsARepeatedOrOvertakenMessage(long sequence) {
+    history.atNode(
+        1,
+        2,
+        trace -> {
+          LocalChecks checks = new LocalChecks(trace);
+          checks.checkOrder(0, 7, 5, 3, 9);
+          checks.checkOrder(0, 7, 5, 4, 1);
+          checks.checkOrder(0, 7, 5, 3, sequence);
+        });
+    history.assertRejected(
+        2, "S3", "name=session-7: handled sequence=" + sequence + " of sender=3 after sequence=9");
+  }
+}
