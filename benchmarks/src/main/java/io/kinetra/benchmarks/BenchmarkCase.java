@@ -28,7 +28,10 @@ enum BenchmarkCase {
     NO_CLUSTER;
 
     boolean isApplicable(SystemName system) {
-      return system == SystemName.KINETRA || (this != KINETRA_ONLY && this != NO_CLUSTER);
+      if (system.isTuned()) {
+        return this == REPEATED;
+      }
+      return !system.isPekko() || (this != KINETRA_ONLY && this != NO_CLUSTER);
     }
   }
 

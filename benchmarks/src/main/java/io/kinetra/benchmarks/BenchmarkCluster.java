@@ -93,7 +93,7 @@ final class BenchmarkCluster implements AutoCloseable {
   private List<String> getJvmOptions(boolean isSmall, int coreCount) {
     List<String> options =
         new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + (isSmall ? coreCount : 2)));
-    if (system == SystemName.PEKKO && isSmall) {
+    if (system.isPekko() && isSmall) {
       options.addAll(
           List.of(
               "-XX:+UseParallelGC",
@@ -103,7 +103,7 @@ final class BenchmarkCluster implements AutoCloseable {
               "-XX:+AlwaysPreTouch",
               "-XX:+UseTransparentHugePages",
               "-XX:CICompilerCount=3"));
-    } else if (system == SystemName.PEKKO) {
+    } else if (system.isPekko()) {
       // The queue is allocated for each peer.
       options.add("-Dpekko.remote.artery.advanced.outbound-message-queue-size=3072");
     }

@@ -49,19 +49,32 @@ final class ResultTable {
     output.println("|---|---|---|---|");
     samples.forEach(
         (metric, values) -> {
-          List<Double> pekko = values.getOrDefault(SystemName.PEKKO, List.of());
-          List<Double> kinetra = values.getOrDefault(SystemName.KINETRA, List.of());
-          output.println(
-              "| "
-                  + metric.name()
-                  + " | "
-                  + formatValues(pekko)
-                  + " | "
-                  + formatValues(kinetra)
-                  + " | "
-                  + formatRatio(metric.goal(), pekko, computeMedian(kinetra))
-                  + " |");
+          printRow(
+              output,
+              metric,
+              "",
+              values.getOrDefault(SystemName.PEKKO, List.of()),
+              values.getOrDefault(SystemName.KINETRA, List.of()));
+          printRow(
+              output,
+              metric,
+              " (tuned code)",
+              values.getOrDefault(SystemName.PEKKO_TUNED, List.of()),
+              values.getOrDefault(SystemName.KINETRA_TUNED, List.of()));
         });
+  }
+
+  private static void printRow(
+      PrintStream output, Metric metric, String suffix, List<Double> pekko, List<Double> kinetra) {
+    if (!pekko.isEmpty() || !kinetra.isEmpty()) {
+      output.println(
+          String.join(
+              " | ",
+              "| " + metric.name() + suffix,
+              formatValues(pekko),
+              formatValues(kinetra),
+              formatRatio(metric.goal(), pekko, computeMedian(kinetra)) + " |"));
+    }
   }
 
   private static String formatRatio(Goal goal, List<Double> pekko, double kinetraMedian) {

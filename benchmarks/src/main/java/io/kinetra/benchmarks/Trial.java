@@ -4,7 +4,6 @@ import io.kinetra.benchmarks.ResultTable.Goal;
 import io.kinetra.benchmarks.worker.Load;
 import io.kinetra.benchmarks.worker.Load.Names;
 import io.kinetra.benchmarks.worker.Measurement;
-import io.kinetra.benchmarks.worker.WorkerSettings.SystemName;
 import java.io.IOException;
 
 /**
@@ -45,7 +44,7 @@ final class Trial {
   }
 
   boolean isPekko() {
-    return cluster.getSystem() == SystemName.PEKKO;
+    return cluster.getSystem().isPekko();
   }
 
   /** Returns the requests in flight per node that saturate the system most efficiently. */

@@ -26,7 +26,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Kinetra through its public API. Every request is an {@code ask} with a deadline. */
+/**
+ * Kinetra through its public API. Every request is an {@code ask} with a deadline. Ordinary code
+ * derives its codecs and calls {@code getRef} for each request.
+ */
 final class KinetraBackend implements Backend {
   private static final Codec<Request> REQUEST_CODEC =
       Codecs.of(
@@ -57,8 +60,7 @@ final class KinetraBackend implements Backend {
   private final ActorKind<Request, Response> kind;
   private final KinetraNode node;
   private final Consumer<Outcome<Response>> callback;
-  private final List<@Nullable ActorRef<Request, Response>> cachedRefs =
-      new ArrayList<>(Collections.nCopies(Load.TRACKED_NAME_COUNT, null));
+  private final List<@Nullable ActorRef<Request, Response>> cachedRefs;
   private @Nullable ActorSystem system;
 
   private static final class SessionActor implements Actor<Request, Response> {
@@ -85,8 +87,14 @@ final class KinetraBackend implements Backend {
   KinetraBackend(WorkerSettings settings, Session session, LoadGenerator generator)
       throws IOException {
     this.settings = settings;
+    boolean isTuned = settings.system().isTuned();
+    cachedRefs = new ArrayList<>(Collections.nCopies(isTuned ? Load.TRACKED_NAME_COUNT : 0, null));
     kind =
-        ActorKind.of("session", REQUEST_CODEC, RESPONSE_CODEC, () -> new SessionActor(session))
+        ActorKind.of(
+                "session",
+                isTuned ? REQUEST_CODEC : Codecs.forType(Request.class),
+                isTuned ? RESPONSE_CODEC : Codecs.forType(Response.class),
+                () -> new SessionActor(session))
             .withActivationOnDemand();
     callback =
         outcome -> {

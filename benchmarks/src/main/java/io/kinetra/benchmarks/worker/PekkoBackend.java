@@ -16,28 +16,37 @@ import org.apache.pekko.actor.typed.Signal;
 import org.apache.pekko.actor.typed.TypedActorContext;
 import org.apache.pekko.actor.typed.javadsl.Behaviors;
 import org.apache.pekko.cluster.MemberStatus;
+import org.apache.pekko.cluster.sharding.typed.ShardingEnvelope;
 import org.apache.pekko.cluster.sharding.typed.ShardingMessageExtractor;
 import org.apache.pekko.cluster.sharding.typed.javadsl.ClusterSharding;
 import org.apache.pekko.cluster.sharding.typed.javadsl.Entity;
 import org.apache.pekko.cluster.sharding.typed.javadsl.EntityTypeKey;
 import org.apache.pekko.cluster.typed.Cluster;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Pekko Cluster Sharding at its cheapest: unencrypted, with no envelope, and with long-lived reply
- * actors in place of {@code ask}, so its requests have no deadline.
+ * Pekko Cluster Sharding at its cheapest: unencrypted, and with long-lived reply actors in place of
+ * {@code ask}, so its requests have no deadline. Ordinary code uses Jackson CBOR and {@code
+ * entityRefFor}; tuned code has a binary serializer, cached names and no envelope.
  */
 final class PekkoBackend implements Backend {
   private static final String SYSTEM_NAME = "benchmark";
+  private static final EntityTypeKey<Call> SESSION_KEY =
+      EntityTypeKey.create(Call.class, "session");
   private static final int LANE_COUNT = 2;
   private static final int MIN_SHARD_COUNT = 60;
   private static final int SHARDS_PER_NODE = 5;
 
-  /** A request as the shard region receives it. */
+  /** A request; {@code name} is empty if an envelope holds it. */
   record Call(String name, Request request, ActorRef<Object> replyTo) {}
 
   private final int nodeCount;
   private final ActorSystem<Void> system;
-  private final ActorRef<Call> region;
+  private final ClusterSharding sharding;
+
+  /** Null for ordinary code. */
+  private final @Nullable ActorRef<Call> region;
+
   private final List<ActorRef<Object>> lanes;
   private final String[] cachedNames = new String[Load.TRACKED_NAME_COUNT];
 
@@ -88,27 +97,39 @@ final class PekkoBackend implements Backend {
 
   PekkoBackend(WorkerSettings settings, Session session, LoadGenerator generator) {
     nodeCount = settings.ports().size();
-    Config addresses =
+    boolean isTuned = settings.system().isTuned();
+    int shardCount = Math.max(MIN_SHARD_COUNT, SHARDS_PER_NODE * nodeCount);
+    String serializer = isTuned ? "benchmark" : "jackson-cbor";
+    Config overrides =
         ConfigFactory.parseMap(
             Map.of(
-                "pekko.remote.artery.canonical.port", settings.ports().get(settings.index()),
+                "pekko.remote.artery.canonical.port",
+                settings.ports().get(settings.index()),
                 "pekko.cluster.seed-nodes",
-                    List.of("pekko://" + SYSTEM_NAME + "@127.0.0.1:" + settings.ports().get(0)),
-                "pekko.cluster.min-nr-of-members", nodeCount));
+                List.of("pekko://" + SYSTEM_NAME + "@127.0.0.1:" + settings.ports().get(0)),
+                "pekko.actor.serialization-bindings.\"" + Call.class.getName() + "\"",
+                serializer,
+                "pekko.actor.serialization-bindings.\"" + Response.class.getName() + "\"",
+                serializer,
+                "pekko.cluster.sharding.number-of-shards",
+                shardCount,
+                "pekko.cluster.min-nr-of-members",
+                nodeCount));
     ActorSystem<Void> actorSystem =
         ActorSystem.create(
             Behaviors.empty(),
             SYSTEM_NAME,
-            addresses.withFallback(ConfigFactory.load("pekko-benchmark")));
+            overrides.withFallback(ConfigFactory.load("pekko-benchmark")));
     system = actorSystem;
-    region =
-        ClusterSharding.get(actorSystem)
-            .init(
-                Entity.of(
-                        EntityTypeKey.create(Call.class, "session"),
-                        context -> new SessionBehavior(session, context.getEntityId()))
-                    .withMessageExtractor(
-                        new CallExtractor(Math.max(MIN_SHARD_COUNT, SHARDS_PER_NODE * nodeCount))));
+    sharding = ClusterSharding.get(actorSystem);
+    Entity<Call, ShardingEnvelope<Call>> entity =
+        Entity.of(SESSION_KEY, context -> new SessionBehavior(session, context.getEntityId()));
+    if (isTuned) {
+      region = sharding.init(entity.withMessageExtractor(new CallExtractor(shardCount)));
+    } else {
+      sharding.init(entity);
+      region = null;
+    }
     lanes =
         IntStream.range(0, LANE_COUNT)
             .mapToObj(
@@ -168,7 +189,13 @@ final class PekkoBackend implements Backend {
 
   @Override
   public void send(int lane, Request request) {
-    region.tell(new Call(getName(request.nameIndex()), request, lanes.get(lane)));
+    if (region != null) {
+      region.tell(new Call(getName(request.nameIndex()), request, lanes.get(lane)));
+    } else {
+      sharding
+          .entityRefFor(SESSION_KEY, Session.formatName(request.nameIndex()))
+          .tell(new Call("", request, lanes.get(lane)));
+    }
   }
 
   private String getName(int nameIndex) {

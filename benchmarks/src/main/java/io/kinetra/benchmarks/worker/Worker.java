@@ -37,7 +37,7 @@ public final class Worker {
     Session session = new Session(settings.index());
     LoadGenerator generator = new LoadGenerator();
     Backend backend =
-        settings.system() == WorkerSettings.SystemName.PEKKO
+        settings.system().isPekko()
             ? new PekkoBackend(settings, session, generator)
             : new KinetraBackend(settings, session, generator);
     backend.awaitCluster();

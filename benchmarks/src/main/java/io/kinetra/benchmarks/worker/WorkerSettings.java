@@ -10,9 +10,19 @@ public record WorkerSettings(
     List<Integer> ports,
     String dataDirectory,
     Map<String, String> kinetraConfig) {
-  /** The systems under test. */
+  /** The systems under test: with ordinary code, and with hand-written codecs and cached names. */
   public enum SystemName {
     PEKKO,
-    KINETRA
+    KINETRA,
+    PEKKO_TUNED,
+    KINETRA_TUNED;
+
+    public boolean isPekko() {
+      return this == PEKKO || this == PEKKO_TUNED;
+    }
+
+    public boolean isTuned() {
+      return this == PEKKO_TUNED || this == KINETRA_TUNED;
+    }
   }
 }
