@@ -55,13 +55,13 @@ export class DurabilityRun {
     for (const point of ["BEFORE_SAVE", "AFTER_SAVE"]) {
       await this.#runPhase(`freeze ${point}`, () => this.#freezeInHandler(point));
     }
-    await this.#runRecoveries();
     await this.#runDeploys();
     await this.#runPhase("database crash", async () => {
       this.#postgres.crash();
       await sleep(3_000);
       await this.#postgres.start();
     });
+    await this.#runRecoveries();
     await this.#writers.stop();
     await this.#restartAll("recover", { 0: "current", 1: "current", 2: "current" });
     this.#finalStates = await this.#writers.readStates();
@@ -85,7 +85,14 @@ export class DurabilityRun {
       ],
     ];
     for (const [name, command, disks, basePort] of steps) {
-      await this.#runPhase(name, () => this.#restartAll(command, disks, basePort));
+      await this.#runPhase(name, async () => {
+        await this.#processes.stop(listNames(NODES), "SIGKILL");
+        this.#writers.isPaused = true;
+        await this.#restartAll(command, disks, basePort);
+        await sleep(1_000);
+        await this.#writers.appendInOrder();
+        this.#writers.isPaused = false;
+      });
     }
   }
 

@@ -21,6 +21,7 @@ export class Writers {
   /** @type {string[]} */
   gateways = [];
   phase = 0;
+  isPaused = false;
   #nextId = 1;
   #isStopped = false;
   /** @type {Promise<void>[]} */
@@ -31,11 +32,18 @@ export class Writers {
       Array.from({ length: WRITERS_PER_NAME }, async () => {
         while (!this.#isStopped) {
           // Its result is not awaited for long, so that a frozen gateway stops no writer.
-          await Promise.race([this.append(actor), sleep(500)]);
+          await (this.isPaused || Promise.race([this.append(actor), sleep(500)]));
           await sleep(2 * PAUSE_MS * Math.random());
         }
       }),
     );
+  }
+
+  /** Activates the names in the same order each time, so that a repeated view would repeat their tokens. */
+  async appendInOrder() {
+    for (const actor of OLD_ACTORS) {
+      await Promise.race([this.append(actor), sleep(200)]);
+    }
   }
 
   async stop() {

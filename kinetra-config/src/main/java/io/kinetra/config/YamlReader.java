@@ -15,24 +15,29 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.LoaderOptions;
-import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.composer.Composer;
 import org.yaml.snakeyaml.error.Mark;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.events.Event;
+import org.yaml.snakeyaml.events.NodeEvent;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
+import org.yaml.snakeyaml.parser.ParserImpl;
+import org.yaml.snakeyaml.reader.StreamReader;
 import org.yaml.snakeyaml.reader.UnicodeReader;
+import org.yaml.snakeyaml.resolver.Resolver;
 
 /** Reads YAML into {@link YamlValue} trees. Every failure is a {@link BadInputException}. */
 public final class YamlReader {
   private static final int MAX_CHARACTER_COUNT = 16 << 20;
   private static final int MAX_DEPTH = 20;
 
-  /** Counted after alias expansion, so that nested aliases cannot exhaust memory. */
+  /** Counted while parsing, and again after alias expansion. */
   private static final int MAX_VALUE_COUNT = 2_000_000;
 
   private final String source;
@@ -80,7 +85,9 @@ public final class YamlReader {
     options.setNestingDepthLimit(MAX_DEPTH);
     options.setMergeOnCompose(true);
     try {
-      Node root = new Yaml(options).compose(reader);
+      Node root =
+          new Composer(new CountingParser(reader, options), new Resolver(), options)
+              .getSingleNode();
       return root == null
           ? YamlValue.ofText(getOrigin(null), key, "")
           : convert(root, getOrigin(root.getStartMark()), key, 0);
@@ -104,13 +111,7 @@ public final class YamlReader {
 
   private YamlValue convert(Node node, String origin, String key, int depth) {
     if (depth > MAX_DEPTH || ++valueCount > MAX_VALUE_COUNT) {
-      throw new BadInputException(
-          origin
-              + ": exceeds the limit of "
-              + MAX_VALUE_COUNT
-              + " values or "
-              + MAX_DEPTH
-              + " nesting levels");
+      throw createLimitError(origin);
     }
     if (node instanceof MappingNode mapping) {
       return YamlValue.ofMapping(origin, key, convertEntries(mapping, key, depth));
@@ -144,5 +145,33 @@ public final class YamlReader {
 
   private String getOrigin(@Nullable Mark mark) {
     return hasLines ? source + ":" + (mark == null ? 1 : mark.getLine() + 1) : source;
+  }
+
+  private static BadInputException createLimitError(String origin) {
+    return new BadInputException(
+        origin
+            + ": exceeds the limit of "
+            + MAX_VALUE_COUNT
+            + " values or "
+            + MAX_DEPTH
+            + " nesting levels");
+  }
+
+  /** Enforces the limit on values before the composer has built them all. */
+  private final class CountingParser extends ParserImpl {
+    private int nodeCount;
+
+    CountingParser(Reader reader, LoaderOptions options) {
+      super(new StreamReader(reader), options);
+    }
+
+    @Override
+    public Event getEvent() {
+      Event event = super.getEvent();
+      if (event instanceof NodeEvent && ++nodeCount > MAX_VALUE_COUNT) {
+        throw createLimitError(getOrigin(event.getStartMark()));
+      }
+      return event;
+    }
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,5 +83,14 @@ class YamlReaderTest {
     assertThat(root.getRequired("config").getFlattenedEntries())
         .hasSize(1)
         .hasEntrySatisfying("a.b", value -> assertThat(value.getText()).isEqualTo("new"));
+  }
+
+  @Test
+  void refusesAHugeListBeforeItHasReadAllOfIt() {
+    // The syntax error at the end would be reported first if the whole list were built.
+    for (String text : List.of("- 1\n".repeat(3_500_000) + "]", "[" + "1,".repeat(7_000_000))) {
+      assertThatThrownBy(() -> YamlReader.readText("list.yaml", text))
+          .hasMessageContaining("exceeds the limit of 2000000 values");
+    }
   }
 }

@@ -37,14 +37,15 @@ final class Bots {
 
   private Command chooseDirection(int index) {
     String name = "bot-" + index;
-    if (arena == null || index >= arena.players().size()) {
-      return new Command.Steer(name, 0, 0);
+    Player player = arena == null ? null : arena.findPlayer(name).orElse(null);
+    if (arena == null || player == null) {
+      return new Command.Steer(name, 0, 0, 0);
     }
-    Player player = arena.players().get(index);
     return new Command.Steer(
         name,
         Integer.signum(arena.coinX() - player.x()),
-        Integer.signum(arena.coinY() - player.y()));
+        Integer.signum(arena.coinY() - player.y()),
+        0);
   }
 
   private void report(Outcome<Frame> outcome) {

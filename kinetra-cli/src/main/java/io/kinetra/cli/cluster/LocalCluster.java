@@ -11,7 +11,9 @@ import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.storage.FileTrees;
 import io.kinetra.node.storage.PrivateFiles;
+import io.kinetra.store.JdbcCheckpointStore;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +29,8 @@ import picocli.CommandLine.Option;
 
 /**
  * The directory of the cluster that {@code cluster up} starts: {@code node.yaml}, {@code
- * cluster.key}, and for each node {@code node-N/}, {@code node-N.app/} and {@code node-N.log}.
+ * cluster.key}, {@code store.url}, and for each node {@code node-N/}, {@code node-N.app/} and
+ * {@code node-N.log}.
  */
 final class LocalCluster {
   static final int GATEWAY_PORT_OFFSET = 2;
@@ -156,7 +159,20 @@ final class LocalCluster {
                     + new HostPort(address.host(), address.port() + GATEWAY_PORT_OFFSET),
                 "--machine=local-" + index));
     copyJars(index).forEach(jar -> arguments.add("--app=" + jar));
-    return launcher.startDetached(KinetraCommand.class, arguments, getLogFile(index));
+    return launcher.startDetached(
+        KinetraCommand.class, arguments, getStoreVariables(), getLogFile(index));
+  }
+
+  /** The cluster remembers its store, so that no node starts with another one than its peers. */
+  private Map<String, String> getStoreVariables() throws IOException {
+    Path file = getDirectory().resolve("store.url");
+    String url = System.getenv().getOrDefault(JdbcCheckpointStore.URL_VARIABLE, "");
+    if (!url.isBlank() && findProcesses().isEmpty()) {
+      PrivateFiles.replace(file, url.getBytes(StandardCharsets.UTF_8));
+    }
+    return Files.exists(file)
+        ? Map.of(JdbcCheckpointStore.URL_VARIABLE, PrivateFiles.readText(file).strip())
+        : Map.of();
   }
 
   /**

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -95,7 +96,8 @@ public final class JvmLauncher implements AutoCloseable {
    * Starts a child in a session of its own, which outlives this JVM after {@link #releaseChildren}.
    * All its output is appended to {@code logFile}.
    */
-  public Process startDetached(Class<?> mainClass, List<String> arguments, Path logFile)
+  public Process startDetached(
+      Class<?> mainClass, List<String> arguments, Map<String, String> variables, Path logFile)
       throws IOException {
     if (!Files.exists(logFile)) {
       PrivateFiles.createFile(logFile).close();
@@ -104,6 +106,7 @@ public final class JvmLauncher implements AutoCloseable {
         createBuilder(findUtility("setsid"), mainClass, List.of(), arguments, logFile);
     // Settings meant for another cluster must not override those of the child's own file.
     builder.environment().keySet().removeIf(variable -> variable.startsWith("KINETRA_"));
+    builder.environment().putAll(variables);
     return startProcess(builder.redirectOutput(builder.redirectError()));
   }
 

@@ -2,10 +2,14 @@ package io.kinetra.example.match;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
- * The state of a match and its rules, with no knowledge of the cluster.
+ * The state of a match and its rules, with no knowledge of the cluster. Games of three minutes
+ * alternate with ten seconds for their results, and {@code tick} counts through all of them.
  *
  * @param digest a hash of all ticks so far, by which two observers can compare histories
  */
@@ -13,45 +17,73 @@ public record Arena(int tick, int digest, int coinX, int coinY, List<Player> pla
   public static final int SIZE = 1_000;
   public static final int MAX_PLAYER_COUNT = 8;
   public static final int TICKS_PER_SECOND = 30;
-  public static final int FINAL_TICK = 180 * TICKS_PER_SECOND;
+  public static final int GAME_TICK_COUNT = 180 * TICKS_PER_SECOND;
+  public static final int ROUND_TICK_COUNT = GAME_TICK_COUNT + 10 * TICKS_PER_SECOND;
 
   static final Arena INITIAL = new Arena(0, 0, SIZE / 2, SIZE / 2, List.of());
-  private static final int PICKUP_DISTANCE = 36;
 
-  boolean hasEnded() {
-    return tick >= FINAL_TICK;
+  /** Three of the gateway's connect messages. */
+  private static final int ABSENCE_TICK_COUNT = 16 * TICKS_PER_SECOND;
+
+  public Optional<Player> findPlayer(String name) {
+    return players.stream().filter(player -> player.name().equals(name)).findFirst();
   }
 
-  /** Sets a player's direction. An unknown player joins, unless the match is full or has ended. */
-  Arena steer(String name, int directionX, int directionY) {
+  /** Notes that a player is present. An unknown one gets a seat, if one is free. */
+  Arena admit(String name) {
+    if (findPlayer(name).isPresent() || players.size() == MAX_PLAYER_COUNT) {
+      return update(name, player -> player.markSeen(tick));
+    }
     List<Player> next = new ArrayList<>(players);
-    if (next.size() < MAX_PLAYER_COUNT
-        && next.stream().noneMatch(player -> player.name().equals(name))) {
-      int startX = (next.size() + 1) * SIZE / (MAX_PLAYER_COUNT + 1);
-      next.add(new Player(name, startX, SIZE / 10, 0, 0, 0));
+    List<Integer> takenSeats = players.stream().map(Player::seat).toList();
+    int seat = 0;
+    while (takenSeats.contains(seat)) {
+      seat++;
     }
-    next.replaceAll(
-        player -> player.name().equals(name) ? player.steer(directionX, directionY) : player);
-    return hasEnded() ? this : new Arena(tick, digest, coinX, coinY, next);
+    next.add(Player.createAtStart(name, seat, 0, tick));
+    return new Arena(tick, digest, coinX, coinY, next);
   }
 
-  /** Returns the state one tick later. */
+  Arena update(String name, UnaryOperator<Player> change) {
+    List<Player> next =
+        players.stream()
+            .map(player -> player.name().equals(name) ? change.apply(player) : player)
+            .toList();
+    return new Arena(tick, digest, coinX, coinY, next);
+  }
+
+  /**
+   * Returns the state one tick later. When the last player has left, that is the next game's start.
+   */
   Arena advance(RandomGenerator random) {
-    List<Player> next = new ArrayList<>(players.size());
-    boolean isCoinTaken = false;
-    int nextDigest = 31 * (31 * (31 * digest + tick) + coinX) + coinY;
-    for (Player player : players) {
-      Player moved = player.move();
-      if (Math.abs(moved.x() - coinX) < PICKUP_DISTANCE
-          && Math.abs(moved.y() - coinY) < PICKUP_DISTANCE) {
-        moved = moved.addPoint();
-        isCoinTaken = true;
-      }
-      nextDigest = 31 * (31 * (31 * nextDigest + moved.x()) + moved.y()) + moved.score();
-      next.add(moved);
+    int roundTick = tick % ROUND_TICK_COUNT;
+    List<Player> next = new ArrayList<>(players);
+    next.removeIf(player -> tick - player.lastSeenTick() > ABSENCE_TICK_COUNT);
+    if (next.isEmpty() || roundTick == ROUND_TICK_COUNT - 1) {
+      next.replaceAll(
+          player ->
+              Player.createAtStart(
+                  player.name(), player.seat(), player.window(), player.lastSeenTick()));
+      return new Arena(tick - roundTick + ROUND_TICK_COUNT, digest, SIZE / 2, SIZE / 2, next);
     }
-    return isCoinTaken
-        ? new Arena(tick + 1, nextDigest, random.nextInt(SIZE), random.nextInt(SIZE), next)
+    int totalScore = sumScores(next);
+    if (roundTick < GAME_TICK_COUNT) {
+      next.replaceAll(player -> player.move(coinX, coinY));
+    }
+    int nextDigest = Objects.hash(digest, tick, coinX, coinY);
+    for (Player player : next) {
+      nextDigest = Objects.hash(nextDigest, player.x(), player.y(), player.score());
+    }
+    return sumScores(next) > totalScore
+        ? new Arena(tick + 1, nextDigest, chooseCoordinate(random), chooseCoordinate(random), next)
         : new Arena(tick + 1, nextDigest, coinX, coinY, next);
+  }
+
+  private static int sumScores(List<Player> players) {
+    return players.stream().mapToInt(Player::score).sum();
+  }
+
+  private static int chooseCoordinate(RandomGenerator random) {
+    return Player.RADIUS + random.nextInt(SIZE - 2 * Player.RADIUS);
   }
 }

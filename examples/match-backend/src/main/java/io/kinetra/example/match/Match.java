@@ -69,9 +69,20 @@ public final class Match implements Actor<Command, Frame> {
       return;
     }
     if (command instanceof Command.Steer steer) {
-      arena = arena.steer(steer.player(), steer.directionX(), steer.directionY());
-    } else {
-      context.publish(createFrame());
+      arena =
+          arena
+              .admit(steer.player())
+              .update(
+                  steer.player(),
+                  player ->
+                      player.steer(
+                          steer.directionX(),
+                          steer.directionY(),
+                          steer.window() == 0 ? player.window() : steer.window()));
+    } else if (command instanceof Command.Arrive arrive) {
+      arena = arena.admit(arrive.player());
+    } else if (command instanceof Command.Leave leave) {
+      arena = arena.update(leave.player(), player -> player.steer(0, 0, player.window()));
     }
     reply.send(createFrame());
   }
@@ -98,20 +109,19 @@ public final class Match implements Actor<Command, Frame> {
 
   private void runTick(ActorContext<Command, Frame> context, Checkpoints<Arena> checkpoints) {
     boolean isIdle = context.getNanoTime() - lastCommandNanos > IDLE_TIMEOUT_NANOS;
-    boolean isPlaying = !isIdle && !arena.hasEnded();
+    boolean isPlaying = !arena.players().isEmpty();
     if (isPlaying) {
-      arena = arena.advance(context.getRandom());
+      arena = createFrame().isPaused() ? arena : arena.advance(context.getRandom());
       context.publish(createFrame());
     }
     if (arena.tick() - savedTick >= (isPlaying ? Arena.TICKS_PER_SECOND : 1)) {
-      saveCheckpoint(context, checkpoints);
+      saveCheckpoint(checkpoints);
     } else if (isIdle) {
       context.stop();
     }
   }
 
-  private void saveCheckpoint(
-      ActorContext<Command, Frame> context, Checkpoints<Arena> checkpoints) {
+  private void saveCheckpoint(Checkpoints<Arena> checkpoints) {
     if (isSaving) {
       return;
     }
@@ -123,9 +133,6 @@ public final class Match implements Actor<Command, Frame> {
           isSaving = false;
           if (isDurable) {
             markSaved(checkpoint);
-            if (checkpoint.hasEnded()) {
-              context.publish(createFrame());
-            }
           }
         });
   }
@@ -136,6 +143,7 @@ public final class Match implements Actor<Command, Frame> {
   }
 
   private Frame createFrame() {
-    return new Frame(arena, savedTick, savedDigest);
+    return new Frame(
+        arena, savedTick, savedDigest, arena.tick() - savedTick >= 3 * Arena.TICKS_PER_SECOND);
   }
 }

@@ -3,13 +3,24 @@ package io.kinetra.example.match;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.gateway.GatewayApplication;
 import io.kinetra.gateway.Routes;
+import io.kinetra.gateway.auth.AccessRequest;
+import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.protocol.Reason;
+import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionStage;
 
 /** The match actor, its store, and what browsers may do with it. */
 public final class MatchApplication implements GatewayApplication {
   /** The body of a client's {@code steer} call. The player's name comes from its token. */
-  public record Direction(int x, int y) {}
+  public record Direction(int x, int y, OptionalLong window) {}
+
+  /** A frame as one client gets it, with that client's own player. */
+  public record View(
+      Arena arena, int savedTick, int savedDigest, boolean isPaused, Optional<Player> you) {}
 
   private final CheckpointStore store;
 
@@ -35,9 +46,37 @@ public final class MatchApplication implements GatewayApplication {
         .addMethod(
             "steer",
             Direction.class,
-            (caller, direction) -> new Command.Steer(caller.id(), direction.x(), direction.y()))
+            (caller, direction) ->
+                new Command.Steer(
+                    caller.id(), direction.x(), direction.y(), direction.window().orElse(0)))
         .addMethod("show", caller -> new Command.Show())
-        .allowWatch(new Command.Show());
+        .authorizeWith(MatchApplication::requestSeat)
+        .sendOnConnect(caller -> new Command.Arrive(caller.id()))
+        .sendOnDisconnect(caller -> new Command.Leave(caller.id()))
+        .renderForCaller(MatchApplication::renderFrame)
+        .allowWatch();
     routes.serveStaticFiles(MatchApplication.class, "web");
+  }
+
+  private static CompletionStage<Boolean> requestSeat(AccessRequest access) {
+    String player = access.getCaller().id();
+    return access
+        .ask(Match.KIND.getRef(access.getActorName()), new Command.Arrive(player))
+        .thenApply(
+            frame -> {
+              if (frame.arena().findPlayer(player).isEmpty()) {
+                throw new RefusedException(Reason.FORBIDDEN, "the match is full");
+              }
+              return true;
+            });
+  }
+
+  private static View renderFrame(Caller caller, Frame frame) {
+    return new View(
+        frame.arena(),
+        frame.savedTick(),
+        frame.savedDigest(),
+        frame.isPaused(),
+        frame.arena().findPlayer(caller.id()));
   }
 }

@@ -4,29 +4,56 @@ package io.kinetra.example.match;
  * One player in the arena.
  *
  * @param directionX -1, 0 or 1, as is {@code directionY}
+ * @param seat the index of the player's color and starting point
+ * @param window the number of the browser window that steers; a higher one takes over
  */
-public record Player(String name, int x, int y, int directionX, int directionY, int score) {
+public record Player(
+    String name,
+    int x,
+    int y,
+    int directionX,
+    int directionY,
+    int score,
+    int seat,
+    long window,
+    int lastSeenTick) {
+  static final int RADIUS = 22;
   private static final int STEP_PER_TICK = 9;
 
-  Player steer(int newDirectionX, int newDirectionY) {
-    return new Player(name, x, y, newDirectionX, newDirectionY, score);
+  static Player createAtStart(String name, int seat, long window, int lastSeenTick) {
+    int x = (seat + 1) * Arena.SIZE / (Arena.MAX_PLAYER_COUNT + 1);
+    return new Player(name, x, Arena.SIZE / 10, 0, 0, 0, seat, window, lastSeenTick);
   }
 
-  Player move() {
+  Player markSeen(int tick) {
+    return new Player(name, x, y, directionX, directionY, score, seat, window, tick);
+  }
+
+  Player steer(int newDirectionX, int newDirectionY, long newWindow) {
+    return newWindow < window
+        ? this
+        : new Player(
+            name, x, y, newDirectionX, newDirectionY, score, seat, newWindow, lastSeenTick);
+  }
+
+  /** Takes one step, and scores if that reaches the coin. */
+  Player move(int coinX, int coinY) {
+    int nextX = clamp(x + directionX * STEP_PER_TICK);
+    int nextY = clamp(y + directionY * STEP_PER_TICK);
+    boolean hasCoin = Math.hypot(nextX - coinX, nextY - coinY) < 2 * RADIUS;
     return new Player(
         name,
-        clamp(x + directionX * STEP_PER_TICK),
-        clamp(y + directionY * STEP_PER_TICK),
+        nextX,
+        nextY,
         directionX,
         directionY,
-        score);
-  }
-
-  Player addPoint() {
-    return new Player(name, x, y, directionX, directionY, score + 1);
+        score + (hasCoin ? 1 : 0),
+        seat,
+        window,
+        lastSeenTick);
   }
 
   private static int clamp(int coordinate) {
-    return Math.max(0, Math.min(Arena.SIZE, coordinate));
+    return Math.max(RADIUS, Math.min(Arena.SIZE - RADIUS, coordinate));
   }
 }

@@ -31,7 +31,7 @@ class MatchSimulationTest {
         (skippedCount, latenessNanos) -> {
           int direction = system.getRandom().nextInt(9);
           Command steer =
-              new Command.Steer(system.getNodeAddress(), direction % 3 - 1, direction / 3 - 1);
+              new Command.Steer(system.getNodeAddress(), direction % 3 - 1, direction / 3 - 1, 0);
           system.ask(
               MATCH,
               steer,
@@ -95,14 +95,19 @@ class MatchSimulationTest {
   }
 
   @SimulationTest(seedCount = 1)
-  void keepsTheResultOfAnEndedMatchThroughACrash(SimulationRun run) {
+  void savesTheResultAndBeginsAnotherGame(SimulationRun run) {
     SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(185));
     Outcome.Ok<Frame> result = showMatch(cluster, 0);
     int host = cluster.findNode(result.host());
+    assertThat(result.value().savedTick()).isBetween(Arena.GAME_TICK_COUNT, Arena.ROUND_TICK_COUNT);
 
-    cluster.crash(host).runFor(Duration.ofSeconds(12));
+    cluster.crash(host).runFor(Duration.ofSeconds(9));
 
-    assertThat(result.value().savedTick()).isEqualTo(Arena.FINAL_TICK);
-    assertThat(showMatch(cluster, (host + 1) % 5).value()).isEqualTo(result.value());
+    Arena restored = showMatch(cluster, (host + 1) % 5).value().arena();
+    assertThat(restored.players().stream().map(Player::score).toList())
+        .isEqualTo(result.value().arena().players().stream().map(Player::score).toList());
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(showMatch(cluster, (host + 1) % 5).value().savedTick())
+        .isGreaterThan(Arena.ROUND_TICK_COUNT);
   }
 }

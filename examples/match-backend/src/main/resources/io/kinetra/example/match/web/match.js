@@ -1,117 +1,161 @@
 // The match page. Query parameters: match, player or token, and gateways (comma-separated URLs).
 import { KinetraClient } from "/kinetra/index.js";
+import { describeResult, drawArena, getElement, showScores } from "./board.js";
+import { getDirection, listenToControls } from "./controls.js";
 
-/** @typedef {{name: string, x: number, y: number, score: number}} Player */
-/** @typedef {{tick: number, digest: number, coinX: number, coinY: number, players: Player[]}} Arena */
-/** @typedef {{arena: Arena, savedTick: number, savedDigest: number}} Frame */
+/** @import { Frame } from "./board.js" */
 
-const FINAL_TICK = 5400;
-// A repeated direction is harmless, and it is what restarts the match after its host has failed.
-const STEER_INTERVAL_MS = 250;
-const COLORS = [
-  "#5ab0ff",
-  "#ff7a7a",
-  "#6fdc8c",
-  "#d39bff",
-  "#ffa65a",
-  "#5ae0dc",
-  "#ff8fd0",
-  "#c8d0dc",
-];
+const TICKS_PER_SECOND = 30;
+const GAME_TICK_COUNT = 180 * TICKS_PER_SECOND;
+const ROUND_TICK_COUNT = GAME_TICK_COUNT + 10 * TICKS_PER_SECOND;
+const RETRY_DELAY_MS = 3000;
 
 const parameters = new URLSearchParams(location.search);
-const actor = `match/${parameters.get("match") ?? "lobby"}`;
+const actor = `match/${parameters.get("match") || "lobby"}`;
 const token = parameters.get("token");
-const player = parameters.get("player") ?? `player-${Math.floor(Math.random() * 10000)}`;
-const pressedKeys = new Set();
+// A generated name belongs to the tab, so it survives a reload.
+sessionStorage.player ??= `player-${Math.floor(Math.random() * 1e6)}`;
+const player = parameters.get("player") || sessionStorage.player;
 
-const client = new KinetraClient({
-  urls: parameters.get("gateways")?.split(",") ?? [location.origin],
-  ...(token === null ? { player } : { token }),
-  onConnectionChange: (isConnected) =>
-    setText("status", isConnected ? "connected" : "reconnecting"),
-});
-
-/** @param {string} id */
-function getElement(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
-}
+/** @type {Frame | undefined} */
+let frame;
+/** Of a player's windows, the one with the highest number steers. */
+let windowNumber = 0;
+let hostToken = 0n;
 
 /**
  * @param {string} id
  * @param {string | number | bigint} value
  */
 function setText(id, value) {
-  getElement(id).textContent = String(value);
+  const element = getElement(id);
+  if (element.textContent !== String(value)) {
+    element.textContent = String(value);
+  }
 }
 
-function sendDirection() {
-  /** @param {string} key */
-  const getAmount = (key) => Number(pressedKeys.has(key));
-  client.tell(actor, "steer", {
-    x: getAmount("ArrowRight") - getAmount("ArrowLeft"),
-    y: getAmount("ArrowDown") - getAmount("ArrowUp"),
-  });
+/**
+ * @param {string} status
+ * @param {string} notice covers the board unless it is empty
+ */
+function showStatus(status, notice) {
+  setText("status", status);
+  setText("notice-text", notice);
+  getElement("notice").hidden = notice === "";
+  getElement("take-over").hidden = status !== "in another window";
 }
 
-/** @param {Arena} arena */
-function drawArena(arena) {
-  const canvas = /** @type {HTMLCanvasElement} */ (getElement("arena"));
-  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-  /** @type {(x: number, y: number, radius: number, color: string) => void} */
-  const drawDisc = (x, y, radius, color) => {
-    context.fillStyle = color;
-    context.beginPath();
-    context.arc(x, y, radius, 0, 2 * Math.PI);
-    context.fill();
-  };
-  context.clearRect(0, 0, canvas.width, canvas.height);
-  context.font = "24px system-ui";
-  context.textAlign = "center";
-  drawDisc(arena.coinX, arena.coinY, 14, "#ffd84d");
-  arena.players.forEach(({ name, x, y }, index) => {
-    drawDisc(x, y, 22, COLORS[index] ?? "white");
-    context.fillText(name, x, y + 50, 200);
-  });
+/** @param {{reason: string, message: string}} refusal */
+function showRefusal({ reason, message }) {
+  showStatus(`refused: ${reason}`, `You cannot play: ${message}`);
 }
 
-/** @param {Player[]} players */
-function showScores(players) {
-  const rows = players
-    .map(({ name, score }, index) => ({ name, score, color: COLORS[index] ?? "white" }))
-    .sort((first, second) => second.score - first.score)
-    .map(({ name, score, color }) => {
-      const row = document.createElement("li");
-      row.textContent = `${name}: ${score}`;
-      row.style.color = color;
-      return row;
-    });
-  getElement("scores").replaceChildren(...rows);
+/** @param {Frame} current */
+function showProgress({ arena, savedTick, isPaused, you }) {
+  const roundTick = arena.tick % ROUND_TICK_COUNT;
+  const hasEnded = roundTick >= GAME_TICK_COUNT;
+  const seconds = Math.ceil(
+    ((hasEnded ? ROUND_TICK_COUNT : GAME_TICK_COUNT) - roundTick) / TICKS_PER_SECOND,
+  );
+  setText("time", hasEnded ? "0:00" : new Date(seconds * 1000).toISOString().slice(15, 19));
+  setText("tick", arena.tick);
+  setText("saved", savedTick);
+  if (isPaused) {
+    showStatus("paused", "The game is paused, because it cannot be saved.");
+  } else if (you === null) {
+    showStatus("waiting for a seat", "Waiting for a seat.");
+  } else if (you.window > windowNumber) {
+    showStatus("in another window", "You are playing in another window.");
+  } else if (!hasEnded) {
+    showStatus("playing", "");
+  } else if (savedTick < arena.tick - roundTick + GAME_TICK_COUNT) {
+    showStatus("ended", "Saving the result…");
+  } else {
+    showStatus("ended, result saved", `${describeResult(arena.players)} New game in ${seconds} s.`);
+  }
 }
 
-client.watch(actor, {
-  onUpdate({ value, fencingToken, sequence }) {
-    const frame = /** @type {Frame} */ (value);
-    drawArena(frame.arena);
-    showScores(frame.arena.players);
-    setText("status", frame.savedTick >= FINAL_TICK ? "ended, result saved" : "playing");
-    setText("tick", `${frame.arena.tick} of ${FINAL_TICK}`);
-    setText("saved", frame.savedTick);
-    setText("token", fencingToken);
-    dispatchEvent(new CustomEvent("matchframe", { detail: { frame, fencingToken, sequence } }));
-  },
-  onDetached: () => setText("status", "waiting for the match"),
-  onRefused: ({ reason }) => setText("status", `refused: ${reason}`),
-});
+function takeOver() {
+  windowNumber = (frame?.you?.window ?? 0) + 1 + Math.floor(Math.random() * 1000);
+}
 
-for (const type of /** @type {const} */ (["keydown", "keyup"])) {
-  addEventListener(type, (event) => {
-    if (event.key.startsWith("Arrow") && !event.repeat) {
-      event.preventDefault();
-      pressedKeys[type === "keydown" ? "add" : "delete"](event.key);
-      sendDirection();
+/**
+ * Steers until a frame shows this window's direction, so a lost message or a failover does no harm.
+ *
+ * @param {KinetraClient} client
+ */
+function sendDirection(client) {
+  const you = frame?.you;
+  if (you && you.window <= windowNumber) {
+    const { x, y } = getDirection(you);
+    if (x !== you.directionX || y !== you.directionY || you.window < windowNumber) {
+      client.tell(actor, "steer", { x, y, window: windowNumber });
     }
+  }
+}
+
+/** @param {KinetraClient} client */
+function watchMatch(client) {
+  client.watch(actor, {
+    onUpdate({ value, fencingToken, sequence }) {
+      frame = /** @type {Frame} */ (value);
+      if (windowNumber === 0 && frame.you) {
+        takeOver();
+      }
+      sendDirection(client);
+      drawArena(frame);
+      showScores(frame);
+      showProgress(frame);
+      if (fencingToken !== hostToken) {
+        hostToken = fencingToken;
+        setText("token", fencingToken);
+        void client.moveNear(actor);
+      }
+      dispatchEvent(new CustomEvent("matchframe", { detail: { frame, fencingToken, sequence } }));
+    },
+    onDetached: () => showStatus("waiting for the match", "Waiting for the match…"),
+    onRefused(refusal) {
+      showRefusal(refusal);
+      setTimeout(() => watchMatch(client), RETRY_DELAY_MS);
+    },
   });
 }
+
+/**
+ * A watch waits in silence for a match that cannot start, so this asks for the reason.
+ *
+ * @param {KinetraClient} client
+ */
+async function explainWaiting(client) {
+  const isWaiting = () =>
+    client.isConnected && getElement("status").textContent === "waiting for the match";
+  const result = isWaiting() ? await client.call(actor, "show") : undefined;
+  if (result && result.outcome !== "ok" && isWaiting()) {
+    setText("notice-text", `Waiting for the match: ${result.message}`);
+  }
+  setTimeout(() => explainWaiting(client), RETRY_DELAY_MS);
+}
+
 setText("match", actor);
-setInterval(sendDirection, STEER_INTERVAL_MS);
+try {
+  const client = new KinetraClient({
+    urls: parameters.get("gateways")?.split(",") ?? [location.origin],
+    ...(token === null ? { player } : { token }),
+    onConnectionChange: (isConnected) =>
+      isConnected
+        ? showStatus("waiting for the match", "Waiting for the match…")
+        : showStatus("reconnecting", "Reconnecting…"),
+    onRefused: showRefusal,
+  });
+  watchMatch(client);
+  listenToControls(() => sendDirection(client));
+  getElement("take-over").onclick = takeOver;
+  setTimeout(() => {
+    if (getElement("status").textContent === "connecting") {
+      showStatus("reconnecting", "No gateway answers. Still trying…");
+    }
+    void explainWaiting(client);
+  }, RETRY_DELAY_MS);
+} catch (error) {
+  showRefusal({ reason: "malformed", message: /** @type {Error} */ (error).message });
+}

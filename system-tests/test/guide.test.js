@@ -1,0 +1,151 @@
+// The example game with the commands, URLs and store of docs/example.md.
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import {
+  findGuideCommand,
+  GUIDE,
+  openPage,
+  runShell,
+  waitForFrame,
+  waitForText,
+} from "./support.js";
+
+const [ADA_URL = "", BOB_URL = ""] = GUIDE.match(/(?<=`)http:\S+\?player=\w+/g) ?? [];
+const ORIGIN = new URL(ADA_URL).origin;
+
+await runShell(findGuideCommand("./kinetra cluster up"));
+
+describe("while all nodes run", { concurrency: true }, () => {
+  test("refuses a ninth player, and admits that player when others have left", async () => {
+    const curl = findGuideCommand("curl").replace("lobby", "full");
+    for (let index = 0; index < 8; index++) {
+      assert.match(await runShell(curl.replace("eve", `player-${index}`)), /"outcome":"ok"/);
+    }
+    assert.match(await runShell(curl), /"reason":"forbidden","message":"the match is full"/);
+    const page = await openPage(`${ORIGIN}/?match=full`);
+    await waitForText(page, "#notice", "the match is full");
+    await waitForText(page, "#status", "playing");
+    await page.close();
+  });
+
+  test("keeps a player through a reload, and lets one window steer", async () => {
+    const first = await openPage(`${ORIGIN}/?match=windows`);
+    const { name } = (await waitForFrame(first, "frame.you")).frame.you;
+    await first.reload();
+    const { frame } = await waitForFrame(first, "frame.you");
+    assert.deepEqual([frame.you.name, frame.arena.players.length], [name, 1]);
+    await waitForText(first, "#status", "playing");
+
+    const second = await openPage(`${ORIGIN}/?match=windows&player=${name}`);
+    await waitForText(first, "#notice", "another window");
+    await first.keyboard.down("ArrowDown");
+    await second.keyboard.down("ArrowRight");
+    assert.equal((await waitForFrame(second, "frame.you.x > 400")).frame.you.y, frame.you.y);
+    await first.getByText("Play here").click();
+    await waitForText(second, "#notice", "another window");
+    await waitForFrame(second, "frame.you.directionY === 1 && frame.you.directionX === 0");
+    await Promise.all([first.close(), second.close()]);
+  });
+
+  test("steers by keys and by touch, without scrolling or sticking", async () => {
+    const page = await openPage(`${ORIGIN}/?match=controls`, {
+      hasTouch: true,
+      viewport: { width: 400, height: 500 },
+    });
+    await waitForText(page, "#scores", "(you)");
+    for (let repetition = 0; repetition < 3; repetition++) {
+      await page.keyboard.down("ArrowDown");
+    }
+    await waitForFrame(page, "frame.you.y > 250");
+    assert.equal(await page.evaluate("scrollY"), 0);
+    await page.evaluate(`dispatchEvent(new Event("blur"))`);
+    await waitForFrame(page, "frame.you.directionY === 0");
+
+    const session = await page.context().newCDPSession(page);
+    await session.send("Input.dispatchTouchEvent", {
+      type: "touchStart",
+      touchPoints: [{ x: 360, y: 30 }],
+    });
+    await waitForFrame(page, "frame.you.directionX === 1");
+    await session.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
+    await waitForFrame(page, "frame.you.directionX === 0");
+    await page.close();
+  });
+
+  test("explains a long name and a bad list of gateways", async () => {
+    const noticesByQuery = {
+      [`player=${"x".repeat(300)}`]: "between 1 and 255",
+      [`match=${"x".repeat(300)}`]: "255",
+      "gateways=localhost:7402": "must be a URL",
+      "gateways=http://127.0.0.1:7401": "No gateway answers",
+    };
+    for (const [query, notice] of Object.entries(noticesByQuery)) {
+      const page = await openPage(`${ORIGIN}/?${query}`);
+      await waitForText(page, "#notice", notice);
+      await page.close();
+    }
+  });
+
+  // A game takes three minutes, so this edits real frames; MatchSimulationTest plays one through.
+  test("shows the winners, equal ranks for a tie, and labels inside the board", async () => {
+    const page = await openPage(`${ORIGIN}/?match=result&player=ada`, {}, async (page) => {
+      await page.addInitScript(`{
+        const prototype = CanvasRenderingContext2D.prototype;
+        prototype.fillText = function (text, x, y) {
+          window.hasLabelOutside ||= x < 0 || x + this.measureText(text).width > 1000 || y < 24 || y > 995;
+        };
+      }`);
+      await page.routeWebSocket(/websocket/, (socket) => {
+        socket.connectToServer().onMessage((text) => {
+          const message = JSON.parse(String(text));
+          const { value } = message;
+          if (message.op === "update" && value.you) {
+            value.savedTick = value.arena.tick = 5430;
+            value.arena.players = [
+              { ...value.you, score: 4, x: 22, y: 22 },
+              { ...value.you, score: 1, name: "<b>".repeat(80), x: 978, y: 978 },
+              { ...value.you, score: 4, name: "bob" },
+            ];
+          }
+          socket.send(JSON.stringify(message));
+        });
+      });
+    });
+    await waitForText(page, "#notice", "ada and bob tie with 4. New game in 9 s.");
+    assert.deepEqual(
+      await page.evaluate(`[...document.querySelectorAll("li")].map((row) => row.value)`),
+      [1, 1, 3],
+    );
+    assert.equal(await page.evaluate("hasLabelOutside"), false);
+    await page.close();
+  });
+});
+
+test("both documented pages play on when the node of one's gateway is killed", async () => {
+  /** @type {string[]} */
+  const socketUrls = [];
+  const pages = [
+    await openPage(ADA_URL, {}, async (page) =>
+      page.on("websocket", (socket) => socketUrls.push(socket.url())),
+    ),
+    await openPage(BOB_URL),
+  ];
+  const states = pages.map((page) =>
+    waitForFrame(page, "frame.savedTick >= 60 && frame.arena.players.length === 2"),
+  );
+  const savedTick = (await Promise.all(states))[0]?.frame.savedTick;
+  const owner = JSON.parse(await runShell(`curl ${ORIGIN}/v1/actors/match/lobby`)).value;
+  const { port } = new URL(socketUrls.at(-1) ?? "");
+  assert.equal(new URL(owner.gateway).port, port, "the page has moved to the match's node");
+  const { fencingToken } = await waitForFrame(pages[0] ?? assert.fail());
+
+  await runShell(`./kinetra cluster kill ${(Number(port) - 7402) / 3}`);
+
+  for (const page of pages) {
+    const { frame } = await waitForFrame(page, `fencingToken > ${fencingToken}n`);
+    assert.ok(frame.savedTick >= savedTick, `savedTick=${frame.savedTick}`);
+    await page.keyboard.down("ArrowRight");
+    await waitForFrame(page, "frame.you.directionX === 1");
+    await waitForText(page, "#status", "playing");
+  }
+});

@@ -1,0 +1,63 @@
+// The example game over TLS, with tokens and PostgreSQL.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Postgres } from "../../independent-check/lib/durability/postgres.js";
+import {
+  directory,
+  findGuideCommand,
+  openPage,
+  runShell,
+  waitForFrame,
+  waitForText,
+} from "./support.js";
+
+const BASE_PORT = 7420;
+const ORIGIN = `https://127.0.0.1:${BASE_PORT + 2}`;
+
+const postgres = new Postgres(BASE_PORT + 9);
+await postgres.start();
+await runShell(`./kinetra key generate ${directory}/token.key &&
+  openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout ${directory}/tls.key -out ${directory}/tls.crt &&
+  KINETRA_STORE_URL='${postgres.url}' ${findGuideCommand("./kinetra cluster up")} --base-port ${BASE_PORT} \
+    --set gateway.token_key_file=${directory}/token.key \
+    --set gateway.tls_key_file=${directory}/tls.key --set gateway.tls_certificate_file=${directory}/tls.crt`);
+
+/** @param {string} options */
+const issueToken = (options) =>
+  runShell(`./kinetra token ${options} --key-file ${directory}/token.key`);
+
+test("explains a missing, wrong, expired or insufficient token", async () => {
+  const noticesByQuery = {
+    [`token=${await issueToken("ada --kind match --lifetime 1s")}`]: /expired/,
+    [`token=${await issueToken("ada --actor match/other")}`]: /does not name this actor/,
+    "token=wrong": /invalid token/,
+    "player=ada": /a token is required/,
+  };
+  for (const [query, notice] of Object.entries(noticesByQuery)) {
+    const page = await openPage(`${ORIGIN}/?match=tokens&${query}`);
+    await waitForText(page, "#notice", notice);
+    await page.close();
+  }
+});
+
+test("pauses with a notice while the database is down, and plays through a restart", async () => {
+  const token = await issueToken("ada --kind match");
+  const page = await openPage(`${ORIGIN}/?token=${token}`);
+  await waitForFrame(page, "frame.savedTick > 0");
+
+  postgres.crash();
+  const newPage = await openPage(`${ORIGIN}/?match=new&token=${token}`);
+  await waitForText(page, "#notice", "cannot be saved");
+  const { frame, fencingToken } = await waitForFrame(page);
+  assert.ok(frame.arena.tick - frame.savedTick <= 90, "a crash would lose at most three seconds");
+  await waitForText(newPage, "#notice", /Waiting for the match: /);
+
+  await postgres.start();
+  await waitForText(newPage, "#status", "playing");
+  await waitForText(page, "#status", "playing");
+  await runShell("./kinetra cluster restart");
+  await waitForFrame(
+    page,
+    `fencingToken > ${fencingToken}n && frame.savedTick > ${frame.arena.tick}`,
+  );
+});

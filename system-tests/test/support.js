@@ -1,0 +1,79 @@
+// A local cluster with the example game, and a browser for it.
+import { execFile, execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+
+/** @import { Page } from "playwright-core" */
+
+const ROOT = fileURLToPath(new URL("../..", import.meta.url));
+const TIMEOUT_MS = 60_000;
+
+export const GUIDE = readFileSync(join(ROOT, "docs/example.md"), "utf8");
+export const directory = mkdtempSync(join(tmpdir(), "kinetra-browser-"));
+
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? String(execFileSync("which", ["chromium"])).trim(),
+});
+
+after(async () => {
+  await browser.close();
+  await runShell("./kinetra cluster down");
+  rmSync(directory, { recursive: true });
+});
+
+/**
+ * Runs a command line in the checkout, with a cluster directory of this test file.
+ *
+ * @param {string} commandLine
+ */
+export async function runShell(commandLine) {
+  const env = { ...process.env, KINETRA_CLUSTER_DIR: join(directory, "cluster") };
+  return (await promisify(execFile)("sh", ["-c", commandLine], { cwd: ROOT, env })).stdout.trim();
+}
+
+/** @param {string} prefix */
+export function findGuideCommand(prefix) {
+  return GUIDE.split("\n").find((line) => line.startsWith(prefix)) ?? "false";
+}
+
+/**
+ * @param {string} url
+ * @param {import("playwright-core").BrowserContextOptions} [options]
+ * @param {(page: Page) => Promise<unknown>} [prepare]
+ */
+export async function openPage(url, options, prepare) {
+  const page = await browser.newPage({ ignoreHTTPSErrors: true, ...options });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  await page.addInitScript(
+    `addEventListener("matchframe", (event) => (window.latest = event.detail))`,
+  );
+  await prepare?.(page);
+  await page.goto(url);
+  return page;
+}
+
+/**
+ * @param {Page} page
+ * @param {string} selector
+ * @param {string | RegExp} text
+ */
+export function waitForText(page, selector, text) {
+  return page.locator(selector, { hasText: text }).first().waitFor();
+}
+
+/**
+ * Waits for a frame that satisfies `condition`, an expression of `frame` and `fencingToken`.
+ *
+ * @param {Page} page
+ * @param {string} condition
+ * @returns {Promise<{frame: any, fencingToken: bigint}>}
+ */
+export async function waitForFrame(page, condition = "true") {
+  const test = `window.latest && (({frame, fencingToken}) => ${condition})(latest) && latest`;
+  return (await page.waitForFunction(test)).jsonValue();
+}
