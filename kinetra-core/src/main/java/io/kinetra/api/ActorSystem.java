@@ -19,6 +19,18 @@ public interface ActorSystem {
   /** Returns this node's address as {@code host:port}. */
   String getNodeAddress();
 
+  /** Returns the cluster's random id, which survives recoveries; 0 before this node has joined. */
+  long getClusterId();
+
+  /**
+   * States that an external store has seen {@code token}, which may be from an earlier cluster or
+   * another side. Within about a second, every activation that starts gets a higher one. Running
+   * activations keep their tokens. A call with a token of an earlier view costs nothing.
+   *
+   * @throws IllegalArgumentException if {@code token} is negative or too close to the maximum
+   */
+  void raiseFencingTokenFloor(long token);
+
   /** Returns whether this node is a leased member that is not draining. */
   boolean isReady();
 

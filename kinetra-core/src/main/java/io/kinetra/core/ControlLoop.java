@@ -38,15 +38,13 @@ public final class ControlLoop implements Loop {
     Membership membership = new Membership(identity, config, transport, events);
     ControlContext context =
         new ControlContext(
-            identity.address(),
-            identity.machineId(),
-            identity.profile(),
+            identity,
             controlConfig,
             new Messenger(transport, membership, controlConfig),
             membership,
             new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL)),
             events);
-    plane = new ControlPlane(nowNanos, context, identity, hint, output);
+    plane = new ControlPlane(nowNanos, context, hint, output);
   }
 
   /** Handles one command; the driver polls afterwards. */

@@ -17,10 +17,10 @@ public final class AdminCommands {
   /** The argument of {@link #STATUS} that leaves the member list empty. */
   public static final String WITHOUT_MEMBERS = "without-members";
 
-  /** Starts {@link KinetraNode#initialize}. */
+  /** Starts {@link KinetraNode#initialize}; the argument is empty or the token floor. */
   public static final String INITIALIZE = "initialize";
 
-  /** Starts {@link KinetraNode#recover}. */
+  /** Starts {@link KinetraNode#recover}; the argument is empty or the token floor. */
   public static final String RECOVER = "recover";
 
   /** Responds when the node has left the cluster. */
@@ -38,10 +38,11 @@ public final class AdminCommands {
                 awaitResult(
                         StatusCollector.requestStatus(runtime, !argument.equals(WITHOUT_MEMBERS)))
                     .toJson()));
-    handlers.put(INITIALIZE, (argument, response) -> runtime.initialize());
+    handlers.put(INITIALIZE, (argument, response) -> runtime.initialize(parseTokenFloor(argument)));
     handlers.put(
         RECOVER,
-        (argument, response) -> runtime.control.submitCommand(new ControlCommand.Recover()));
+        (argument, response) ->
+            runtime.control.submitCommand(new ControlCommand.Recover(parseTokenFloor(argument))));
     handlers.put(
         DRAIN,
         (argument, response) -> {
@@ -52,6 +53,10 @@ public final class AdminCommands {
           }
         });
     return handlers;
+  }
+
+  private static long parseTokenFloor(String argument) {
+    return argument.isEmpty() ? 0 : Long.parseLong(argument);
   }
 
   private static <T> T awaitResult(CompletableFuture<T> future)

@@ -36,6 +36,11 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
   }
 
+  /** Returns the {@code host:port} with {@code index}. */
+  public String getAddress(int index) {
+    return addresses.get(index);
+  }
+
   /** Starts a node on the address with {@code index}, which does not found a cluster. */
   public KinetraNode startNode(int index, UnaryOperator<NodeBuilder> customizer)
       throws IOException {

@@ -201,7 +201,7 @@ public final class KinetraNode implements AutoCloseable {
         throw new TimeoutException(
             "the node did not become ready within timeout="
                 + timeout
-                + "; a new cluster needs initialize() on one node, and one whose majority has stopped needs recover()");
+                + "; a new cluster needs initialize() on one node, and one whose majority is lost for good needs recover()");
       }
       Thread.sleep(READINESS_POLL_MILLIS);
     }
@@ -218,18 +218,28 @@ public final class KinetraNode implements AutoCloseable {
   }
 
   /**
-   * Founds a cluster, unless this node, its data directory or one of its seeds knows one. Call it
-   * on one node only.
+   * Founds a cluster, unless this node, its data directory or one of its seeds knows one. It
+   * returns at once, and takes effect when every seed has answered.
    *
    * @throws IllegalStateException while a seed's DNS name has no address
    */
   public void initialize() {
-    runtime.initialize();
+    initialize(0);
+  }
+
+  /** Like {@link #initialize()}, with fencing tokens above {@code tokenFloor}. */
+  public void initialize(long tokenFloor) {
+    runtime.initialize(tokenFloor);
   }
 
   /** States that every member that does not answer is down for good, and continues without them. */
   public void recover() {
-    runtime.control.submitCommand(new ControlCommand.Recover());
+    recover(0);
+  }
+
+  /** Like {@link #recover()}, with fencing tokens above {@code tokenFloor}. */
+  public void recover(long tokenFloor) {
+    runtime.control.submitCommand(new ControlCommand.Recover(tokenFloor));
   }
 
   /** Moves this node's actors to other nodes, leaves and stops; returns {@link #getTermination}. */

@@ -38,6 +38,7 @@ public final class NodeBuilder {
   LongSupplier wallClock = System::currentTimeMillis;
   String machine = "";
   String zone = "";
+  String clusterName = "";
   String gatewayUrl = "";
   List<String> roles = MemberProfile.DEFAULT_ROLES;
   Config config = Config.DEFAULT;
@@ -80,10 +81,29 @@ public final class NodeBuilder {
 
   /**
    * States that the seeds are all the addresses that will ever be members. The cluster then
-   * recovers from the loss of a majority by itself; a false statement can give a name two owners.
+   * recovers by itself even after the loss of data directories; a false statement can give a name
+   * two owners.
    */
   public NodeBuilder completeSeedList(boolean isComplete) {
     isSeedListComplete = isComplete;
+    return this;
+  }
+
+  /**
+   * Sets the cluster's name; nodes with different names never join each other. The default is
+   * empty.
+   *
+   * @throws IllegalArgumentException unless it is up to 63 letters, digits, dots, hyphens and
+   *     underscores
+   */
+  public NodeBuilder clusterName(String name) {
+    if (!name.matches("[A-Za-z0-9._-]{0,63}")) {
+      throw new IllegalArgumentException(
+          "cluster_name='"
+              + name
+              + "' must be up to 63 ASCII letters, digits, dots, hyphens and underscores");
+    }
+    clusterName = name;
     return this;
   }
 
@@ -100,7 +120,10 @@ public final class NodeBuilder {
     return this;
   }
 
-  /** Sets the node's own directory. Without one, a restarted node knows only its seeds. */
+  /**
+   * Sets the node's own directory. Without one, a restarted node knows only its seeds, and a
+   * restart of the majority needs {@link KinetraNode#recover}.
+   */
   public NodeBuilder dataDirectory(Path directory) {
     dataDirectory = directory;
     return this;

@@ -3,6 +3,7 @@ package io.kinetra.node;
 import io.kinetra.api.NodeEnvironment;
 import io.kinetra.api.Service;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.cluster.Blocker;
 import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.core.cluster.ControlOutput;
@@ -49,6 +50,7 @@ final class NodeRuntime {
   private static final long ADMIN_EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final NodeSettings settings;
+  final NodeIdentity identity;
   final Config config;
   final LongSupplier clock;
   final ChannelStack controlStack;
@@ -67,9 +69,6 @@ final class NodeRuntime {
 
   volatile ClusterState clusterState = ClusterState.INITIAL;
   volatile boolean hasLeft;
-
-  /** Whether the data directory named a cluster at the start. */
-  final boolean hasHint;
 
   private final Deque<Closeable> resources;
   private final LogQueue logQueue;
@@ -119,10 +118,12 @@ final class NodeRuntime {
     adminServer = register(new AdminServer(settings.bindAddress(), settings.keyRing()));
     controlStack = createStack(builder, Channel.CONTROL);
     dataStack = createStack(builder, Channel.DATA);
-    NodeIdentity identity =
+    identity =
         settings
             .identity()
-            .withProfile(catalog.createProfile(builder.roles).withGatewayUrl(builder.gatewayUrl));
+            .withProfile(catalog.createProfile(builder.roles).withGatewayUrl(builder.gatewayUrl))
+            .withClusterName(builder.clusterName)
+            .withLockId(dataDirectory == null ? 0 : dataDirectory.getLockId());
     data =
         new DataDriver(
             dataStack,
@@ -133,7 +134,6 @@ final class NodeRuntime {
             this::submitCommand,
             clock.getAsLong());
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
-    hasHint = hint.length > 0;
     control =
         new ControlDriver(controlStack, identity, config, hint, new Output(), clock.getAsLong());
     controlThread = createLoopThread("kinetra-control", control::run);
@@ -223,6 +223,8 @@ final class NodeRuntime {
         watchdog::checkProgress,
         config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD) / LoopWatchdog.CHECKS_PER_THRESHOLD);
     scheduleTask(monitor, adminServer::closeExpiredConnections, ADMIN_EXPIRY_INTERVAL_NANOS);
+    BlockerLog blockerLog = new BlockerLog(Addresses.format(settings.identity().address()));
+    scheduleTask(monitor, () -> checkBlocker(blockerLog), BlockerLog.CHECK_INTERVAL_NANOS);
     if (settings.keyRing() instanceof KeyFileWatcher watcher) {
       scheduleTask(
           createScheduler("keys"), watcher::reload, config.get(NodeConfig.KEY_RELOAD_INTERVAL));
@@ -232,6 +234,14 @@ final class NodeRuntime {
           createScheduler("seeds"),
           this::refreshSeeds,
           config.get(NodeConfig.SEED_REFRESH_INTERVAL));
+    }
+  }
+
+  private void checkBlocker(BlockerLog log) {
+    if (clusterState.isLeased(clock.getAsLong())) {
+      log.check(Blocker.NONE);
+    } else {
+      var unused = control.requestStatus().thenAcceptAsync(status -> log.check(status.blocker()));
     }
   }
 
@@ -267,14 +277,14 @@ final class NodeRuntime {
   }
 
   /** Founds a cluster, unless a seed that might know one has no address yet. */
-  void initialize() {
+  void initialize(long tokenFloor) {
     if (!settings.seeds().getUnresolvedSeeds().isEmpty()) {
       throw new IllegalStateException(
           "cannot found a cluster while seeds "
               + settings.seeds().getUnresolvedSeeds()
               + " have no address");
     }
-    submitCommand(new ControlCommand.Initialize());
+    submitCommand(new ControlCommand.Initialize(tokenFloor));
   }
 
   /** Starts a drain, which ends in a stop request at the latest after the drain timeout. */
@@ -339,6 +349,8 @@ final class NodeRuntime {
   }
 
   private final class Output implements ControlOutput {
+    private long hintCount;
+
     @Override
     public void publish(ClusterState state) {
       // A caller that sees the new state then queues its task behind it.
@@ -348,8 +360,12 @@ final class NodeRuntime {
 
     @Override
     public void storeHint(byte[] hint) {
-      if (dataDirectory != null) {
-        dataDirectory.storeHint(hint);
+      ControlCommand confirmation = new ControlCommand.ConfirmHints(++hintCount);
+      if (dataDirectory == null) {
+        // The next process has another member id, so it answers for nothing that this one accepted.
+        submitCommand(confirmation);
+      } else {
+        dataDirectory.storeHint(hint, () -> submitCommand(confirmation));
       }
     }
 

@@ -8,6 +8,7 @@ import io.kinetra.core.cluster.NodePhase;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.view.MemberProfile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -17,9 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one node reports about itself and its cluster.
  *
- * @param clusterId 16 hexadecimal digits, all zero until this process has joined
+ * @param clusterId 16 hexadecimal digits, all zero until this process or its data directory has
+ *     been in a cluster
  * @param remembersCluster whether this process or its data directory has been in a cluster, after
  *     which the node founds no other
+ * @param blocker why the node holds no lease and how to continue, or an empty string
+ * @param wireVersion the active wire version of its view
+ * @param profile what it advertises
+ * @param fenceRemainingMillis the time until the names of evicted members are free, or 0
  * @param keys the fingerprints of the accepted keys, beginning with the one used for sending
  * @param data the data loop's counters, or null if it did not answer within a second
  * @param rejectedDatagrams the discarded datagrams of both channels by reason
@@ -32,18 +38,41 @@ public record NodeStatus(
     long pid,
     NodePhase phase,
     String clusterId,
+    String clusterName,
     boolean remembersCluster,
+    String blocker,
     int viewNumber,
+    int highestViewNumber,
+    int wireVersion,
+    ProfileInfo profile,
     int generation,
     int refutation,
     boolean isLeased,
     boolean isReady,
+    long fenceRemainingMillis,
     List<String> keys,
     List<MemberInfo> members,
     @Nullable DataStatus data,
     Map<RejectReason, Long> rejectedDatagrams,
     long sendFailureCount,
     long blockedLoopCount) {
+
+  /** The kinds that a node hosts, its versions and its roles. */
+  public record ProfileInfo(
+      List<String> kinds,
+      String applicationVersion,
+      List<String> roles,
+      int minWireVersion,
+      int maxWireVersion) {
+    static ProfileInfo of(MemberProfile profile) {
+      return new ProfileInfo(
+          profile.getKinds(),
+          profile.getApplicationVersion(),
+          profile.getRoles(),
+          profile.getMinWireVersion(),
+          profile.getMaxWireVersion());
+    }
+  }
 
   /** One member of the node's view, with the node's opinion of it. */
   public record MemberInfo(

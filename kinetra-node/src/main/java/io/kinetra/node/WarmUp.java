@@ -22,6 +22,7 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.view.MemberProfile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -138,10 +139,13 @@ final class WarmUp {
     final DataLoop data;
     ClusterState state = ClusterState.INITIAL;
     boolean hasLeft;
+    long hintCount;
 
     Node(long address) {
+      ApplicationCatalog catalog = ApplicationCatalog.of(List.of(builder -> builder.addKind(KIND)));
       NodeIdentity identity =
-          new NodeIdentity(address, (int) address, ADDRESSES, false, random.nextLong());
+          new NodeIdentity(address, (int) address, ADDRESSES, false, random.nextLong())
+              .withProfile(catalog.createProfile(MemberProfile.DEFAULT_ROLES));
       control =
           new ControlLoop(
               identity,
@@ -155,7 +159,7 @@ final class WarmUp {
           new DataLoop(
               identity,
               Config.DEFAULT,
-              ApplicationCatalog.of(List.of(builder -> builder.addKind(KIND))),
+              catalog,
               createTransport(address, node -> node.data),
               this,
               EventSink.NONE,
@@ -179,7 +183,9 @@ final class WarmUp {
     }
 
     @Override
-    public void storeHint(byte[] hint) {}
+    public void storeHint(byte[] hint) {
+      sendCommand(new ControlCommand.ConfirmHints(++hintCount));
+    }
 
     @Override
     public void startEffect(long effectId, String effectName, byte[] input) {}

@@ -141,7 +141,8 @@ class KinetraNodeTest {
   void countsGarbageAndNodesWithAnotherKeyAndKeepsServing() throws Exception {
     try (EmbeddedCluster cluster = new EmbeddedCluster(2, APPLICATION);
         DatagramSocket socket = new DatagramSocket()) {
-      KinetraNode node = cluster.startNode(0, builder -> builder);
+      KinetraNode node =
+          cluster.startNode(0, builder -> builder.seeds(List.of(cluster.getAddress(0))));
       node.initialize();
       createLocally(node);
       for (int length : new int[] {0, 1, 43, 44, 1_445, 60_000}) {

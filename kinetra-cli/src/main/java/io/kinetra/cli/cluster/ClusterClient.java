@@ -39,6 +39,20 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
     return status.path("is_leased").asBoolean();
   }
 
+  /** Returns whether the node is ready, and no name waits for an earlier member's lease to end. */
+  static boolean isServingNames(JsonNode status) {
+    return status.path("is_ready").asBoolean()
+        && status.path("fence_remaining_millis").asLong() == 0;
+  }
+
+  static String getBlocker(JsonNode status) {
+    return status.path("blocker").asText();
+  }
+
+  static String getClusterId(JsonNode status) {
+    return status.path("cluster_id").asText();
+  }
+
   static boolean remembersCluster(JsonNode status) {
     return status.path("remembers_cluster").asBoolean();
   }
@@ -47,8 +61,12 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
     return status.path("view_number").asInt();
   }
 
-  /** One seed's status, and the address that reached it, which may not be the advertised one. */
-  record Contact(long address, JsonNode status) {}
+  /**
+   * One seed's status, and the address that reached it, which may not be the advertised one.
+   *
+   * @param seedStatuses the statuses of all seeds, without their member lists
+   */
+  record Contact(long address, JsonNode status, List<JsonNode> seedStatuses) {}
 
   JsonNode queryNode(long address, String argument) {
     try {
@@ -85,7 +103,7 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
     List<JsonNode> statuses = queryNodes(seeds);
     List<Contact> contacts = new ArrayList<>();
     for (int i = 0; i < seeds.size(); i++) {
-      contacts.add(new Contact(seeds.get(i), statuses.get(i)));
+      contacts.add(new Contact(seeds.get(i), statuses.get(i), statuses));
     }
     Contact best =
         contacts.stream()
@@ -93,6 +111,7 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
                 Comparator.comparing((Contact contact) -> isReachable(contact.status()))
                     .thenComparing(contact -> isLeased(contact.status()))
                     .thenComparing(contact -> getViewNumber(contact.status()))
+                    .thenComparing(contact -> contact.status().path("highest_view_number").asInt())
                     .thenComparing(contact -> remembersCluster(contact.status()))
                     .thenComparing(contact -> -contact.address()))
             .orElseThrow();
@@ -101,7 +120,7 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
       throw new IOException(
           "none of " + seeds.size() + " seeds answers; " + status.path("error").asText());
     }
-    return new Contact(best.address(), status);
+    return new Contact(best.address(), status, statuses);
   }
 
   /** Returns the addresses in the latest view that a seed knows. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,13 +32,18 @@ import picocli.CommandLine.Spec;
     })
 public final class ClusterCommand {
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(45);
-  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Longer than a starting seed stays silent, and than an automatic recovery takes. */
+  private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final long POLL_INTERVAL_MILLIS = 200;
 
   @Spec CommandSpec spec;
 
   @Command(
       name = "status",
-      description = "Show the members. The status is 1 if the cluster is not serving.")
+      description =
+          "Show the members. The status is 1 if the cluster is not serving, or if there are two.")
   int showStatus(
       @Mixin ClusterTarget target,
       @Option(names = "--json", description = "Print one JSON object.") boolean isJson)
@@ -48,26 +54,49 @@ public final class ClusterCommand {
     } else {
       report.print(getOut());
     }
-    return report.isServing() ? ExitStatus.SUCCESS : ExitStatus.VIOLATION;
+    return report.isServing() && report.otherClusters().isEmpty()
+        ? ExitStatus.SUCCESS
+        : ExitStatus.VIOLATION;
   }
 
   @Command(
       name = "init",
       description = "Found a cluster of the waiting nodes. It is safe to repeat.")
-  void initializeCluster(@Mixin ClusterTarget target) throws IOException, InterruptedException {
+  void initializeCluster(@Mixin ClusterTarget target, @Mixin TokenFloorOption floor)
+      throws IOException, InterruptedException {
     ClusterClient client = target.createClient();
-    ClusterClient.Contact contact = client.findContact();
+    ClusterClient.Contact contact = waitForSeeds(client);
+    ClusterReport.requireOneCluster(client, contact);
     if (ClusterClient.isLeased(contact.status())) {
       getOut()
-          .println("Cluster " + contact.status().path("cluster_id").asText() + " already exists");
+          .println("Cluster " + ClusterClient.getClusterId(contact.status()) + " already exists");
       return;
     }
-    client.admin().call(contact.address(), AdminCommands.INITIALIZE, "");
-    if (ClusterClient.remembersCluster(contact.status())) {
-      waitForLease(client, contact, REJOIN_TIMEOUT, ClusterReport.RECOVERY_ADVICE);
-    } else {
-      waitForLease(
-          client, contact, LEASE_TIMEOUT, "one of its own seeds may remember an earlier cluster");
+    client.admin().call(contact.address(), AdminCommands.INITIALIZE, floor.toArgument());
+    waitUntilServing(client, contact, 0, BLOCKED_TIMEOUT);
+  }
+
+  /** Returns a contact that knows a cluster, or else one once every seed has answered. */
+  private static ClusterClient.Contact waitForSeeds(ClusterClient client)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      ClusterClient.Contact contact = client.findContact();
+      List<String> silentSeeds =
+          contact.seedStatuses().stream()
+              .filter(status -> !ClusterClient.isReachable(status))
+              .map(status -> status.path("address").asText())
+              .toList();
+      if (silentSeeds.isEmpty() || ClusterClient.remembersCluster(contact.status())) {
+        return contact;
+      }
+      if (System.nanoTime() - startNanos > BLOCKED_TIMEOUT.toNanos()) {
+        throw new IOException(
+            "seeds "
+                + silentSeeds
+                + " do not answer, so a cluster may exist; start them, or remove them from the seeds");
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
     }
   }
 
@@ -78,10 +107,13 @@ public final class ClusterCommand {
         "Use it only when every member that does not answer is certainly down. If those members still"
             + " run behind a partition, names get two owners."
       })
-  void recoverCluster(@Mixin ClusterTarget target) throws IOException, InterruptedException {
+  void recoverCluster(@Mixin ClusterTarget target, @Mixin TokenFloorOption floor)
+      throws IOException, InterruptedException {
     ClusterClient client = target.createClient();
     ClusterClient.Contact contact = client.findContact();
-    if (ClusterClient.isLeased(contact.status())) {
+    ClusterReport.requireOneCluster(client, contact);
+    if (ClusterClient.isLeased(contact.status())
+        && ClusterClient.getViewNumber(contact.status()) > floor.getViewNumber()) {
       getOut().println("The cluster has a quorum; there is nothing to recover");
       return;
     }
@@ -89,19 +121,34 @@ public final class ClusterCommand {
       throw new BadInputException(
           "no seed remembers a cluster; found one with `kinetra cluster init`");
     }
-    client.admin().call(contact.address(), AdminCommands.RECOVER, "");
-    waitForLease(client, contact, LEASE_TIMEOUT, "see its log");
+    client.admin().call(contact.address(), AdminCommands.RECOVER, floor.toArgument());
+    waitUntilServing(client, contact, floor.getViewNumber(), LEASE_TIMEOUT);
   }
 
-  private void waitForLease(
-      ClusterClient client, ClusterClient.Contact contact, Duration timeout, String advice)
+  /**
+   * Waits until the contact serves above {@code floorViewNumber}, or has a blocker after {@code
+   * blockedTimeout}.
+   */
+  private void waitUntilServing(
+      ClusterClient client,
+      ClusterClient.Contact contact,
+      int floorViewNumber,
+      Duration blockedTimeout)
       throws IOException, InterruptedException {
     String address = Addresses.format(contact.address());
     spec.commandLine().getErr().println("Waiting for " + address + " to hold a lease");
-    JsonNode status = client.waitUntil(contact.address(), ClusterClient::isLeased, timeout);
-    if (!ClusterClient.isLeased(status)) {
+    Predicate<JsonNode> isServing =
+        status ->
+            ClusterClient.isServingNames(status)
+                && ClusterClient.getViewNumber(status) > floorViewNumber;
+    JsonNode status = client.waitUntil(contact.address(), isServing, blockedTimeout);
+    if (!isServing.test(status) && ClusterClient.getBlocker(status).isEmpty()) {
+      status = client.waitUntil(contact.address(), isServing, LEASE_TIMEOUT.minus(blockedTimeout));
+    }
+    if (!isServing.test(status)) {
+      String blocker = ClusterClient.getBlocker(status);
       throw new IOException(
-          address + " holds no lease after " + timeout.toSeconds() + " s; " + advice);
+          address + " is not serving: " + (blocker.isEmpty() ? "see its log" : blocker));
     }
     ClusterReport.collect(client).print(getOut());
   }

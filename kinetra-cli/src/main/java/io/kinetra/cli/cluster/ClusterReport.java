@@ -8,26 +8,91 @@ import io.kinetra.node.log.LogText;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One seed's view of the cluster, with each member's own status.
  *
  * @param nodes the statuses in the order of the view's members
+ * @param otherClusters the statuses of seeds and members that belong to another cluster, or serve
+ *     in a view that shares no member with the contact's
  */
-record ClusterReport(JsonNode contact, List<JsonNode> nodes) {
-  static final String RECOVERY_ADVICE =
-      "it remembers an earlier cluster and waits for it. If all members that do not answer are down for good,"
-          + " use `kinetra cluster recover`";
-
+record ClusterReport(JsonNode contact, List<JsonNode> nodes, List<JsonNode> otherClusters) {
   private static final List<String> HEADINGS =
-      List.of("ADDRESS", "STATUS", "INCARNATION", "READY", "ACTORS", "PID", "KEYS", "MACHINE");
+      List.of(
+          "ADDRESS",
+          "STATUS",
+          "INCARNATION",
+          "READY",
+          "ACTORS",
+          "PID",
+          "KEYS",
+          "MACHINE",
+          "VERSION",
+          "WIRE",
+          "ROLES");
 
   static ClusterReport collect(ClusterClient client) throws IOException {
-    JsonNode contact = client.findContact().status();
-    return new ClusterReport(contact, client.queryNodes(ClusterClient.listMembers(contact)));
+    ClusterClient.Contact contact = client.findContact();
+    List<JsonNode> nodes = client.queryNodes(ClusterClient.listMembers(contact.status()));
+    return new ClusterReport(contact.status(), nodes, findOtherClusters(client, contact, nodes));
+  }
+
+  /** Fails if the seeds belong to more than one cluster, so that no command picks one of them. */
+  static void requireOneCluster(ClusterClient client, ClusterClient.Contact contact)
+      throws IOException {
+    List<JsonNode> others = findOtherClusters(client, contact, List.of());
+    if (!others.isEmpty()) {
+      throw new IOException(describeClusters(contact.status(), others));
+    }
+  }
+
+  /** Returns one status for each other cluster or side. */
+  private static List<JsonNode> findOtherClusters(
+      ClusterClient client, ClusterClient.Contact contact, List<JsonNode> members) {
+    Set<String> clusterIds = new HashSet<>(Set.of(ClusterClient.getClusterId(contact.status())));
+    Set<Long> knownAddresses = new HashSet<>(ClusterClient.listMembers(contact.status()));
+    List<JsonNode> others = new ArrayList<>();
+    for (JsonNode status :
+        Stream.concat(contact.seedStatuses().stream(), members.stream()).toList()) {
+      if (ClusterClient.remembersCluster(status)
+          && clusterIds.add(ClusterClient.getClusterId(status))) {
+        others.add(status);
+      } else if (ClusterClient.isLeased(status)
+          && ClusterClient.getClusterId(status).equals(ClusterClient.getClusterId(contact.status()))
+          && !knownAddresses.contains(ClusterClient.getAddress(status))) {
+        List<Long> side =
+            ClusterClient.listMembers(client.queryNode(ClusterClient.getAddress(status), ""));
+        if (!side.isEmpty() && Collections.disjoint(side, knownAddresses)) {
+          others.add(status);
+        }
+        knownAddresses.addAll(side);
+      }
+    }
+    return others;
+  }
+
+  private static String describeClusters(JsonNode contact, List<JsonNode> others) {
+    return "there are "
+        + (others.size() + 1)
+        + " clusters: "
+        + Stream.concat(Stream.of(contact), others.stream())
+            .map(status -> describeCluster(status) + " at " + status.path("address").asText())
+            .collect(Collectors.joining(", "));
+  }
+
+  private static String describeCluster(JsonNode status) {
+    String name = status.path("cluster_name").asText();
+    return ClusterClient.getClusterId(status) + (name.isEmpty() ? "" : " (" + name + ")");
   }
 
   /** Returns whether a quorum vouches for the reported view. */
@@ -40,10 +105,20 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes) {
         JsonNodeFactory.instance
             .objectNode()
             .put("cluster_id", contact.path("cluster_id").asText())
+            .put("cluster_name", contact.path("cluster_name").asText())
+            .put("wire_version", contact.path("wire_version").asInt())
+            .put("blocker", ClusterClient.getBlocker(contact))
             .put("view_number", ClusterClient.getViewNumber(contact))
             .put("member_count", nodes.size())
             .put("is_serving", isServing())
             .put("reported_by", contact.path("address").asText());
+    ArrayNode others = report.putArray("other_clusters");
+    for (JsonNode status : otherClusters) {
+      others.add(
+          status
+              .<ObjectNode>deepCopy()
+              .retain("address", "cluster_id", "cluster_name", "view_number"));
+    }
     ArrayNode members = report.putArray("members");
     for (int i = 0; i < nodes.size(); i++) {
       ObjectNode member = contact.path("members").get(i).deepCopy();
@@ -55,18 +130,21 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes) {
 
   void print(PrintWriter out) {
     String address = contact.path("address").asText();
+    String blocker = ClusterClient.getBlocker(contact);
+    if (!otherClusters.isEmpty()) {
+      out.println("FAULT: " + describeClusters(contact, otherClusters));
+    }
     if (nodes.isEmpty()) {
-      out.println(
-          address
-              + " is in no cluster; "
-              + (ClusterClient.remembersCluster(contact)
-                  ? RECOVERY_ADVICE
-                  : "found one with `kinetra cluster init`"));
+      String advice =
+          ClusterClient.remembersCluster(contact)
+              ? "it is rejoining " + describeCluster(contact)
+              : "found one with `kinetra cluster init`";
+      out.println(address + " is in no cluster; " + (blocker.isEmpty() ? advice : blocker));
       return;
     }
     out.println(
         "Cluster "
-            + contact.path("cluster_id").asText()
+            + describeCluster(contact)
             + ", view "
             + ClusterClient.getViewNumber(contact)
             + ", "
@@ -81,11 +159,39 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes) {
       rows.add(createRow(contact.path("members").get(i), nodes.get(i)));
     }
     printTable(out, rows);
+    printKinds(out);
+    if (!blocker.isEmpty()) {
+      out.println("Waiting: " + blocker);
+    }
+  }
+
+  private void printKinds(PrintWriter out) {
+    Map<String, Integer> hostCounts = new TreeMap<>();
+    for (JsonNode node : nodes) {
+      node.at("/profile/kinds").forEach(kind -> hostCounts.merge(kind.asText(), 1, Integer::sum));
+    }
+    if (!hostCounts.isEmpty()) {
+      out.println(
+          hostCounts.entrySet().stream()
+              .map(entry -> LogText.escapeInvisible(entry.getKey()) + " (" + entry.getValue() + ")")
+              .collect(Collectors.joining(", ", "Kinds (hosts): ", "")));
+    }
+  }
+
+  private static String joinTexts(JsonNode array) {
+    List<String> texts = new ArrayList<>();
+    array.forEach(element -> texts.add(element.asText()));
+    return String.join(",", texts);
+  }
+
+  private static String formatCell(String text) {
+    return text.isEmpty() ? "-" : LogText.escapeInvisible(text);
   }
 
   private static List<String> createRow(JsonNode member, JsonNode node) {
-    List<String> keys = new ArrayList<>();
-    node.path("keys").forEach(key -> keys.add(key.asText()));
+    JsonNode profile = node.path("profile");
+    String minWireVersion = profile.path("min_wire_version").asText();
+    String maxWireVersion = profile.path("max_wire_version").asText();
     String zone = node.path("zone").asText();
     String labels = (zone.isEmpty() ? "" : zone + "/") + node.path("machine").asText();
     String readiness = node.path("is_ready").asBoolean() ? "yes" : "no";
@@ -97,8 +203,12 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes) {
         ClusterClient.isReachable(node) ? readiness : "unreachable",
         node.path("data").path("actor_count").asText("-"),
         node.path("pid").asText("-"),
-        String.join(",", keys),
-        LogText.escapeInvisible(labels));
+        formatCell(joinTexts(node.path("keys"))),
+        formatCell(labels),
+        formatCell(profile.path("application_version").asText()),
+        formatCell(
+            minWireVersion + (minWireVersion.equals(maxWireVersion) ? "" : "-" + maxWireVersion)),
+        formatCell(joinTexts(profile.path("roles"))));
   }
 
   private static void printTable(PrintWriter out, List<List<String>> rows) {

@@ -7,7 +7,9 @@ import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.Setting;
 import io.kinetra.cli.node.Settings;
 import io.kinetra.config.BadInputException;
+import io.kinetra.core.cluster.StoredState;
 import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.view.ViewNumbers;
 import io.kinetra.gateway.GatewayConfig;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.admin.AdminClient;
@@ -19,12 +21,12 @@ import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -71,6 +73,8 @@ final class UpCommand implements Callable<Integer> {
     List<Long> addresses =
         selectPorts().stream().map(port -> Addresses.parse("127.0.0.1:" + port)).toList();
     writeFiles(addresses.stream().map(Addresses::format).toList());
+    List<StoredState> storedStates =
+        cluster.listDataDirectories().stream().map(DataDirectory::readState).toList();
     ClusterClient client =
         new ClusterClient(new AdminClient(KeyCommand.readKeyFile(cluster.getKeyFile())), addresses);
     spec.commandLine()
@@ -82,12 +86,12 @@ final class UpCommand implements Callable<Integer> {
         processes.add(cluster.startNode(launcher, index));
       }
       waitForAll(client, processes, ClusterClient::isReachable);
-      client.admin().call(addresses.get(0), AdminCommands.INITIALIZE, "");
+      foundOrRecover(client, storedStates);
       waitForAll(
           client,
           processes,
           status ->
-              status.path("is_ready").asBoolean() && status.path("members").size() == nodeCount);
+              ClusterClient.isServingNames(status) && status.path("members").size() == nodeCount);
       launcher.releaseChildren();
     }
     ClusterReport.collect(client).print(spec.commandLine().getOut());
@@ -108,6 +112,26 @@ final class UpCommand implements Callable<Integer> {
                             scheme + Addresses.format(address + LocalCluster.GATEWAY_PORT_OFFSET))
                     .collect(Collectors.joining(" ")));
     return ExitStatus.SUCCESS;
+  }
+
+  /**
+   * No earlier node runs, so the cluster continues with whichever directories are in use now, above
+   * the view numbers in all of them.
+   */
+  private void foundOrRecover(ClusterClient client, List<StoredState> storedStates)
+      throws IOException {
+    int highestNumber =
+        storedStates.stream().mapToInt(StoredState::highestViewNumber).max().orElse(0);
+    OptionalInt coordinatorIndex =
+        IntStream.range(0, Math.min(nodeCount, storedStates.size()))
+            .filter(index -> storedStates.get(index).clusterId() != 0)
+            .findFirst();
+    client
+        .admin()
+        .call(
+            client.seeds().get(coordinatorIndex.orElse(0)),
+            coordinatorIndex.isPresent() ? AdminCommands.RECOVER : AdminCommands.INITIALIZE,
+            Long.toString(ViewNumbers.toLowestToken(highestNumber)));
   }
 
   private List<Integer> selectPorts() throws IOException {
@@ -143,7 +167,6 @@ final class UpCommand implements Callable<Integer> {
     Settings options = new Settings().addOptions(spec.commandLine().getParseResult());
     Map<String, Object> content = new LinkedHashMap<>(options.toMap());
     content.put(Setting.SEEDS.getKey(), seeds);
-    content.put(Setting.SEEDS_COMPLETE.getKey(), true);
     content.putIfAbsent("config." + GatewayConfig.ALLOW_ANONYMOUS_ADMIN.name(), true);
     String scheme = content.containsKey(Setting.GATEWAY_TLS_KEY_FILE.getKey()) ? "https" : "http";
     content.putIfAbsent(
@@ -153,12 +176,6 @@ final class UpCommand implements Callable<Integer> {
     PrivateFiles.createDirectories(cluster.getDirectory());
     if (!Files.exists(cluster.getKeyFile())) {
       KeyRing.generate().write(cluster.getKeyFile());
-    }
-    if (!seeds.equals(cluster.readAddresses())) {
-      // A complete seed list cannot change, so other addresses make this a new cluster.
-      for (Path dataDirectory : cluster.listDataDirectories()) {
-        DataDirectory.deleteHint(dataDirectory);
-      }
     }
     cluster.writeSettings(content);
   }

@@ -8,8 +8,11 @@ import io.kinetra.node.ApplicationLoader;
 import io.kinetra.node.GatewayUrls;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
+import io.kinetra.node.ResourceUnavailableException;
 import io.kinetra.node.socket.HostPort;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.UnknownHostException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,6 +63,12 @@ public final class NodeCommand implements Callable<Integer> {
   String advertise = "";
 
   @Option(
+      names = "--cluster-name",
+      paramLabel = "NAME",
+      description = "Nodes with different names never join each other (default: no name).")
+  String clusterName = "";
+
+  @Option(
       names = "--seeds",
       paramLabel = "LIST",
       description = "Required. Comma-separated addresses or DNS names of nodes to join.")
@@ -71,7 +80,7 @@ public final class NodeCommand implements Callable<Integer> {
       fallbackValue = "true",
       paramLabel = "BOOLEAN",
       description =
-          "The seeds are all addresses that will ever be members; enables automatic recovery.")
+          "The seeds are all addresses that will ever be members; recovery then needs no data directories.")
   String seedsComplete = "";
 
   @Option(
@@ -120,7 +129,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Mixin ApplicationOptions applicationOptions;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     Settings settings =
         new Settings()
             .addFile(configFile)
@@ -143,13 +152,16 @@ public final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private static KinetraNode startNode(Settings settings) {
+  private static KinetraNode startNode(Settings settings) throws IOException {
     try {
       List<Application> applications =
           ApplicationLoader.loadApplications(settings.getPaths(Setting.APP));
       NodeBuilder builder = configureNode(settings);
       applications.forEach(builder::addApplication);
       return startBoth(builder, configureGateway(settings, applications));
+    } catch (ResourceUnavailableException | BindException | UnknownHostException e) {
+      // A supervisor does not restart a node after bad input, and these failures can pass.
+      throw new IOException(e.getMessage(), e);
     } catch (FileSystemException e) {
       throw new BadInputException(
           "cannot use "
@@ -221,6 +233,7 @@ public final class NodeCommand implements Callable<Integer> {
     settings
         .find(Setting.ADVERTISE, HostPort::parse)
         .ifPresent(address -> builder.advertise(address.toString()));
+    var unused = settings.find(Setting.CLUSTER_NAME, builder::clusterName);
     settings.findPath(Setting.KEY_FILE).ifPresent(builder::keyFile);
     if (settings.find(Setting.GATEWAY_BIND, HostPort::parse).isPresent()) {
       settings

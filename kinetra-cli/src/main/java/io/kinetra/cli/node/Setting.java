@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum Setting {
   BIND("bind"),
   ADVERTISE("advertise"),
+  CLUSTER_NAME("cluster_name"),
   SEEDS("seeds"),
   SEEDS_COMPLETE("seeds_complete"),
   KEY_FILE("key_file"),

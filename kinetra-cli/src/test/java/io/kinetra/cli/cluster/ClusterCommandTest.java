@@ -80,15 +80,20 @@ class ClusterCommandTest {
 
       nodes.subList(0, 2).forEach(KinetraNode::close);
       waitUntil(() -> !survivor.isLeased());
+      waitUntil(() -> !survivor.getStatus().blocker().isEmpty());
       assertThat(runCommand(ExitStatus.VIOLATION, "cluster", "status", target))
-          .contains("NOT SERVING", "unreachable");
+          .contains(
+              "NOT SERVING",
+              "unreachable",
+              "do not answer with their data directories",
+              "kinetra cluster recover");
       assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "recover", target))
           .contains("1 members, serving");
     }
   }
 
   @Test
-  void continuesAStoppedClusterOnlyByRecovery() throws Exception {
+  void continuesAStoppedClusterByItselfAndRaisesItsTokensOnRequest() throws Exception {
     try (EmbeddedCluster cluster = new EmbeddedCluster(1, builder -> {})) {
       KinetraNode node = cluster.startAll(builder -> builder.dataDirectory(directory)).get(0);
       NodeStatus before = node.getStatus();
@@ -96,11 +101,51 @@ class ClusterCommandTest {
       KinetraNode restarted = cluster.startNode(0, builder -> builder.dataDirectory(directory));
       String target = "--seeds=" + before.address();
 
-      assertThat(runCommand(ExitStatus.FAILURE, "cluster", "init", target))
-          .contains("cluster recover");
-      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "recover", target))
+      waitUntil(restarted::isReady);
+
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "init", target))
           .contains(before.clusterId());
       assertThat(restarted.getStatus().viewNumber()).isGreaterThan(before.viewNumber());
+      runCommand(ExitStatus.BAD_INPUT, "cluster", "recover", target, "--token-floor=-1");
+      runCommand(ExitStatus.SUCCESS, "cluster", "recover", target, "--token-floor=" + (1L << 56));
+      assertThat(restarted.getStatus().viewNumber()).isGreaterThan(1 << 20);
+    }
+  }
+
+  @Test
+  void failsWhenItsSeedsBelongToTwoClusters() throws Exception {
+    try (EmbeddedCluster first = new EmbeddedCluster(1, builder -> builder.setVersion("1.4.2"))) {
+      String firstAddress =
+          first.startAll(builder -> builder.clusterName("eu")).get(0).getStatus().address();
+      try (EmbeddedCluster second = new EmbeddedCluster(1, builder -> {})) {
+        String secondAddress = second.startAll(builder -> builder).get(0).getStatus().address();
+        String target = "--seeds=" + firstAddress + "," + secondAddress;
+
+        assertThat(runCommand(ExitStatus.VIOLATION, "cluster", "status", target))
+            .contains("there are 2 clusters", "(eu) at " + firstAddress, secondAddress);
+        assertThat(runCommand(ExitStatus.FAILURE, "cluster", "init", target))
+            .contains("2 clusters");
+      }
+      assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "status", "--seeds=" + firstAddress))
+          .containsPattern("1\\.4\\.2 +2 +host");
+    }
+  }
+
+  @Test
+  void exitsWithARestartableStatusWhileItsPortOrDirectoryIsInUse() throws Exception {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(1, builder -> {})) {
+      String address =
+          cluster.startNode(0, builder -> builder.dataDirectory(directory)).getStatus().address();
+      for (Path path : List.of(directory.resolve("other"), directory)) {
+        assertThat(
+                runCommand(
+                    ExitStatus.FAILURE,
+                    "node",
+                    "--bind=" + address,
+                    "--seeds=" + address,
+                    "--data-directory=" + path))
+            .contains("in use");
+      }
     }
   }
 

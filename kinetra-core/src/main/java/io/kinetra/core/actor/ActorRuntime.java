@@ -26,6 +26,7 @@ import io.kinetra.core.registry.Directory;
 import io.kinetra.core.registry.Predecessor;
 import io.kinetra.core.registry.Registrar;
 import io.kinetra.core.registry.RegistrationPrefetcher;
+import io.kinetra.core.registry.TokenFloor;
 import io.kinetra.core.registry.TransferQueue;
 import io.kinetra.core.routing.Responder;
 import io.kinetra.core.routing.Router;
@@ -54,6 +55,7 @@ public final class ActorRuntime implements ActorHost {
   final Arrivals arrivals;
   final Departures departures;
   final Drain drain;
+  final TokenFloor tokenFloor;
   final SeededRandom random;
   final String nodeAddress;
   final long requestTimeoutNanos;
@@ -92,6 +94,7 @@ public final class ActorRuntime implements ActorHost {
     effects = new Effects(this, output, config.get(DataConfig.MAX_PENDING_EFFECTS));
     watches = new Watches(this, plane, maxWatchCount);
     releases = new Releases(this);
+    tokenFloor = new TokenFloor(output);
     nodeScope = new NodeScope(this);
     deliveries = new Deliveries(this, plane, responder);
     hosts = new HostSelector(plane);

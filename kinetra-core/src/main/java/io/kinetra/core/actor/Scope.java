@@ -53,6 +53,16 @@ interface Scope extends ActorSystem {
   }
 
   @Override
+  default long getClusterId() {
+    return getRuntime().plane.getState().clusterId();
+  }
+
+  @Override
+  default void raiseFencingTokenFloor(long token) {
+    getRuntime().tokenFloor.raise(token);
+  }
+
+  @Override
   default boolean isReady() {
     DataPlane plane = getRuntime().plane;
     return plane.isLeased() && !plane.isDraining();

@@ -10,6 +10,7 @@ import io.kinetra.core.view.ViewDelta;
 import io.kinetra.core.view.ViewHistory;
 import io.kinetra.core.view.ViewHistory.FencedView;
 import io.kinetra.core.view.ViewRef;
+import org.jspecify.annotations.Nullable;
 
 /** A member's side of joining: it answers requests, welcomes joiners and serves snapshots. */
 final class AdmissionService {
@@ -38,6 +39,8 @@ final class AdmissionService {
     FencedView parent = admittingView == null ? null : history.findParent(admittingView);
     if (admittingView != null && parent != null) {
       sendWelcome(request.address(), request.joinId(), parent.view(), admittingView, 1);
+    } else if (admittingView != null && isFoundingView(history.findView(admittingView))) {
+      context.send(request.address(), new Welcome(admittingView, request.joinId(), 0, 0, 1));
     } else if (!isAdmitted) {
       notices.send(nowNanos, request.address(), request.isPadded());
     }
@@ -81,6 +84,7 @@ final class AdmissionService {
           source,
           new SnapshotPage(
               request.view(),
+              snapshot.view().getWireVersion(),
               snapshot.view().getSlotCount(),
               request.firstSlot(),
               hasFence,
@@ -88,6 +92,11 @@ final class AdmissionService {
               slots,
               isLast ? history.encodeStepsBefore(request.view().number()) : new byte[0]));
     }
+  }
+
+  private static boolean isFoundingView(@Nullable FencedView fenced) {
+    return fenced != null
+        && fenced.view().getGeneration(fenced.view().getOldestSlot()) == fenced.view().getNumber();
   }
 
   private void sendWelcome(

@@ -3,6 +3,7 @@ package io.kinetra.core.cluster;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.JoinMessages.JoinRequest;
 import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.control.ViewRequest;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.view.MemberProfile;
 import io.kinetra.core.view.View;
@@ -17,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Batches the joins, drains and leaves that the leader has been asked for. It is soft state: the
@@ -28,11 +30,14 @@ final class ChangeQueue {
   private static final long JOIN_EXPIRY_NANOS = 1_600 * Durations.MILLISECOND;
   private static final int CROWD_SIZE = 8;
 
-  /** Six datagrams: about 430 new or 1,020 returning members. */
+  /** Six datagrams: about 300 new or 1,020 returning members. */
   private static final int MAX_ADMISSION_BYTE_COUNT = 8_192;
 
-  private static final int NEW_ADMISSION_LENGTH = 19;
+  private static final int NEW_ADMISSION_LENGTH = 27;
   private static final int RETURNING_ADMISSION_LENGTH = 8;
+
+  /** Two sides that share a store keep raising each other's floor. */
+  private static final long FLOOR_INTERVAL_NANOS = Durations.SECOND;
 
   private record PendingJoin(JoinRequest request, long receivedNanos) {}
 
@@ -45,6 +50,9 @@ final class ChangeQueue {
   private long firstChangeNanos = Durations.NEVER;
   private long lastChangeNanos;
   private int pendingByteCount;
+  private int floorViewNumber;
+  private long nextFloorNanos;
+  private int wireVersion;
 
   ChangeQueue(View view, int selfSlot) {
     this.view = view;
@@ -57,7 +65,9 @@ final class ChangeQueue {
    * a duplicate from the admitted process is recognized by its join id.
    */
   static boolean isAdmissible(View view, JoinRequest request) {
-    if (!View.isValidAddress(request.address()) || request.floorViewNumber() == View.MAX_NUMBER) {
+    if (!View.isValidAddress(request.address())
+        || request.floorViewNumber() == View.MAX_NUMBER
+        || !request.profile().supportsWireVersion(view.getWireVersion())) {
       return false;
     }
     int slot = view.findLastSlot(request.address());
@@ -73,6 +83,8 @@ final class ChangeQueue {
   /** Drops the requests that {@code newView} has granted, and those that are not being repeated. */
   void enterView(long nowNanos, View newView) {
     view = newView;
+    floorViewNumber = 0;
+    wireVersion = 0;
     drainingSlots.clear();
     leavingSlots.clear();
     joins
@@ -107,6 +119,29 @@ final class ChangeQueue {
     }
   }
 
+  /** Queues the parts of {@code request} that the view lacks and that every member supports. */
+  void addViewRequest(long nowNanos, ViewRequest request) {
+    if (request.floorViewNumber() >= view.getNumber()
+        && request.floorViewNumber() < View.MAX_NUMBER
+        && (floorViewNumber != 0 || nowNanos >= nextFloorNanos)) {
+      noteChange(nowNanos, floorViewNumber == 0);
+      floorViewNumber = Math.max(floorViewNumber, request.floorViewNumber());
+      nextFloorNanos = nowNanos + FLOOR_INTERVAL_NANOS;
+    }
+    if (request.wireVersion() > Math.max(wireVersion, view.getWireVersion())
+        && IntStream.range(0, view.getSlotCount())
+            .filter(view::isOccupied)
+            .allMatch(slot -> view.getProfile(slot).supportsWireVersion(request.wireVersion()))) {
+      noteChange(nowNanos, true);
+      wireVersion = request.wireVersion();
+    }
+  }
+
+  /** Returns whether {@code delta}, a result of {@link #createDelta}, grants any request. */
+  boolean isRequested(ViewDelta delta) {
+    return delta.countChanges() > 0 || floorViewNumber != 0 || wireVersion != 0;
+  }
+
   /** Returns when the batch is complete, or {@code NEVER} if it is empty. */
   long getDueNanos() {
     boolean isFull =
@@ -129,7 +164,7 @@ final class ChangeQueue {
     IntSortedSet evictedSlots = new IntRBTreeSet(silentSlots);
     IntSortedSet leftSlots = selectLeavers(evictedSlots, quietCount);
     List<JoinRequest> requests = selectJoins(nowNanos, evictedSlots, leftSlots);
-    int floorNumber = view.getNumber();
+    int floorNumber = Math.max(view.getNumber(), floorViewNumber);
     for (JoinRequest request : requests) {
       floorNumber = Math.max(floorNumber, request.floorViewNumber());
     }
@@ -141,7 +176,12 @@ final class ChangeQueue {
         new IntArrayList(leftSlots),
         new IntArrayList(drainingSlots),
         admissions,
-        List.copyOf(profiles.subList(view.getProfiles().size(), profiles.size())));
+        List.copyOf(profiles.subList(view.getProfiles().size(), profiles.size())),
+        getNextWireVersion());
+  }
+
+  private int getNextWireVersion() {
+    return Math.max(wireVersion, view.getWireVersion());
   }
 
   private void noteChange(long nowNanos, boolean isNew) {
@@ -179,6 +219,7 @@ final class ChangeQueue {
       int continuingCount =
           view.getMemberCount() - evictedSlots.size() - leftSlots.size() - (replacesMember ? 1 : 0);
       if (nowNanos - join.receivedNanos() <= JOIN_EXPIRY_NANOS
+          && join.request().profile().supportsWireVersion(getNextWireVersion())
           && requests.size() < continuingCount
           && byteCount < MAX_ADMISSION_BYTE_COUNT) {
         requests.add(join.request());
@@ -196,9 +237,15 @@ final class ChangeQueue {
   }
 
   private int estimateLength(JoinRequest request) {
-    return view.findLastSlot(request.address()) < 0
-        ? NEW_ADMISSION_LENGTH
-        : RETURNING_ADMISSION_LENGTH;
+    return isReturning(request) ? RETURNING_ADMISSION_LENGTH : NEW_ADMISSION_LENGTH;
+  }
+
+  /** Returns whether the view remembers the request's address, machine and disk in one slot. */
+  private boolean isReturning(JoinRequest request) {
+    int slot = view.findLastSlot(request.address());
+    return slot >= 0
+        && view.getMachineId(slot) == request.machineId()
+        && view.getMemberId(slot) == request.memberId();
   }
 
   /**
@@ -212,7 +259,6 @@ final class ChangeQueue {
     int freeSlot = 0;
     for (JoinRequest request : requests) {
       int slot = view.findLastSlot(request.address());
-      boolean isReturning = slot >= 0 && view.getMachineId(slot) == request.machineId();
       while (slot < 0) {
         slot = view.isOccupied(freeSlot) || claimedSlots.contains(freeSlot) ? -1 : freeSlot;
         freeSlot++;
@@ -223,10 +269,15 @@ final class ChangeQueue {
         }
         int profileIndex = profiles.indexOf(request.profile());
         admissions.add(
-            isReturning
-                ? new Admission(slot, Addresses.NONE, 0, request.joinId(), profileIndex)
+            isReturning(request)
+                ? new Admission(slot, Addresses.NONE, 0, 0, request.joinId(), profileIndex)
                 : new Admission(
-                    slot, request.address(), request.machineId(), request.joinId(), profileIndex));
+                    slot,
+                    request.address(),
+                    request.machineId(),
+                    request.memberId(),
+                    request.joinId(),
+                    profileIndex));
       }
     }
     return admissions;

@@ -7,6 +7,7 @@ import io.kinetra.core.membership.Membership;
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewNumbers;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,21 +16,17 @@ public final class ControlPlane implements Loop {
   private final Membership membership;
   private final ClusterMemory memory;
   private final Lifecycle lifecycle;
-  private final Surveyor surveyor;
+  private final Bootstrap bootstrap;
+  private final ViewRequester requester = new ViewRequester();
   private final InboundRouter router;
   private final ProgressMonitor progress;
 
-  public ControlPlane(
-      long nowNanos,
-      ControlContext context,
-      NodeIdentity identity,
-      byte[] hint,
-      ControlOutput output) {
+  public ControlPlane(long nowNanos, ControlContext context, byte[] hint, ControlOutput output) {
     membership = context.membership();
-    memory = new ClusterMemory(identity, hint);
+    memory = new ClusterMemory(context.identity(), new StateStore(context, hint, output));
     lifecycle = new Lifecycle(nowNanos, context, memory, output);
-    surveyor = new Surveyor(nowNanos, context, memory, lifecycle, identity.isSeedListComplete());
-    router = new InboundRouter(context, memory, lifecycle, surveyor);
+    bootstrap = new Bootstrap(nowNanos, context, memory, lifecycle);
+    router = new InboundRouter(context, memory, lifecycle, bootstrap);
     progress = new ProgressMonitor(nowNanos, context.config().stuckTimeoutNanos());
   }
 
@@ -44,10 +41,17 @@ public final class ControlPlane implements Loop {
       lifecycle.requestStop(nowNanos, Intent.DRAIN);
     } else if (command instanceof ControlCommand.Leave) {
       lifecycle.requestStop(nowNanos, Intent.LEAVE);
-    } else if (command instanceof ControlCommand.Initialize && lifecycle.isActive()) {
-      surveyor.initialize(nowNanos);
-    } else if (command instanceof ControlCommand.Recover && lifecycle.isActive()) {
-      surveyor.recover(nowNanos);
+    } else if (command instanceof ControlCommand.ConfirmHints confirmation) {
+      memory.getStore().handleSynced(confirmation.count());
+    } else if (command instanceof ControlCommand.Initialize initialize) {
+      bootstrap.initialize(nowNanos, ViewNumbers.toViewFloor(initialize.tokenFloor()));
+    } else if (command instanceof ControlCommand.Recover recover) {
+      bootstrap.recover(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));
+      requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));
+    } else if (command instanceof ControlCommand.RaiseTokenFloor raise) {
+      requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(raise.tokenFloor()));
+    } else if (command instanceof ControlCommand.RaiseWireVersion raise) {
+      requester.raiseWireVersion(nowNanos, raise.version());
     } else if (command instanceof ControlCommand.ProbePeer probe && session != null) {
       int slot = session.getView().findSlot(probe.address());
       if (slot >= 0) {
@@ -68,16 +72,18 @@ public final class ControlPlane implements Loop {
   @Override
   public void poll(long nowNanos) {
     lifecycle.setStuck(nowNanos, progress.checkStuck(nowNanos));
-    surveyor.poll(nowNanos);
+    bootstrap.poll(nowNanos);
     membership.poll(nowNanos);
+    requester.poll(nowNanos, lifecycle.getSession());
     lifecycle.poll(nowNanos);
+    memory.getStore().flush();
   }
 
   @Override
   public long getNextDeadlineNanos() {
     return Math.min(
-        membership.getNextDeadlineNanos(),
-        Math.min(lifecycle.getNextDeadlineNanos(), surveyor.getNextDeadlineNanos()));
+        Math.min(membership.getNextDeadlineNanos(), requester.getNextDeadlineNanos()),
+        Math.min(lifecycle.getNextDeadlineNanos(), bootstrap.getNextDeadlineNanos()));
   }
 
   public ControlStatus getStatus(long nowNanos) {
@@ -102,7 +108,7 @@ public final class ControlPlane implements Loop {
       }
       proposer = view.getAddress(voter.getRanks().findLeaderSlot(nowNanos));
     }
-    boolean isRecovering = lifecycle.getJoiner() != null && surveyor.isSealed(nowNanos);
+    boolean isRecovering = lifecycle.getJoiner() != null && bootstrap.isSealed(nowNanos);
     ClusterState state = lifecycle.getState();
     return new ControlStatus(
         isRecovering ? NodePhase.RECOVERING : lifecycle.getPhase(),
@@ -111,6 +117,9 @@ public final class ControlPlane implements Loop {
         List.copyOf(members),
         proposer,
         List.copyOf(relays),
-        router.getRejectedCount());
+        router.getRejectedCount(),
+        memory.getStore().getClusterId(),
+        memory.getStore().getHighestViewNumber(),
+        state.isLeased(nowNanos) ? Blocker.NONE : bootstrap.getBlocker(nowNanos));
   }
 }

@@ -12,6 +12,8 @@ import java.util.List;
  * @param proposer the address of the member that this node expects to propose the next view, or 0
  * @param relays the addresses of the members that this node sends its lease votes to
  * @param rejectedDatagramCount the number of control datagrams that were discarded
+ * @param storedClusterId the cluster that this process or its disk has been part of, or 0
+ * @param highestViewNumber the highest view number that this process or its disk knows
  */
 public record ControlStatus(
     NodePhase phase,
@@ -20,7 +22,10 @@ public record ControlStatus(
     List<MemberEntry> members,
     long proposer,
     List<Long> relays,
-    long rejectedDatagramCount) {
+    long rejectedDatagramCount,
+    long storedClusterId,
+    int highestViewNumber,
+    Blocker blocker) {
 
   /** One member and its entry in this node's membership table. */
   public record MemberEntry(Member member, int refutation, MemberStatus status) {}

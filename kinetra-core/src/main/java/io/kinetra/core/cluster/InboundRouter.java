@@ -14,9 +14,8 @@ import io.kinetra.core.control.JoinMessages.ViewNotice;
 import io.kinetra.core.control.JoinMessages.Welcome;
 import io.kinetra.core.control.MessageType;
 import io.kinetra.core.control.Reassembler;
-import io.kinetra.core.control.SurveyMessages.SurveyReply;
-import io.kinetra.core.control.SurveyMessages.SurveyRequest;
 import io.kinetra.core.control.ViewMessage;
+import io.kinetra.core.control.ViewRequest;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.membership.Membership;
 import io.kinetra.core.transport.DatagramHeader;
@@ -33,18 +32,18 @@ final class InboundRouter {
   private final ControlContext context;
   private final ClusterMemory memory;
   private final Lifecycle lifecycle;
-  private final Surveyor surveyor;
+  private final Bootstrap bootstrap;
   private final WireReader reader = new WireReader();
   private final DatagramHeader header = new DatagramHeader();
   private final Reassembler reassembler = new Reassembler();
   private long rejectedCount;
 
   InboundRouter(
-      ControlContext context, ClusterMemory memory, Lifecycle lifecycle, Surveyor surveyor) {
+      ControlContext context, ClusterMemory memory, Lifecycle lifecycle, Bootstrap bootstrap) {
     this.context = context;
     this.memory = memory;
     this.lifecycle = lifecycle;
-    this.surveyor = surveyor;
+    this.bootstrap = bootstrap;
   }
 
   long getRejectedCount() {
@@ -149,6 +148,12 @@ final class InboundRouter {
     if (!lifecycle.isActive()) {
       return RejectReason.WRONG_GENERATION;
     }
+    if (bootstrap.tryHandle(nowNanos, source, message)) {
+      return null;
+    }
+    if (!isOwnCluster(message)) {
+      return RejectReason.FOREIGN_CLUSTER;
+    }
     if (!isCompatible(message)) {
       // The notice lets the joiner report the mismatch too.
       if (message instanceof JoinRequest && lifecycle.getSession() != null) {
@@ -156,14 +161,7 @@ final class InboundRouter {
       }
       return RejectReason.INCOMPATIBLE_VERSION;
     }
-    if (!acceptsCluster(nowNanos, source, message)) {
-      return RejectReason.FOREIGN_CLUSTER;
-    }
-    if (message instanceof SurveyRequest request) {
-      surveyor.handleRequest(nowNanos, source, request);
-    } else if (message instanceof SurveyReply reply) {
-      surveyor.handleReply(source, reply);
-    } else if (lifecycle.getSession() != null) {
+    if (lifecycle.getSession() != null) {
       routeToMember(nowNanos, source, message, lifecycle.getSession());
     } else if (lifecycle.getJoiner() != null) {
       routeToJoiner(nowNanos, source, message, lifecycle.getJoiner());
@@ -178,21 +176,11 @@ final class InboundRouter {
         : !(message instanceof ViewNotice notice) || notice.configFingerprint() == fingerprint;
   }
 
-  /** A process that knows no cluster may survey and ask for a notice, and nothing else. */
-  private boolean acceptsCluster(long nowNanos, long source, ControlMessage message) {
-    long clusterId = header.getClusterId();
-    if (message instanceof SurveyRequest || message instanceof SurveyReply) {
-      return clusterId == 0 || !memory.isBound() || clusterId == memory.getClusterId();
-    }
-    Joiner joiner = lifecycle.getJoiner();
-    if (message instanceof JoinRequest request && (clusterId == 0 || memory.getClusterId() == 0)) {
-      return request.seenViewNumber() == 0 || joiner != null;
-    }
-    return clusterId != 0
-        && (clusterId == memory.getClusterId()
-            || (message instanceof ViewNotice
-                && joiner != null
-                && joiner.tryAdoptCluster(nowNanos, source, clusterId)));
+  private boolean isOwnCluster(ControlMessage message) {
+    return header.getClusterId() != 0
+        && header.getClusterId() == memory.getClusterId()
+        && (!(message instanceof JoinRequest request)
+            || request.clusterName().equals(context.identity().clusterName()));
   }
 
   private static void routeToMember(
@@ -203,6 +191,8 @@ final class InboundRouter {
       session.handleNotice(nowNanos, source, notice);
     } else if (message instanceof JoinRequest request) {
       session.handleJoinRequest(nowNanos, source, request);
+    } else if (message instanceof ViewRequest request) {
+      session.handleViewRequest(nowNanos, request);
     } else if (message instanceof CatchUpRequest request) {
       session.getLearner().sendDecision(source, request.view(), /* isRequested= */ true);
     } else if (message instanceof SnapshotRequest request) {

@@ -38,7 +38,7 @@ final class Joiner {
   private static final long MAX_SPREAD_NANOS = 400 * Durations.MILLISECOND;
   private static final int PAGE_RETRIES_PER_SOURCE = 5;
 
-  /** After this long without a notice, the cluster in the hint may be gone. */
+  /** After this long without a notice, the cluster may be gone. */
   private static final long CLUSTER_TIMEOUT_NANOS = 10 * Durations.SECOND;
 
   private final ControlContext context;
@@ -61,7 +61,7 @@ final class Joiner {
   Joiner(long nowNanos, ControlContext context, ClusterMemory memory) {
     this.context = context;
     this.memory = memory;
-    joinId = (int) context.random().nextLong();
+    joinId = (int) context.random().nextLong() | 1;
     lastNoticeNanos = nowNanos;
     deadlineNanos = nowNanos;
   }
@@ -106,17 +106,19 @@ final class Joiner {
     return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS;
   }
 
-  /** Switches to the cluster of a seed, unless this process has or expects another one. */
-  boolean tryAdoptCluster(long nowNanos, long source, long clusterId) {
-    boolean isFree =
-        !memory.isBound() && (memory.getClusterId() == 0 || isClusterUnreachable(nowNanos));
-    if (!isFree || !memory.getSeeds().contains(source)) {
-      return false;
-    }
-    memory.setClusterId(clusterId);
+  int getJoinId() {
+    return joinId;
+  }
+
+  /** Starts over with the cluster that {@code seed} belongs to. */
+  void switchCluster(long nowNanos, long seed) {
+    contact = seed;
+    hasContactAnswered = false;
     seenViewNumber = 0;
     welcome = null;
-    return true;
+    assembler = null;
+    lastNoticeNanos = nowNanos;
+    deadlineNanos = nowNanos;
   }
 
   /** Directs the next request at {@code address}, which is about to found a view. */
@@ -166,7 +168,8 @@ final class Joiner {
   }
 
   void handleWelcome(long nowNanos, long source, Welcome received) {
-    if (received.joinId() != joinId || received.view().number() <= memory.getHighestViewNumber()) {
+    if (received.joinId() != joinId
+        || received.view().number() <= memory.getStore().getHighestViewNumber()) {
       return;
     }
     lastNoticeNanos = nowNanos;
@@ -193,7 +196,7 @@ final class Joiner {
       return null;
     }
     if (assembler == null) {
-      assembler = new SnapshotAssembler(page.view(), page.slotCount());
+      assembler = new SnapshotAssembler(page.view(), page.slotCount(), page.wireVersion());
     }
     if (page.firstSlot() != assembler.getNextSlot()) {
       return null;
@@ -223,7 +226,7 @@ final class Joiner {
   }
 
   void poll(long nowNanos) {
-    if (nowNanos < deadlineNanos) {
+    if (nowNanos < getNextDeadlineNanos()) {
       return;
     }
     if (welcome != null && ++pageRetryCount < PAGE_RETRIES_PER_SOURCE) {
@@ -236,7 +239,7 @@ final class Joiner {
     }
     // A member may answer and yet be unable to help, so other nodes are always tried in between.
     if ((!hasContactAnswered || requestCount % 4 == 0) && !isConfinedToContact(nowNanos)) {
-      askOtherNodes(nowNanos);
+      askOtherNodes();
     }
     contact =
         hasContactAnswered || requestCount % 8 != 0 || isConfinedToContact(nowNanos)
@@ -253,7 +256,7 @@ final class Joiner {
   }
 
   long getNextDeadlineNanos() {
-    return deadlineNanos;
+    return memory.getClusterId() == 0 ? Durations.NEVER : deadlineNanos;
   }
 
   private boolean isConfinedToContact(long nowNanos) {
@@ -264,41 +267,37 @@ final class Joiner {
     return pageRetryCount < PAGE_RETRIES_PER_SOURCE;
   }
 
-  private void askOtherNodes(long nowNanos) {
+  private void askOtherNodes() {
     LongList seeds = memory.getSeeds();
     if (!seeds.isEmpty()) {
       // The first seed is usually the founder, and at a cold start the only member.
       long seed = seeds.getLong(requestCount % 3 == 1 ? 0 : context.random().nextInt(seeds.size()));
-      boolean acceptsAnyCluster =
-          !memory.isBound() && isClusterUnreachable(nowNanos) && requestCount % 2 == 0;
-      sendRequest(seed, acceptsAnyCluster ? 0 : memory.getClusterId());
+      sendRequest(seed);
     }
-    LongList contacts = memory.getContacts();
-    if (!contacts.isEmpty()) {
-      sendRequest(contacts.getLong(context.random().nextInt(contacts.size())));
+    long member = memory.getStore().drawContact();
+    if (member != Addresses.NONE) {
+      sendRequest(member);
     }
   }
 
   private void sendRequest(long destination) {
-    sendRequest(destination, memory.getClusterId());
-  }
-
-  private void sendRequest(long destination, long clusterId) {
-    int seenNumber = clusterId == 0 ? 0 : seenViewNumber;
+    NodeIdentity identity = context.identity();
     context
         .messenger()
         .sendToCluster(
-            clusterId,
+            memory.getClusterId(),
             destination,
             new JoinRequest(
-                context.selfAddress(),
-                context.machineId(),
+                identity.address(),
+                identity.clusterName(),
+                identity.machineId(),
+                memory.getStore().getMemberId(),
                 joinId,
                 context.config().getFingerprint(),
-                seenNumber,
-                memory.getHighestViewNumber(),
-                seenNumber == 0 ? MemberProfile.EMPTY : context.profile(),
-                /* isPadded= */ seenNumber == 0));
+                seenViewNumber,
+                memory.getStore().getHighestViewNumber(),
+                seenViewNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
+                /* isPadded= */ seenViewNumber == 0));
   }
 
   private void requestPage(long nowNanos, ViewRef view) {

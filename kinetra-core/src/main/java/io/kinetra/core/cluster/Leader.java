@@ -6,9 +6,11 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.JoinMessages.JoinRequest;
 import io.kinetra.core.control.Report;
+import io.kinetra.core.control.ViewRequest;
 import io.kinetra.core.view.Quorums;
 import io.kinetra.core.view.View;
 import io.kinetra.core.view.ViewDelta;
+import io.kinetra.core.view.ViewNumbers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntLists;
@@ -113,6 +115,10 @@ final class Leader {
     }
   }
 
+  void handleViewRequest(long nowNanos, ViewRequest request) {
+    changes.addViewRequest(nowNanos, request);
+  }
+
   /** Advances the ballot, and returns its value once that is decided. */
   @Nullable ViewDelta poll(long nowNanos, int settledViewNumber) {
     detector.poll(nowNanos);
@@ -211,8 +217,11 @@ final class Leader {
     detector.reassess(nowNanos);
     ViewDelta delta =
         changes.createDelta(nowNanos, detector.listSilentSlots(), detector.countQuietMembers());
+    if (!absentSlots.isEmpty()) {
+      delta = delta.withNumber(ViewNumbers.jumpForSplit(delta.number(), context.random()));
+    }
     boolean isNeeded =
-        (delta.countChanges() > 0 || stalledAcceptorNanos != Durations.NEVER)
+        (changes.isRequested(delta) || stalledAcceptorNanos != Durations.NEVER)
             && !isObsolete(ballot);
     if (ballot.getValue() != null || (isNeeded && delta.number() <= View.MAX_NUMBER)) {
       ballot.propose(nowNanos, delta);

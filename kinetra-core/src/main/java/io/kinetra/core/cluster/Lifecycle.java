@@ -2,14 +2,24 @@ package io.kinetra.core.cluster;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.RecoveryMessages.StateReport;
 import io.kinetra.core.control.Report.Intent;
 import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.view.MemberProfile;
+import io.kinetra.core.view.MemberRecord;
 import io.kinetra.core.view.View;
+import io.kinetra.core.view.ViewDelta;
+import io.kinetra.core.view.ViewDelta.Admission;
 import io.kinetra.core.view.ViewHistory;
 import io.kinetra.core.view.ViewHistory.FencedView;
-import io.kinetra.core.view.ViewRef;
+import io.kinetra.core.view.ViewNumbers;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +29,6 @@ import org.jspecify.annotations.Nullable;
  * it is evicted only if the others have a quorum, and a non-member does not join.
  */
 final class Lifecycle {
-  /**
-   * How far a recovery jumps above every known view number. The lost members may have decided views
-   * that no survivor and no stale disk knows.
-   */
-  static final int RECOVERY_NUMBER_GAP = 4_096;
-
   private final ControlContext context;
   private final ClusterMemory memory;
   private final ControlOutput output;
@@ -71,26 +75,85 @@ final class Lifecycle {
   }
 
   void becomeMember(long nowNanos, ViewHistory history) {
+    if (joiner == null || getPhase() != NodePhase.JOINING) {
+      throw new IllegalStateException(
+          "phase transition: phase="
+              + getPhase()
+              + " cannot become a member of view="
+              + history.getView().getRef());
+    }
     joiner = null;
     session = new MemberSession(nowNanos, context, memory, publisher, history);
   }
 
-  /** Founds a view of one. Above number 1, members of earlier views may still hold leases. */
-  void foundView(long nowNanos, long clusterId, int viewNumber) {
-    memory.setClusterId(clusterId);
+  /**
+   * Installs the first view of a new or recovered cluster. The other founders join it as usual.
+   *
+   * @param founders this node, then others that {@code reports} describe
+   * @param needsFence whether members of earlier views may still hold leases
+   */
+  void foundView(
+      long nowNanos,
+      List<MemberRecord> founders,
+      Map<Long, StateReport> reports,
+      boolean needsFence) {
+    List<Admission> admissions = new ArrayList<>();
+    List<MemberProfile> profiles = new ArrayList<>();
+    for (MemberRecord founder : founders) {
+      StateReport report = Objects.requireNonNull(reports.get(founder.address()));
+      profiles.add(report.profile());
+      admissions.add(
+          new Admission(
+              admissions.size(),
+              founder.address(),
+              report.machineId(),
+              founder.memberId(),
+              report.joinId(),
+              profiles.size()));
+    }
+    installFirstView(nowNanos, founders.get(0).viewNumber(), admissions, profiles, needsFence);
+  }
+
+  private void installFirstView(
+      long nowNanos,
+      int viewNumber,
+      List<Admission> admissions,
+      List<MemberProfile> profiles,
+      boolean needsFence) {
+    IntList none = IntList.of();
     View view =
-        View.ofFounder(
-            new ViewRef(viewNumber, context.random().nextLong()),
-            context.selfAddress(),
-            context.machineId(),
-            (int) context.random().nextLong(),
-            context.profile());
+        new ViewDelta(
+                viewNumber,
+                none,
+                none,
+                none,
+                admissions,
+                profiles,
+                memory.getStore().getWireVersion())
+            .applyTo(new View(0, context.random().nextLong(), 0, List.of()));
     long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     becomeMember(
         nowNanos,
         new ViewHistory(
-            new FencedView(view, viewNumber == 1 ? ClusterState.NO_FENCE : fenceNanos),
-            new byte[0]));
+            new FencedView(view, needsFence ? fenceNanos : ClusterState.NO_FENCE), new byte[0]));
+  }
+
+  /** Under {@code available}, a process that reaches no member starts a side of its own. */
+  private void foundOwnSide(long nowNanos, int joinId) {
+    StateStore store = memory.getStore();
+    NodeIdentity identity = context.identity();
+    int viewNumber = ViewNumbers.jumpForRecovery(store.getHighestViewNumber(), context.random());
+    if (viewNumber <= View.MAX_NUMBER) {
+      Admission admission =
+          new Admission(
+              0, identity.address(), identity.machineId(), store.getMemberId(), joinId, 1);
+      installFirstView(
+          nowNanos,
+          viewNumber,
+          List.of(admission),
+          List.of(identity.profile()),
+          /* needsFence= */ true);
+    }
   }
 
   /** Ends the present generation or join attempt for good, and begins a new attempt. */
@@ -99,15 +162,6 @@ final class Lifecycle {
     if (!hasLeft && !isStuck) {
       joiner = new Joiner(nowNanos, context, memory);
     }
-  }
-
-  /**
-   * Ends this process's part in every view up to {@code viewNumber}, which a recovery may found.
-   */
-  void seal(long nowNanos, int viewNumber) {
-    memory.raiseHighestViewNumber(viewNumber);
-    output.storeHint(memory.encodeHint());
-    restartJoining(nowNanos);
   }
 
   void setStuck(long nowNanos, boolean isDataLoopStuck) {
@@ -157,17 +211,13 @@ final class Lifecycle {
       session.poll(nowNanos, isStuck);
       checkSession(nowNanos);
     }
-    if (joiner == null) {
-      return;
-    }
-    int viewNumber = memory.getHighestViewNumber() + RECOVERY_NUMBER_GAP;
-    if (context.config().isAvailable()
-        && memory.getHighestViewNumber() > 0
-        && memory.getClusterId() != 0
-        && viewNumber <= View.MAX_NUMBER
+    if (joiner != null
+        && context.config().isAvailable()
+        && memory.getStore().getClusterId() != 0
         && joiner.isAlone(nowNanos)) {
-      foundView(nowNanos, memory.getClusterId(), viewNumber);
-    } else {
+      foundOwnSide(nowNanos, joiner.getJoinId());
+    }
+    if (joiner != null) {
       joiner.poll(nowNanos);
     }
   }

@@ -21,6 +21,7 @@ import io.kinetra.core.control.LeaseMessages.Vote;
 import io.kinetra.core.control.MessageType;
 import io.kinetra.core.control.Report.Intent;
 import io.kinetra.core.control.ViewMessage;
+import io.kinetra.core.control.ViewRequest;
 import io.kinetra.core.lease.Lease;
 import io.kinetra.core.lease.Relay;
 import io.kinetra.core.lease.Voter;
@@ -71,7 +72,7 @@ final class MemberSession {
     this.history = history;
     lastRolePollNanos = nowNanos;
     selfSlot = getView().findSlot(context.selfAddress());
-    acceptor = new Acceptor(getView());
+    acceptor = new Acceptor(getView(), memory.getStore());
     lease = new Lease(context.config());
     learner = new Learner(context, history);
     notices = new NoticeSender(context, history, lease, memory);
@@ -190,6 +191,19 @@ final class MemberSession {
     }
   }
 
+  void sendViewRequest(long nowNanos, ViewRequest request) {
+    if (leader == null) {
+      context.send(getView().getAddress(voter.getRanks().findLeaderSlot(nowNanos)), request);
+    }
+    handleViewRequest(nowNanos, request);
+  }
+
+  void handleViewRequest(long nowNanos, ViewRequest request) {
+    if (leader != null) {
+      leader.handleViewRequest(nowNanos, request);
+    }
+  }
+
   void poll(long nowNanos, boolean isDataLoopStuck) {
     // A member that cannot run actors or carry full-size datagrams goes silent, and so is evicted.
     isImpaired = isDataLoopStuck || context.membership().isImpaired();
@@ -253,7 +267,9 @@ final class MemberSession {
   private void handleAccept(long nowNanos, Accept accept) {
     View view = getView();
     int proposerSlot = Proposer.getProposerSlot(accept.ballot());
-    if (!view.isOccupied(proposerSlot) || proposerSlot == selfSlot) {
+    if (!view.isOccupied(proposerSlot)
+        || proposerSlot == selfSlot
+        || acceptor.deferUntilSynced(accept)) {
       return;
     }
     boolean isNew = acceptor.isAcceptable(accept);
@@ -330,6 +346,10 @@ final class MemberSession {
 
   private void pollRoles(long nowNanos) {
     discardStateAfterPause(nowNanos);
+    Accept synced = acceptor.takeSyncedAccept();
+    if (synced != null) {
+      handleAccept(nowNanos, synced);
+    }
     voter.poll(nowNanos);
     if (!voter.isLeader(nowNanos)) {
       leader = null;
@@ -387,7 +407,7 @@ final class MemberSession {
             ? history.getFenceNanos()
             : nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     history.append(delta, new FencedView(view, fenceNanos));
-    acceptor = new Acceptor(view);
+    acceptor = new Acceptor(view, memory.getStore());
     relay = null;
     LongSet leftAddresses = new LongOpenHashSet();
     delta.leftSlots().forEach(slot -> leftAddresses.add(previous.getAddress(slot)));

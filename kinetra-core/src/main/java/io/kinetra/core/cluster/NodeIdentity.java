@@ -12,6 +12,9 @@ import java.util.List;
  * @param isSeedListComplete whether {@code seeds} lists every address that may ever be a member
  * @param randomSeed the source of all randomness in one process; different for each start
  * @param profile what the process advertises in the view
+ * @param clusterName processes with different names never join each other; empty by default
+ * @param lockId names an exclusive lock that the process holds until it ends, so that every earlier
+ *     process with the same value has ended; 0 if there is none
  */
 public record NodeIdentity(
     long address,
@@ -19,14 +22,27 @@ public record NodeIdentity(
     List<Long> seeds,
     boolean isSeedListComplete,
     long randomSeed,
-    MemberProfile profile) {
-  /** Creates the identity of a process whose application is not known yet. */
+    MemberProfile profile,
+    String clusterName,
+    long lockId) {
+  /** Creates the identity of a process without an application, a cluster name or a lock. */
   public NodeIdentity(
       long address, int machineId, List<Long> seeds, boolean isSeedListComplete, long randomSeed) {
-    this(address, machineId, seeds, isSeedListComplete, randomSeed, MemberProfile.EMPTY);
+    this(address, machineId, seeds, isSeedListComplete, randomSeed, MemberProfile.EMPTY, "", 0);
   }
 
   public NodeIdentity withProfile(MemberProfile newProfile) {
-    return new NodeIdentity(address, machineId, seeds, isSeedListComplete, randomSeed, newProfile);
+    return new NodeIdentity(
+        address, machineId, seeds, isSeedListComplete, randomSeed, newProfile, clusterName, lockId);
+  }
+
+  public NodeIdentity withClusterName(String name) {
+    return new NodeIdentity(
+        address, machineId, seeds, isSeedListComplete, randomSeed, profile, name, lockId);
+  }
+
+  public NodeIdentity withLockId(long newLockId) {
+    return new NodeIdentity(
+        address, machineId, seeds, isSeedListComplete, randomSeed, profile, clusterName, newLockId);
   }
 }

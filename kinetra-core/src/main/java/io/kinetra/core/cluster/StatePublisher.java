@@ -27,11 +27,10 @@ final class StatePublisher {
     return state;
   }
 
-  /** Reports a view before the first snapshot that contains it, and stores the hint. */
+  /** Reports a view before the first snapshot that contains it, and stores it. */
   void announceView(long nowNanos, View view) {
     context.events().onView(nowNanos, state.view(), view);
-    memory.recordView(view, context.random());
-    output.storeHint(memory.encodeHint());
+    memory.getStore().recordView(memory.getClusterId(), view);
   }
 
   /** Publishes a member's state if it has changed. */

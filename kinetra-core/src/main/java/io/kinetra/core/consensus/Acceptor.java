@@ -15,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Acceptor {
   private final View view;
+  private final ProposalLog log;
+  private @Nullable Accept deferredAccept;
   private long promisedBallot;
   private long acceptedBallot;
   private @Nullable ViewDelta acceptedValue;
   private long firstAcceptNanos = Durations.NEVER;
   private long lastChangeNanos = Durations.DISTANT_PAST;
 
-  public Acceptor(View view) {
+  public Acceptor(View view, ProposalLog log) {
+    this.log = log;
     this.view = view;
   }
 
@@ -34,6 +37,27 @@ public final class Acceptor {
         promisedBallot == prepare.ballot() && acceptedBallot > prepare.knownBallot();
     return new Promise(
         view.getRef(), promisedBallot, acceptedBallot, needsValue ? acceptedValue : null);
+  }
+
+  /** Returns whether {@code accept} must wait for the disk before {@link #handleAccept}. */
+  public boolean deferUntilSynced(Accept accept) {
+    if (!mustWait(accept)) {
+      return false;
+    }
+    // A value that does not fit the view throws here, not when it is taken.
+    View unused = accept.value().applyTo(view);
+    deferredAccept = accept;
+    return true;
+  }
+
+  /** Returns the last deferred request once it is synced or obsolete, and otherwise null. */
+  public @Nullable Accept takeSyncedAccept() {
+    Accept accept = deferredAccept;
+    if (accept == null || mustWait(accept)) {
+      return null;
+    }
+    deferredAccept = null;
+    return accept;
   }
 
   public Accepted handleAccept(long nowNanos, Accept accept) {
@@ -69,6 +93,10 @@ public final class Acceptor {
   /** Returns when a proposer last made progress here. */
   public long getLastChangeNanos() {
     return lastChangeNanos;
+  }
+
+  boolean mustWait(Accept accept) {
+    return isAcceptable(accept) && !log.trySync(view, accept.value());
   }
 
   long getPromisedBallot() {

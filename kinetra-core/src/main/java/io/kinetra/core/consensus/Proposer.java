@@ -34,6 +34,7 @@ public final class Proposer {
   private final long ballot;
   private State state = State.PREPARING;
   private long valueBallot;
+  private @Nullable Accept ownAccept;
   private @Nullable ViewDelta value;
 
   /**
@@ -106,7 +107,8 @@ public final class Proposer {
     if (FanOutTree.isUsed(view, accept)) {
       broadcast.limitFirstRound(FanOutTree.FAN_OUT);
     }
-    handleAccepted(nowNanos, selfSlot, acceptor.handleAccept(nowNanos, accept));
+    ownAccept = accept;
+    acceptLocally(nowNanos);
   }
 
   public void handleAccepted(long nowNanos, int slot, Accepted accepted) {
@@ -118,11 +120,20 @@ public final class Proposer {
   }
 
   public void poll(long nowNanos) {
+    acceptLocally(nowNanos);
     broadcast.poll(nowNanos);
   }
 
   public long getNextDeadlineNanos() {
     return broadcast.getNextDeadlineNanos();
+  }
+
+  private void acceptLocally(long nowNanos) {
+    Accept accept = ownAccept;
+    if (accept != null && state == State.ACCEPTING && !acceptor.mustWait(accept)) {
+      ownAccept = null;
+      handleAccepted(nowNanos, selfSlot, acceptor.handleAccept(nowNanos, accept));
+    }
   }
 
   private void countAnswer(int slot, State stateAtQuorum) {

@@ -78,7 +78,9 @@ public final class JoinMessages {
    */
   public record JoinRequest(
       long address,
+      String clusterName,
       int machineId,
+      long memberId,
       int joinId,
       int configFingerprint,
       int seenViewNumber,
@@ -89,7 +91,9 @@ public final class JoinMessages {
     static JoinRequest read(WireReader reader) {
       return new JoinRequest(
           reader.readVarLong(),
+          reader.readString(),
           reader.readInt(),
+          reader.readLong(),
           reader.readInt(),
           reader.readInt(),
           ViewRef.readNumber(reader),
@@ -105,8 +109,8 @@ public final class JoinMessages {
 
     @Override
     public void write(WireWriter writer) {
-      writer.writeVarLong(address);
-      writer.writeInt(machineId);
+      writer.writeVarLong(address).writeString(clusterName);
+      writer.writeInt(machineId).writeLong(memberId);
       writer.writeInt(joinId);
       writer.writeInt(configFingerprint);
       writer.writeVarLong(seenViewNumber);
@@ -177,6 +181,7 @@ public final class JoinMessages {
   @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
   public record SnapshotPage(
       ViewRef view,
+      int wireVersion,
       int slotCount,
       int firstSlot,
       boolean hasFence,
@@ -187,6 +192,7 @@ public final class JoinMessages {
     static SnapshotPage read(WireReader reader) {
       return new SnapshotPage(
           ViewRef.read(reader),
+          reader.readUnsignedByte(),
           ViewRef.readSlot(reader),
           ViewRef.readSlot(reader),
           reader.readBoolean(),
@@ -203,7 +209,7 @@ public final class JoinMessages {
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
-      writer.writeVarLong(slotCount);
+      writer.writeByte(wireVersion).writeVarLong(slotCount);
       writer.writeVarLong(firstSlot);
       writer.writeBoolean(hasFence);
       writer.writeSignedVarLong(fenceRemainingNanos);

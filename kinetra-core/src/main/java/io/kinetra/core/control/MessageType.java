@@ -18,8 +18,10 @@ import io.kinetra.core.control.LeaseMessages.Poll;
 import io.kinetra.core.control.LeaseMessages.PollReply;
 import io.kinetra.core.control.LeaseMessages.PollRequest;
 import io.kinetra.core.control.LeaseMessages.Vote;
-import io.kinetra.core.control.SurveyMessages.SurveyReply;
-import io.kinetra.core.control.SurveyMessages.SurveyRequest;
+import io.kinetra.core.control.RecoveryMessages.DiscoveryReply;
+import io.kinetra.core.control.RecoveryMessages.DiscoveryRequest;
+import io.kinetra.core.control.RecoveryMessages.StateReport;
+import io.kinetra.core.control.RecoveryMessages.StateRequest;
 import java.util.List;
 
 /** The kinds of control message. Their order defines the type bytes, so new kinds are appended. */
@@ -41,8 +43,11 @@ public enum MessageType {
   WELCOME,
   SNAPSHOT_REQUEST,
   SNAPSHOT_PAGE,
-  SURVEY_REQUEST,
-  SURVEY_REPLY;
+  DISCOVERY_REQUEST,
+  DISCOVERY_REPLY,
+  STATE_REQUEST,
+  STATE_REPORT,
+  VIEW_REQUEST;
 
   /** Lower type bytes belong to the membership protocol. */
   private static final int FIRST_CODE = 64;
@@ -77,8 +82,11 @@ public enum MessageType {
       case WELCOME -> Welcome.read(reader);
       case SNAPSHOT_REQUEST -> SnapshotRequest.read(reader);
       case SNAPSHOT_PAGE -> SnapshotPage.read(reader);
-      case SURVEY_REQUEST -> SurveyRequest.read(reader);
-      case SURVEY_REPLY -> SurveyReply.read(reader);
+      case DISCOVERY_REQUEST -> DiscoveryRequest.read(reader);
+      case DISCOVERY_REPLY -> DiscoveryReply.read(reader);
+      case STATE_REQUEST -> StateRequest.read(reader);
+      case STATE_REPORT -> StateReport.read(reader);
+      case VIEW_REQUEST -> ViewRequest.read(reader);
     };
   }
 }

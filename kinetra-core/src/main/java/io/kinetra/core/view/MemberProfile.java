@@ -157,6 +157,10 @@ public final class MemberProfile {
     return maxWireVersion;
   }
 
+  public boolean supportsWireVersion(int version) {
+    return minWireVersion <= version && version <= maxWireVersion;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof MemberProfile profile

@@ -16,6 +16,7 @@ final class SlotTable {
   private final long[] flaggedAddresses;
   private final int[] generations;
   private final int[] machineIds;
+  private final long[] memberIds;
 
   /** The join id of an occupied slot, or the number of the view that vacated it. */
   private final int[] tags;
@@ -24,6 +25,7 @@ final class SlotTable {
     flaggedAddresses = new long[slotCount];
     generations = new int[slotCount];
     machineIds = new int[slotCount];
+    memberIds = new long[slotCount];
     tags = new int[slotCount];
   }
 
@@ -32,6 +34,7 @@ final class SlotTable {
     flaggedAddresses = Arrays.copyOf(source.flaggedAddresses, slotCount);
     generations = Arrays.copyOf(source.generations, slotCount);
     machineIds = Arrays.copyOf(source.machineIds, slotCount);
+    memberIds = Arrays.copyOf(source.memberIds, slotCount);
     tags = Arrays.copyOf(source.tags, slotCount);
   }
 
@@ -39,7 +42,7 @@ final class SlotTable {
     SlotTable table = new SlotTable(slotCount);
     for (Member member : members) {
       table.admit(
-          new ViewDelta.Admission(member.slot(), member.address(), member.machineId(), 0, 0),
+          new ViewDelta.Admission(member.slot(), member.address(), member.machineId(), 0, 0, 0),
           member.generation());
       if (member.isDraining()) {
         table.markDraining(member.slot());
@@ -68,6 +71,10 @@ final class SlotTable {
     return machineIds[slot];
   }
 
+  long getMemberId(int slot) {
+    return memberIds[slot];
+  }
+
   int getJoinId(int slot) {
     return tags[slot];
   }
@@ -90,6 +97,7 @@ final class SlotTable {
     flaggedAddresses[slot] = isReturning ? getLastAddress(slot) : admission.address();
     generations[slot] = generation;
     machineIds[slot] = isReturning ? machineIds[slot] : admission.machineId();
+    memberIds[slot] = isReturning ? memberIds[slot] : admission.memberId();
     tags[slot] = admission.joinId();
   }
 
@@ -105,13 +113,14 @@ final class SlotTable {
 
   void writeSlot(int slot, WireWriter writer) {
     writer.writeVarLong(flaggedAddresses[slot]).writeVarLong(generations[slot]);
-    writer.writeInt(machineIds[slot]).writeInt(tags[slot]);
+    writer.writeInt(machineIds[slot]).writeLong(memberIds[slot]).writeInt(tags[slot]);
   }
 
   void readSlot(int slot, WireReader reader) {
     flaggedAddresses[slot] = reader.readVarLong();
     generations[slot] = ViewRef.readNumber(reader);
     machineIds[slot] = reader.readInt();
+    memberIds[slot] = reader.readLong();
     tags[slot] = reader.readInt();
   }
 

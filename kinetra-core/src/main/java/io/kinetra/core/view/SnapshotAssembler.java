@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** Builds a view from consecutive results of {@link View#encodeSlots}. */
 public final class SnapshotAssembler {
   private final ViewRef ref;
+  private final int wireVersion;
   private final SlotTable slots;
   private final @Nullable MemberProfile[] profilesBySlot;
   private List<MemberProfile> dictionary = List.of();
   private int nextSlot;
 
-  public SnapshotAssembler(ViewRef ref, int slotCount) {
+  public SnapshotAssembler(ViewRef ref, int slotCount, int wireVersion) {
+    this.wireVersion = wireVersion;
     this.ref = ref;
     slots = new SlotTable(slotCount);
     profilesBySlot = new MemberProfile[slotCount];
@@ -54,6 +56,6 @@ public final class SnapshotAssembler {
   }
 
   public View build() {
-    return new View(ref, slots, new ProfileColumn(profilesBySlot));
+    return new View(ref, slots, new ProfileColumn(profilesBySlot), wireVersion);
   }
 }

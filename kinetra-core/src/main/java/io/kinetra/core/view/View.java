@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, numbered set of members, indexed by slot. A vacant slot remembers its last occupant
- * and that member's removal, until another address takes it. A view occupies 24 to 28 bytes a slot.
+ * and that member's removal, until another address takes it. A view occupies 32 to 36 bytes a slot.
  */
 public final class View {
   /** The limit on the number of slots. */
@@ -28,6 +28,7 @@ public final class View {
   private final ViewRef ref;
   private final SlotTable slots;
   private final ProfileColumn profiles;
+  private final int wireVersion;
 
   /** Open addressing from an address to its slot plus one; vacant slots are included. */
   private final short[] addressIndex;
@@ -51,10 +52,12 @@ public final class View {
     this(
         new ViewRef(number, id),
         SlotTable.of(slotCount, members),
-        ProfileColumn.of(slotCount, members));
+        ProfileColumn.of(slotCount, members),
+        MemberProfile.EMPTY.getMinWireVersion());
   }
 
-  View(ViewRef ref, SlotTable slots, ProfileColumn profiles) {
+  View(ViewRef ref, SlotTable slots, ProfileColumn profiles, int wireVersion) {
+    this.wireVersion = wireVersion;
     this.profiles = profiles;
     this.ref = ref;
     this.slots = slots;
@@ -71,14 +74,6 @@ public final class View {
     }
     memberCount = count;
     oldestSlot = oldest;
-  }
-
-  /** Returns the first view of a cluster or of its recovery, which has one member. */
-  public static View ofFounder(
-      ViewRef ref, long address, int machineId, int joinId, MemberProfile profile) {
-    SlotTable slots = new SlotTable(1);
-    slots.admit(new ViewDelta.Admission(0, address, machineId, joinId, 0), ref.number());
-    return new View(ref, slots, new ProfileColumn(new MemberProfile[] {profile}));
   }
 
   /** Returns the {@code host:port} of the member in {@code slot}. */
@@ -126,6 +121,11 @@ public final class View {
     return ref.id();
   }
 
+  /** Returns the wire version that members send. Every member supports it. */
+  public int getWireVersion() {
+    return wireVersion;
+  }
+
   public int getSlotCount() {
     return slots.size();
   }
@@ -166,6 +166,11 @@ public final class View {
 
   public int getMachineId(int slot) {
     return slots.getMachineId(slot);
+  }
+
+  /** Returns the id in the data directory of the last member in {@code slot}. */
+  public long getMemberId(int slot) {
+    return slots.getMemberId(slot);
   }
 
   public boolean isDraining(int slot) {
@@ -217,7 +222,7 @@ public final class View {
   public View withoutMember(int slot) {
     SlotTable copy = new SlotTable(slots, slots.size());
     copy.vacate(slot, getNumber(), /* hasLeft= */ false);
-    return new View(ref, copy, profiles);
+    return new View(ref, copy, profiles, wireVersion);
   }
 
   /** Encodes up to {@code maxCount} slots from {@code firstSlot} for {@link SnapshotAssembler}. */

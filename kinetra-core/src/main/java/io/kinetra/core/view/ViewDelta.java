@@ -17,6 +17,7 @@ import java.util.List;
  * @param evictedSlots members that are removed and may still hold a lease
  * @param leftSlots members that are removed and have stopped their actors
  * @param newProfiles the profiles of admitted members that the parent does not contain
+ * @param wireVersion the successor's active wire version, which never falls
  */
 public record ViewDelta(
     int number,
@@ -24,17 +25,19 @@ public record ViewDelta(
     IntList leftSlots,
     IntList drainingSlots,
     List<Admission> admissions,
-    List<MemberProfile> newProfiles) {
+    List<MemberProfile> newProfiles,
+    int wireVersion) {
 
   /**
    * A process that becomes a member; {@code joinId} identifies its request.
    *
-   * @param address {@code NONE} if the address and the machine are those of the slot's last
-   *     occupant
+   * @param address {@code NONE} if the address, the machine and the member id are those of the
+   *     slot's last occupant
    * @param profileIndex an index into the parent's {@link View#getProfiles}, continued by {@code
    *     newProfiles}
    */
-  public record Admission(int slot, long address, int machineId, int joinId, int profileIndex) {
+  public record Admission(
+      int slot, long address, int machineId, long memberId, int joinId, int profileIndex) {
     private static Admission read(WireReader reader) {
       int slot = ViewRef.readSlot(reader);
       long address = reader.readVarLong();
@@ -42,6 +45,7 @@ public record ViewDelta(
           slot,
           address,
           address == Addresses.NONE ? 0 : reader.readInt(),
+          address == Addresses.NONE ? 0 : reader.readLong(),
           reader.readInt(),
           reader.readVarInt());
     }
@@ -49,7 +53,7 @@ public record ViewDelta(
     private void write(WireWriter writer) {
       writer.writeVarLong(slot).writeVarLong(address);
       if (address != Addresses.NONE) {
-        writer.writeInt(machineId);
+        writer.writeInt(machineId).writeLong(memberId);
       }
       writer.writeInt(joinId).writeVarLong(profileIndex);
     }
@@ -63,7 +67,8 @@ public record ViewDelta(
             SlotLists.read(reader),
             SlotLists.read(reader),
             new ArrayList<>(),
-            new ArrayList<>());
+            new ArrayList<>(),
+            reader.readUnsignedByte());
     for (int count = ViewRef.readSlot(reader); count > 0; count--) {
       delta.admissions.add(Admission.read(reader));
     }
@@ -78,7 +83,7 @@ public record ViewDelta(
     SlotLists.write(evictedSlots, writer);
     SlotLists.write(leftSlots, writer);
     SlotLists.write(drainingSlots, writer);
-    writer.writeVarLong(admissions.size());
+    writer.writeByte(wireVersion).writeVarLong(admissions.size());
     admissions.forEach(admission -> admission.write(writer));
     writer.writeVarLong(newProfiles.size());
     newProfiles.forEach(profile -> profile.write(writer));
@@ -94,6 +99,30 @@ public record ViewDelta(
     return evictedSlots.size() + leftSlots.size() + drainingSlots.size() + admissions.size();
   }
 
+  /** Returns this delta with another number. */
+  public ViewDelta withNumber(int newNumber) {
+    return new ViewDelta(
+        newNumber, evictedSlots, leftSlots, drainingSlots, admissions, newProfiles, wireVersion);
+  }
+
+  /**
+   * Returns the admitted nodes, except those whose disk is already in their slot of {@code parent}.
+   */
+  public List<MemberRecord> listNewMembers(View parent) {
+    List<MemberRecord> records = new ArrayList<>();
+    for (Admission admission : admissions) {
+      int slot = admission.slot();
+      if (admission.address() != Addresses.NONE) {
+        records.add(new MemberRecord(admission.memberId(), admission.address(), number));
+      } else if (slot < parent.getSlotCount() && !parent.isOccupied(slot)) {
+        records.add(
+            new MemberRecord(
+                parent.getMemberId(slot), parent.getSlots().getLastAddress(slot), number));
+      }
+    }
+    return records;
+  }
+
   /** Returns the name of the view that results from applying this delta to {@code parent}. */
   public ViewRef deriveRef(ViewRef parent) {
     return new ViewRef(number, Hashing.komihash5_0(parent.id()).hashBytesToLong(encode()));
@@ -106,6 +135,7 @@ public record ViewDelta(
    */
   public View applyTo(View parent) {
     require(number > parent.getNumber(), "number", number);
+    require(wireVersion >= parent.getWireVersion(), "wireVersion", wireVersion);
     int slotCount = parent.getSlotCount();
     for (Admission admission : admissions) {
       slotCount = Math.max(slotCount, admission.slot() + 1);
@@ -137,7 +167,8 @@ public record ViewDelta(
         new View(
             deriveRef(parent.getRef()),
             slots,
-            parent.getProfileColumn().admit(slotCount, admissions, profiles));
+            parent.getProfileColumn().admit(slotCount, admissions, profiles),
+            wireVersion);
     require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());
     return view;
   }

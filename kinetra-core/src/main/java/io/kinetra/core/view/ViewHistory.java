@@ -34,7 +34,8 @@ public final class ViewHistory {
 
   /** What a step overwrote; {@code slots} holds the parent's entries for the changed slots. */
   @SuppressWarnings("ArrayRecordComponent") // Logs are never compared.
-  private record UndoLog(int slotCount, long fenceNanos, byte[] slots, ProfileColumn profiles) {}
+  private record UndoLog(
+      int slotCount, long fenceNanos, byte[] slots, ProfileColumn profiles, int wireVersion) {}
 
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
   private FencedView current;
@@ -89,7 +90,8 @@ public final class ViewHistory {
             parent.getSlotCount(),
             getFenceNanos(),
             encodeUndoLog(parent, delta),
-            parent.getProfileColumn());
+            parent.getProfileColumn(),
+            parent.getWireVersion());
     steps.addLast(new Step(parent.getRef(), delta.encode(), undoLog));
     byteCount += steps.getLast().countBytes();
     current = next;
@@ -151,7 +153,8 @@ public final class ViewHistory {
       }
     }
     return new FencedView(
-        new View(ref, slots, target.undoLog.profiles()), target.undoLog.fenceNanos());
+        new View(ref, slots, target.undoLog.profiles(), target.undoLog.wireVersion()),
+        target.undoLog.fenceNanos());
   }
 
   private @Nullable Step findStep(ViewRef parent) {

@@ -34,7 +34,12 @@ final class ControlCluster {
 
   private record Event(long timeNanos, long sequence, Runnable action) {}
 
+  /** One past content of a node's disk. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record StoredHint(int index, byte[] hint) {}
+
   final SeededRandom random;
+  final List<StoredHint> storedHints = new ArrayList<>();
 
   final List<NetworkRule> rules = new ArrayList<>();
   Config config;
@@ -44,6 +49,8 @@ final class ControlCluster {
   double lossRate;
   double duplicateRate;
   int maxDriftPpm;
+  String clusterName = "";
+  long syncNanos = MILLISECOND;
   IntFunction<MemberProfile> profiles = index -> MemberProfile.EMPTY;
 
   private final long seed;

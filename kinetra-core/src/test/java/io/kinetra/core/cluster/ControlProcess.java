@@ -37,6 +37,8 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
   private long resumeNanos = -2 * SECOND;
   private long timerNanos = NEVER;
   private int completedViewNumber;
+  private long hintCount;
+  private long syncEndNanos;
 
   ControlProcess(ControlCluster cluster, int index, byte[] hint) {
     this.cluster = cluster;
@@ -52,7 +54,9 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
             cluster.seeds,
             cluster.isSeedListComplete,
             cluster.random.nextLong(),
-            cluster.profiles.apply(index));
+            cluster.profiles.apply(index),
+            cluster.clusterName,
+            0);
     loop = new ControlLoop(identity, cluster.config, hint, this, this, this, getLocalNanos());
     cluster.schedule(0, this::reportProgress);
   }
@@ -138,7 +142,18 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
 
   @Override
   public void storeHint(byte[] newHint) {
-    hint = newHint;
+    long count = ++hintCount;
+    syncEndNanos = Math.max(syncEndNanos, cluster.getNowNanos()) + cluster.syncNanos;
+    cluster.schedule(
+        syncEndNanos - cluster.getNowNanos(),
+        () -> {
+          // A graceful stop waits for the disk, and a crash loses the write.
+          if (isRunning || hasLeft) {
+            hint = newHint;
+            cluster.storedHints.add(new ControlCluster.StoredHint(index, newHint));
+            submit(new ControlCommand.ConfirmHints(count));
+          }
+        });
   }
 
   @Override

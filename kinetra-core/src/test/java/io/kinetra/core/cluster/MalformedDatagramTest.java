@@ -29,6 +29,7 @@ class MalformedDatagramTest {
     cluster.startAll();
     cluster.get(0).submit(new ControlCommand.Initialize());
     cluster.runFor(4 * SECOND);
+    cluster.get(3).submit(new ControlCommand.RaiseTokenFloor(1L << 50));
     cluster.get(2).crash();
     cluster.runFor(2 * SECOND);
     cluster.get(1).pause(1_900 * MILLISECOND);

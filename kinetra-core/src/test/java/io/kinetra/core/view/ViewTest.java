@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewTest {
   private static final View FOUNDER =
-      View.ofFounder(new ViewRef(1, 42), 1_000, 0, 7, MemberProfile.EMPTY);
+      new View(1, 42, 1, List.of(new Member(0, 1_000, 1, 0, false)));
 
   private static View createView(int memberCount) {
     return new View(
@@ -51,6 +51,7 @@ class ViewTest {
                 slot,
                 isReturning ? 0 : 2_000 + random.nextLong(1L << 47),
                 isReturning ? 0 : choice,
+                isReturning ? 0 : random.nextLong(),
                 (int) random.nextLong(),
                 random.nextInt(view.getProfiles().size() + 1)));
       }
@@ -61,7 +62,8 @@ class ViewTest {
         changes.get(1),
         changes.get(2),
         admissions,
-        List.of(createProfile("kind-" + random.nextInt(6))));
+        List.of(createProfile("kind-" + random.nextInt(6))),
+        view.getWireVersion() + random.nextInt(2));
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -81,11 +83,13 @@ class ViewTest {
       View expected = views.get(i);
       FencedView actual = Objects.requireNonNull(history.findView(expected.getRef()));
       SnapshotAssembler assembler =
-          new SnapshotAssembler(expected.getRef(), expected.getSlotCount());
+          new SnapshotAssembler(
+              expected.getRef(), expected.getSlotCount(), expected.getWireVersion());
       while (!assembler.isComplete()) {
         assembler.append(actual.view().encodeSlots(assembler.getNextSlot(), 16));
       }
       View copy = assembler.build();
+      assertThat(actual.view().getWireVersion()).isEqualTo(expected.getWireVersion());
       assertThat(actual.fenceNanos()).isEqualTo(i);
       assertThat(copy.encodeSlots(0, View.MAX_SLOT_COUNT))
           .isEqualTo(expected.encodeSlots(0, View.MAX_SLOT_COUNT));
@@ -129,7 +133,7 @@ class ViewTest {
     ViewHistory history = new ViewHistory(new FencedView(FOUNDER, 0), new byte[0]);
     for (int number = 2; number < 600; number++) {
       ViewDelta delta =
-          new ViewDelta(number, IntList.of(), IntList.of(), IntList.of(), List.of(), List.of());
+          new ViewDelta(number, IntList.of(), IntList.of(), IntList.of(), List.of(), List.of(), 2);
       history.append(delta, new FencedView(delta.applyTo(history.getView()), 0));
     }
     assertThat(history.contains(FOUNDER.getRef())).isFalse();
@@ -139,7 +143,7 @@ class ViewTest {
   @Test
   void encodesTheEvictionOfAllButOneOfTheLargestView() {
     IntList slots = IntArrayList.toList(IntStream.range(1, View.MAX_SLOT_COUNT));
-    ViewDelta delta = new ViewDelta(2, slots, IntList.of(), IntList.of(), List.of(), List.of());
+    ViewDelta delta = new ViewDelta(2, slots, IntList.of(), IntList.of(), List.of(), List.of(), 2);
     View view =
         ViewDelta.read(new WireReader().wrap(delta.encode()))
             .applyTo(createView(View.MAX_SLOT_COUNT));
@@ -153,20 +157,23 @@ class ViewTest {
     IntList none = IntList.of();
     for (ViewDelta delta :
         List.of(
-            new ViewDelta(1, none, none, none, List.of(), List.of()),
-            new ViewDelta(2, IntList.of(0), none, none, List.of(), List.of()),
-            new ViewDelta(2, none, IntList.of(1), none, List.of(), List.of()),
-            new ViewDelta(2, none, none, none, List.of(new Admission(0, 5, 0, 0, 0)), List.of()),
-            new ViewDelta(2, none, none, none, List.of(new Admission(1, 0, 0, 0, 0)), List.of()),
+            new ViewDelta(1, none, none, none, List.of(), List.of(), 2),
+            new ViewDelta(2, IntList.of(0), none, none, List.of(), List.of(), 2),
+            new ViewDelta(2, none, IntList.of(1), none, List.of(), List.of(), 2),
             new ViewDelta(
-                2, none, none, none, List.of(new Admission(1, 1_000, 0, 0, 0)), List.of()),
+                2, none, none, none, List.of(new Admission(0, 5, 0, 0, 0, 0)), List.of(), 2),
+            new ViewDelta(
+                2, none, none, none, List.of(new Admission(1, 0, 0, 0, 0, 0)), List.of(), 2),
+            new ViewDelta(
+                2, none, none, none, List.of(new Admission(1, 1_000, 0, 0, 0, 0)), List.of(), 2),
             new ViewDelta(
                 2,
                 none,
                 none,
                 none,
-                List.of(new Admission(View.MAX_SLOT_COUNT, 5, 0, 0, 0)),
-                List.of()))) {
+                List.of(new Admission(View.MAX_SLOT_COUNT, 5, 0, 0, 0, 0)),
+                List.of(),
+                2))) {
       assertThatThrownBy(() -> delta.applyTo(FOUNDER), "%s", delta)
           .isInstanceOf(MalformedMessageException.class);
     }

@@ -2,6 +2,7 @@ package io.kinetra.node.admin;
 
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.node.DaemonThreads;
+import io.kinetra.node.ResourceUnavailableException;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
 import java.io.BufferedOutputStream;
@@ -50,7 +51,7 @@ public final class AdminServer implements Closeable {
       serverSocket.bind(HostPort.toSocketAddress(bindAddress));
     } catch (IOException e) {
       serverSocket.close();
-      throw new IOException(
+      throw new ResourceUnavailableException(
           "cannot bind TCP " + Addresses.format(bindAddress) + ": " + e.getMessage(), e);
     }
   }

@@ -2,6 +2,7 @@ package io.kinetra.node.socket;
 
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.node.ResourceUnavailableException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -48,7 +49,7 @@ public final class JdkUdpSocket implements UdpSocket {
       socket.register(selector, SelectionKey.OP_READ);
     } catch (IOException e) {
       socket.close();
-      throw new IOException(
+      throw new ResourceUnavailableException(
           "cannot bind UDP " + Addresses.format(bindAddress + portOffset) + ": " + e.getMessage(),
           e);
     }

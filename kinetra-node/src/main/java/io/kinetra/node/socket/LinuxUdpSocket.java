@@ -2,6 +2,7 @@ package io.kinetra.node.socket;
 
 import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.node.ResourceUnavailableException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -47,7 +48,7 @@ public final class LinuxUdpSocket implements UdpSocket {
       eventDescriptor = Libc.checkResult(Libc.eventfd(0, Libc.O_NONBLOCK | Libc.O_CLOEXEC));
     } catch (IOException e) {
       Libc.close(socketDescriptor);
-      throw new IOException(
+      throw new ResourceUnavailableException(
           "cannot bind UDP " + Addresses.format(bindAddress + portOffset) + ": " + e.getMessage(),
           e);
     }

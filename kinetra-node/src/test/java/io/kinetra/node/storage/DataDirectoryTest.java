@@ -3,10 +3,15 @@ package io.kinetra.node.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.core.cluster.StoredState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
@@ -14,12 +19,15 @@ class DataDirectoryTest {
 
   @Test
   void keepsTheLatestHintAndIgnoresADamagedOne() throws IOException {
+    AtomicInteger syncedValue = new AtomicInteger();
     try (DataDirectory directory = new DataDirectory(path)) {
       assertThat(directory.readHint()).isEmpty();
       for (byte value = 0; value <= 100; value++) {
-        directory.storeHint(new byte[] {value, 7});
+        int written = value;
+        directory.storeHint(new byte[] {value, 7}, () -> syncedValue.set(written));
       }
     }
+    assertThat(syncedValue).hasValue(100);
     try (DataDirectory directory = new DataDirectory(path)) {
       assertThat(directory.readHint()).containsExactly(100, 7);
       byte[] content = Files.readAllBytes(path.resolve("hint"));
@@ -35,17 +43,54 @@ class DataDirectoryTest {
     assertThatThrownBy(() -> new DataDirectory(path))
         .hasMessageContaining("in use by another node");
     first.close();
-    Files.writeString(path.resolve("version"), "2\n");
-    assertThatThrownBy(() -> new DataDirectory(path)).hasMessageContaining("must contain 1");
+    Files.writeString(path.resolve("version"), "3\n");
+    assertThatThrownBy(() -> new DataDirectory(path)).hasMessageContaining("must contain 1 or 2");
   }
 
   @Test
   void continuesWhenTheHintCannotBeWritten() throws IOException {
     Files.createDirectories(path.resolve("hint/blocked"));
+    AtomicInteger syncCount = new AtomicInteger();
     try (DataDirectory directory = new DataDirectory(path)) {
-      directory.storeHint(new byte[] {1});
+      directory.storeHint(new byte[] {1}, syncCount::incrementAndGet);
       assertThat(directory.readHint()).isEmpty();
     }
+    assertThat(syncCount).hasValue(1);
     assertThat(path.toFile().list()).containsExactlyInAnyOrder("hint", "lock", "version");
+  }
+
+  @Test
+  void keepsTheClusterButNotTheMemberIdOfAHintThatMissedAWrite() throws IOException {
+    try (DataDirectory directory = new DataDirectory(path)) {
+      directory.storeHint(
+          new StoredState(7, 90, 11, 0, 0, 90, 2, List.of(), List.of()).encode(), () -> {});
+    }
+    Files.move(path.resolve("hint"), path.resolve("hint.outdated"));
+
+    assertThat(DataDirectory.readState(path))
+        .extracting(StoredState::clusterId, StoredState::highestViewNumber, StoredState::memberId)
+        .containsExactly(7L, 90, 0L);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void hasThePreviousLockIdOnlyOnTheSameFileAfterItsProcessHasEnded() throws IOException {
+    Path original = Files.createDirectories(path.resolve("original"));
+    Path copy = Files.createDirectories(path.resolve("copy"));
+    String leftByACrash = "4242 0123456789abcdef\n";
+    Files.writeString(original.resolve("lock"), leftByACrash);
+    Files.writeString(copy.resolve("lock"), leftByACrash);
+    long lockId = readLockId(original);
+
+    assertThat(readLockId(copy)).as("a copy").isNotEqualTo(lockId);
+    assertThat(readLockId(original)).as("after close").isNotEqualTo(lockId);
+    Files.writeString(original.resolve("lock"), leftByACrash);
+    assertThat(readLockId(original)).as("after a crash").isEqualTo(lockId);
+  }
+
+  private static long readLockId(Path directoryPath) throws IOException {
+    try (DataDirectory directory = new DataDirectory(directoryPath)) {
+      return directory.getLockId();
+    }
   }
 }

@@ -5,6 +5,9 @@ import io.kinetra.verify.scenario.DiskState;
 
 /** A node's data directory: its latest hint, and one earlier hint chosen uniformly. */
 final class Disk {
+  /** A write, a rename and two syncs on a network volume. */
+  static final long SYNC_NANOS = 5_000_000;
+
   private static final byte[] NO_HINT = new byte[0];
 
   private final SeededRandom random;

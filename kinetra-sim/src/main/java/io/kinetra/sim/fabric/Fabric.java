@@ -43,6 +43,10 @@ public final class Fabric {
   private final int[] machinesByNode;
   private final int[] partitionsByMachine;
   private final List<Long> seeds;
+
+  /** Spare nodes are no seeds, because no cluster is founded while a seed is silent. */
+  private int seedCount;
+
   private final NodeAddresses addresses;
 
   /**
@@ -115,6 +119,7 @@ public final class Fabric {
 
   /** Schedules the first process of each of the first {@code count} nodes; returns when all run. */
   public long scheduleStarts(int count) {
+    seedCount = count;
     for (SimulatedNode node : nodes.subList(0, count)) {
       long startNanos =
           RandomStream.START_TIME
@@ -217,7 +222,7 @@ public final class Fabric {
   }
 
   List<Long> getSeeds() {
-    return seeds;
+    return List.copyOf(seeds.subList(0, seedCount));
   }
 
   int getNodeCount() {

@@ -173,6 +173,9 @@ public final class SimulatedProcess {
   private final class Outputs implements ControlOutput, DataOutput {
     private final EffectExecutor executor;
     private View sharedView = View.EMPTY;
+    private long hintCount;
+    private long syncEndNanos;
+    private byte @Nullable [] unsyncedHint;
     private final NodeSoftware software;
 
     Outputs(EffectExecutor executor, NodeSoftware software) {
@@ -202,16 +205,34 @@ public final class SimulatedProcess {
 
     @Override
     public void storeHint(byte[] hint) {
-      node.getDisk().storeHint(hint);
+      long count = ++hintCount;
+      syncEndNanos = Math.max(syncEndNanos, node.getNowNanos()) + Disk.SYNC_NANOS;
+      unsyncedHint = hint;
+      node.schedule(syncEndNanos, () -> completeSync(hint, count));
+    }
+
+    /** A crash loses the writes that have not been synced. */
+    private void completeSync(byte[] hint, long count) {
+      if (SimulatedProcess.this.equals(node.getProcess()) && unsyncedHint != null) {
+        node.getDisk().storeHint(hint);
+        unsyncedHint = count == hintCount ? null : unsyncedHint;
+        submitCommand(node.getNowNanos(), new ControlCommand.ConfirmHints(count));
+      }
+    }
+
+    /** A graceful stop waits for the last write. */
+    private void exit() {
+      if (unsyncedHint != null) {
+        completeSync(unsyncedHint, hintCount);
+      }
+      node.completeLeave(SimulatedProcess.this);
     }
 
     @Override
     public void onLeft() {
       // The exit waits for the next pass, whose time follows later changes of the CPU's speed.
       control.submit(
-          node.getNowNanos(),
-          (loop, localNanos) ->
-              node.schedule(node.getNowNanos(), () -> node.completeLeave(SimulatedProcess.this)));
+          node.getNowNanos(), (loop, localNanos) -> node.schedule(node.getNowNanos(), this::exit));
     }
 
     @Override
