@@ -1,5 +1,6 @@
 package io.kinetra.benchmarks;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.socket.UdpSocket;
 import io.netty.buffer.ByteBuf;
@@ -40,12 +41,12 @@ final class NettyUdpSocket implements UdpSocket {
   private final ManualIoEventLoop loop;
   private final Channel channel;
   private final ArrayDeque<DatagramPacket> received = new ArrayDeque<>();
-  private final Map<Long, InetSocketAddress> socketAddresses = new HashMap<>();
+  private final Map<NodeAddress, InetSocketAddress> socketAddresses = new HashMap<>();
   private @Nullable ByteBuf run;
-  private long runDestination;
+  private NodeAddress runDestination = NodeAddress.NONE;
   private int runSegmentLength;
 
-  NettyUdpSocket(long address, boolean isIoUring, int bufferSize) {
+  NettyUdpSocket(NodeAddress address, boolean isIoUring, int bufferSize) {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     loop =
         new ManualIoEventLoop(
@@ -94,8 +95,8 @@ final class NettyUdpSocket implements UdpSocket {
   }
 
   @Override
-  public void send(long destination, byte[] buffer, int offset, int length) {
-    if (destination != runDestination) {
+  public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
+    if (!destination.equals(runDestination)) {
       writeRun();
     }
     if (run == null) {

@@ -2,6 +2,7 @@ package io.kinetra.benchmarks;
 
 import io.kinetra.benchmarks.worker.ProcessMeter;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.socket.UdpSocket;
 import java.io.IOException;
@@ -25,12 +26,12 @@ final class PacedSockets {
 
   private record Cost(long cpuNanos, long receivedCount) {}
 
-  private final long[] addresses;
+  private final NodeAddress[] addresses;
   private final int datagramRate;
   private final int length;
 
   /** Prepares {@code datagramRate} datagrams a second from each of {@code addresses}. */
-  PacedSockets(long[] addresses, int datagramRate, int length) {
+  PacedSockets(NodeAddress[] addresses, int datagramRate, int length) {
     this.addresses = addresses;
     this.datagramRate = datagramRate;
     this.length = length;

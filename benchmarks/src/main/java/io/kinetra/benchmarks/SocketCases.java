@@ -1,7 +1,7 @@
 package io.kinetra.benchmarks;
 
 import io.kinetra.benchmarks.ResultTable.Goal;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.security.Envelope;
@@ -48,7 +48,7 @@ final class SocketCases {
   }
 
   private interface SocketTask {
-    double measureMicros(long[] addresses, List<UdpSocket> sockets)
+    double measureMicros(NodeAddress[] addresses, List<UdpSocket> sockets)
         throws IOException, InterruptedException;
   }
 
@@ -108,7 +108,7 @@ final class SocketCases {
     };
   }
 
-  private static UdpSocket openSocket(Implementation implementation, long address)
+  private static UdpSocket openSocket(Implementation implementation, NodeAddress address)
       throws IOException {
     return switch (implementation) {
       case JDK -> new JdkUdpSocket(address, Channel.CONTROL, BUFFER_SIZE);
@@ -121,13 +121,13 @@ final class SocketCases {
   private static double measureOnSockets(
       Implementation implementation, int socketCount, SocketTask task)
       throws IOException, InterruptedException {
-    long[] addresses =
+    NodeAddress[] addresses =
         FreePorts.findNodePorts(socketCount).stream()
-            .mapToLong(port -> Addresses.parse("127.0.0.1:" + port))
-            .toArray();
+            .map(port -> NodeAddress.parse("127.0.0.1:" + port))
+            .toArray(NodeAddress[]::new);
     List<UdpSocket> sockets = new ArrayList<>();
     try {
-      for (long address : addresses) {
+      for (NodeAddress address : addresses) {
         sockets.add(openSocket(implementation, address));
       }
       return task.measureMicros(addresses, sockets);

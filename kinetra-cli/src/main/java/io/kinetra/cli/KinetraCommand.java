@@ -1,7 +1,6 @@
 package io.kinetra.cli;
 
 import io.kinetra.cli.cluster.ClusterCommand;
-import io.kinetra.cli.node.BundlerCommand;
 import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.cli.node.TokenCommand;
@@ -41,7 +40,6 @@ import picocli.CommandLine.Option;
       TraceCommand.class,
       NodeCommand.class,
       ClusterCommand.class,
-      BundlerCommand.class,
       KeyCommand.class,
       TokenCommand.class
     })

@@ -22,17 +22,17 @@ class ArchitectureTest {
   @CsvSource(
       textBlock =
           """
-      core.codec,      core.transport core.membership core.view core.lease core.link core.registry core.actor
-      core.transport,  core.membership core.view core.lease core.link core.registry core.actor
-      core.membership, core.lease core.link core.registry core.routing core.actor
-      core.view,       core.registry core.routing core.actor
-      core.lease,      core.registry core.routing core.actor
-      core.link,       core.membership core.lease core.registry core.routing core.actor
-      core.registry,   core.membership core.lease
-      core.routing,    core.membership core.lease
-      core.actor,      core.membership core.lease
+      core.codec,      core.transport core.control.membership core.model core.control.lease core.data.link core.data.registry core.actor
+      core.transport,  core.control.membership core.control.lease core.data.link core.data.registry core.actor
+      core.control.membership, core.control.lease core.data.link core.data.registry core.data.routing core.actor
+      core.model,       core.data.registry core.data.routing core.actor
+      core.control.lease,      core.data.registry core.data.routing core.actor
+      core.data.link,       core.control.membership core.control.lease core.data.registry core.data.routing core.actor
+      core.data.registry,   core.control.membership core.control.lease
+      core.data.routing,    core.control.membership core.control.lease
+      core.actor,      core.control.membership core.control.lease
       verify.scenario, verify.workload verify.trace verify.check verify.report
-      verify.workload, verify.check core.cluster core.view core.link core.registry core.routing core.actor
+      verify.workload, verify.check core.control.lifecycle core.data.link core.data.registry core.data.routing core.actor
       verify.trace,    verify.workload
       sim,             node cli
       node,            sim verify cli

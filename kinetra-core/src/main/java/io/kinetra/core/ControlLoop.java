@@ -1,16 +1,17 @@
 package io.kinetra.core;
 
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.ControlOutput;
-import io.kinetra.core.cluster.ControlPlane;
-import io.kinetra.core.cluster.ControlStatus;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Messenger;
+import io.kinetra.core.control.lifecycle.ControlOutput;
+import io.kinetra.core.control.lifecycle.ControlPlane;
+import io.kinetra.core.control.lifecycle.ControlStatus;
+import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.event.EventSink;
-import io.kinetra.core.membership.Membership;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
@@ -58,7 +59,8 @@ public final class ControlLoop implements Loop {
   }
 
   @Override
-  public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+  public void handleDatagram(
+      long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     plane.handleDatagram(nowNanos, source, buffer, offset, length);
   }
 

@@ -3,8 +3,8 @@ package io.kinetra.core;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.control.ControlMessage;
 import io.kinetra.core.control.MessageType;
-import io.kinetra.core.membership.Membership;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.model.NodeAddress;
 import java.lang.reflect.RecordComponent;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,9 +58,8 @@ public final class ControlMessageDescriber {
       return bytes.length + " bytes";
     } else if (value instanceof List<?> list) {
       return list.stream().map(element -> describeValue(name, element)).toList();
-    } else if (value instanceof Long number
-        && (name.endsWith("address") || name.equals("origin"))) {
-      return Addresses.format(number);
+    } else if (value instanceof NodeAddress address) {
+      return address.toString();
     } else if (value instanceof Long number && name.matches("(.*_)?(id|hash|nonce)")) {
       return Long.toHexString(number);
     }

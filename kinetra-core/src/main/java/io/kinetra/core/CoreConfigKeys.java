@@ -2,9 +2,9 @@ package io.kinetra.core;
 
 import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.membership.MembershipConfig;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.link.LinkConfig;
-import io.kinetra.core.membership.MembershipConfig;
+import io.kinetra.core.data.link.LinkConfig;
 import java.util.ArrayList;
 import java.util.List;
 

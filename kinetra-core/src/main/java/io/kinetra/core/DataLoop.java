@@ -4,24 +4,25 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.core.actor.ActorRuntime;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.EffectResult;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.DataOutput;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.ViewGate;
+import io.kinetra.core.data.link.LinkLayer;
+import io.kinetra.core.data.link.LinkListener;
+import io.kinetra.core.data.registry.Directory;
+import io.kinetra.core.data.registry.TransferQueue;
+import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
-import io.kinetra.core.link.LinkLayer;
-import io.kinetra.core.link.LinkListener;
-import io.kinetra.core.registry.Directory;
-import io.kinetra.core.registry.TransferQueue;
-import io.kinetra.core.routing.Router;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import java.util.Map;
@@ -89,7 +90,8 @@ public final class DataLoop implements Loop {
   }
 
   @Override
-  public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+  public void handleDatagram(
+      long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     advanceTime(nowNanos);
     links.handleDatagram(nowNanos, source, buffer, offset, length);
   }

@@ -5,10 +5,11 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.link.LinkPrefetcher;
-import io.kinetra.core.registry.RegistrationPrefetcher;
-import io.kinetra.core.routing.Envelope;
-import io.kinetra.core.routing.RoutePrefetcher;
+import io.kinetra.core.data.link.LinkPrefetcher;
+import io.kinetra.core.data.registry.RegistrationPrefetcher;
+import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.data.routing.RoutePrefetcher;
+import io.kinetra.core.model.NodeAddress;
 
 /**
  * Loads the state that a batch of future inputs will need into the cache. Handling an input follows
@@ -28,7 +29,8 @@ public final class DataPrefetcher {
   private int timerChecksum;
 
   /** Adds a datagram of any content, of whose messages only the first counts. */
-  public void addDatagram(DataLoop loop, long source, byte[] buffer, int offset, int length) {
+  public void addDatagram(
+      DataLoop loop, NodeAddress source, byte[] buffer, int offset, int length) {
     links.addLink(loop.getLinks(), loop.getPlane().getView().findLastSlot(source));
     try {
       if (links.trySkipToMessage(reader.wrap(buffer, offset, length))) {

@@ -1,7 +1,7 @@
 package io.kinetra.core;
 
-import io.kinetra.core.link.LinkStatus;
-import io.kinetra.core.routing.RoutingStatus;
+import io.kinetra.core.data.link.LinkStatus;
+import io.kinetra.core.data.routing.RoutingStatus;
 
 /**
  * The counters of a data loop.

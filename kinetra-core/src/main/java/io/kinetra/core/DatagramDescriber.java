@@ -2,7 +2,7 @@ package io.kinetra.core;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.link.LinkDescriber;
+import io.kinetra.core.data.link.LinkDescriber;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
 import java.util.ArrayList;

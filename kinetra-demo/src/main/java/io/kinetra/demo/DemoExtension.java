@@ -8,8 +8,9 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.core.view.View;
 import io.kinetra.example.match.Match;
 import io.kinetra.example.match.MatchApplication;
 import io.kinetra.harness.child.NodeExtension;
@@ -88,12 +89,12 @@ public final class DemoExtension implements NodeExtension {
     @Override
     public void onMember(
         long nowNanos,
-        long member,
+        NodeAddress member,
         int generation,
         int refutation,
         MemberStatus status,
         MemberCause cause,
-        long reporter) {
+        NodeAddress reporter) {
       notes.accept(DemoNote.MEMBER.format(addresses.findIndex(member), status));
     }
 
@@ -101,7 +102,7 @@ public final class DemoExtension implements NodeExtension {
     public void onView(long nowNanos, View previous, View view) {
       for (int slot = 0; slot < view.getSlotCount(); slot++) {
         if (view.getGeneration(slot) != previous.getGeneration(slot)) {
-          long address = (view.isOccupied(slot) ? view : previous).getAddress(slot);
+          NodeAddress address = (view.isOccupied(slot) ? view : previous).getAddress(slot);
           notes.accept(
               DemoNote.VIEW.format(
                   view.getNumber(), addresses.findIndex(address), view.getGeneration(slot)));

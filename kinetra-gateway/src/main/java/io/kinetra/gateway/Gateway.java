@@ -106,7 +106,7 @@ public final class Gateway implements Closeable {
      */
     public void validate() throws IOException {
       if (bindAddress != null
-          && !HostPort.isLoopback(bindAddress.resolve())
+          && !bindAddress.resolve().isLoopback()
           && (tlsFiles == null || tokenKeyFile == null)) {
         throw new IllegalArgumentException(
             "gateway.bind="

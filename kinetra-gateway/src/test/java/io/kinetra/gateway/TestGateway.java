@@ -7,7 +7,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.gateway.protocol.Json;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.socket.HostPort;
@@ -33,7 +33,7 @@ final class TestGateway {
   }
 
   private final KinetraNode node;
-  private final long address;
+  private final NodeAddress address;
 
   TestGateway(KinetraNode node, Gateway.Builder builder) throws IOException {
     this(node, builder, builder::bind);
@@ -42,8 +42,8 @@ final class TestGateway {
   TestGateway(KinetraNode node, Gateway.Builder builder, Function<String, Gateway.Builder> binder)
       throws IOException {
     this.node = node;
-    address = node.getAddress() + 2;
-    binder.apply(Addresses.format(address)).addApplication(new TestApplication()).start(node);
+    address = node.getAddress().withPort(node.getAddress().port() + 2);
+    binder.apply(address.toString()).addApplication(new TestApplication()).start(node);
   }
 
   KinetraNode getNode() {
@@ -51,7 +51,7 @@ final class TestGateway {
   }
 
   URI getUri(String scheme, String path) {
-    return URI.create(scheme + "://" + Addresses.format(address) + path);
+    return URI.create(scheme + "://" + address.toString() + path);
   }
 
   /** An attempt that waits for a failover may end as unknown and still create the room. */

@@ -1,11 +1,10 @@
 package io.kinetra.harness;
 
 import io.kinetra.config.BadInputException;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.harness.child.InjectedFaults;
 import io.kinetra.harness.child.RunFiles;
 import io.kinetra.harness.hosts.HostList;
-import io.kinetra.node.NodeConfig;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
@@ -51,11 +50,6 @@ final class RunPlanner {
                 + " cannot be external; accepted: crash, pause, a clock's wall_step and network faults");
       }
     }
-    if (scenario.config().get(NodeConfig.BUNDLER_PORT) != 0
-        && !InjectedFaults.select(scenario, timeline).networkFaults().isEmpty()) {
-      throw new BadInputException(
-          "network faults cannot be injected with config.node.bundler_port, because bundles hide their senders; apply them outside Kinetra, with external: true");
-    }
     HostList hosts = settings.hosts();
     if (hosts != null
         && hosts.getHostCount() > 1
@@ -97,13 +91,13 @@ final class RunPlanner {
   }
 
   /** Returns the nodes' addresses, which increase with the index on each host. */
-  static List<Long> assignAddresses(ClusterSpec cluster, @Nullable HostList hosts)
+  static List<NodeAddress> assignAddresses(ClusterSpec cluster, @Nullable HostList hosts)
       throws IOException {
     return hosts != null
         ? hosts.assignAddresses(cluster)
         : FreePorts.findNodePorts(cluster.nodeCount()).stream()
             .sorted()
-            .map(port -> Addresses.of(LOOPBACK_IPV4, port))
+            .map(port -> NodeAddress.ofIpv4(LOOPBACK_IPV4, port))
             .toList();
   }
 

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.harness.child.ChildCommand;
 import io.kinetra.harness.child.InjectedFaults;
 import io.kinetra.harness.child.NodeExtension;
@@ -54,7 +55,7 @@ public final class SocketRun {
   private final SocketSettings settings;
   private final RunListener listener;
   private final String scenarioText;
-  private final List<Long> addresses;
+  private final List<NodeAddress> addresses;
   private final RunFiles files;
   private final int hostIndex;
   private final long createdNanos = System.nanoTime();

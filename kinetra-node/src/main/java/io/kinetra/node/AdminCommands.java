@@ -1,6 +1,6 @@
 package io.kinetra.node;
 
-import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.node.admin.AdminHandler;
 import io.kinetra.node.recording.Recorder;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.kinetra.node;
 
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.View;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -7,8 +7,9 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Service;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
 import java.io.Closeable;
 import java.time.Duration;
@@ -139,7 +140,7 @@ public final class KinetraNode implements AutoCloseable {
   }
 
   /** Returns the advertised address in the encoding of {@code Addresses}. */
-  public long getAddress() {
+  public NodeAddress getAddress() {
     return runtime.settings.identity().address();
   }
 

@@ -33,20 +33,6 @@ public final class NodeConfig {
           "2ms",
           "Longest time for which a data loop with steady traffic lets datagrams and timers accumulate, to save CPU time.");
 
-  /**
-   * A bundler raises the request rate of a fleet whose machines are limited in datagrams per
-   * second. It is off because it needs a process on each machine and adds about 5 ms to a request.
-   * Turn it on when many nodes share such a machine; journal/shared-datagrams.md has the
-   * measurements.
-   */
-  public static final ConfigKey<Integer> BUNDLER_PORT =
-      ConfigKey.ofInt(
-          "node.bundler_port",
-          0,
-          0,
-          65_534,
-          "UDP port of `kinetra bundler` on every machine, through which small data datagrams then travel; 0 sends them directly.");
-
   public static final ConfigKey<Integer> TASK_QUEUE_CAPACITY =
       ConfigKey.ofInt(
           "node.task_queue_capacity",
@@ -95,7 +81,6 @@ public final class NodeConfig {
           NATIVE_SOCKET,
           NATIVE_CIPHER,
           BATCH_INTERVAL,
-          BUNDLER_PORT,
           TASK_QUEUE_CAPACITY,
           EFFECT_THREAD_COUNT,
           EFFECT_QUEUE_CAPACITY,

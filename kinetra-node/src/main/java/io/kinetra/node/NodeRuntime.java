@@ -3,14 +3,14 @@ package io.kinetra.node;
 import io.kinetra.api.NodeEnvironment;
 import io.kinetra.api.Service;
 import io.kinetra.core.actor.ApplicationCatalog;
-import io.kinetra.core.cluster.Blocker;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.ControlOutput;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.lifecycle.Blocker;
+import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.event.CompositeEventSink;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.admin.AdminServer;
 import io.kinetra.node.log.LogQueue;
@@ -22,7 +22,6 @@ import io.kinetra.node.loop.DataDriver;
 import io.kinetra.node.loop.LoopWatchdog;
 import io.kinetra.node.recording.Recorder;
 import io.kinetra.node.security.KeyFileWatcher;
-import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.socket.UdpSocket;
 import io.kinetra.node.storage.DataDirectory;
 import java.io.Closeable;
@@ -106,7 +105,7 @@ final class NodeRuntime {
     NodeEnvironment environment =
         new NodeEnvironment(
             builder.dataDirectory,
-            HostPort.isLoopback(settings.identity().address()),
+            settings.identity().address().isLoopback(),
             () -> clusterState.clusterId());
     for (Service service : services) {
       service.start(environment);
@@ -153,7 +152,7 @@ final class NodeRuntime {
 
   private ChannelStack createStack(NodeBuilder builder, Channel channel) throws IOException {
     UdpSocket socket = register(NodeSockets.openSocket(settings.bindAddress(), channel, config));
-    long address = settings.identity().address();
+    NodeAddress address = settings.identity().address();
     ChannelHooks hooks =
         builder.createHooks(
             channel,
@@ -203,7 +202,7 @@ final class NodeRuntime {
     schedulePeriodicTasks();
     LOGGER.info(
         "Node {} starts on machine {} with key {} and {} seed addresses",
-        Addresses.format(settings.identity().address()),
+        settings.identity().address().toString(),
         settings.machine(),
         settings.keyRing().get().getPrimary(),
         settings.seeds().getAddresses().size());
@@ -223,7 +222,7 @@ final class NodeRuntime {
         watchdog::checkProgress,
         config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD) / LoopWatchdog.CHECKS_PER_THRESHOLD);
     scheduleTask(monitor, adminServer::closeExpiredConnections, ADMIN_EXPIRY_INTERVAL_NANOS);
-    BlockerLog blockerLog = new BlockerLog(Addresses.format(settings.identity().address()));
+    BlockerLog blockerLog = new BlockerLog(settings.identity().address().toString());
     scheduleTask(monitor, () -> checkBlocker(blockerLog), BlockerLog.CHECK_INTERVAL_NANOS);
     if (settings.keyRing() instanceof KeyFileWatcher watcher) {
       scheduleTask(
@@ -324,7 +323,7 @@ final class NodeRuntime {
       Thread.currentThread().interrupt();
     }
     closeAll(resources);
-    String address = Addresses.format(settings.identity().address());
+    String address = settings.identity().address().toString();
     if (failure == null) {
       LOGGER.info("Node {} has {}", address, hasLeft ? "left the cluster" : "stopped");
       termination.complete(null);

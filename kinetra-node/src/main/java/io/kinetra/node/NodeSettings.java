@@ -1,11 +1,10 @@
 package io.kinetra.node;
 
-import io.kinetra.core.cluster.NodeIdentity;
-import io.kinetra.core.transport.Addresses;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.View;
 import io.kinetra.node.security.KeyFileWatcher;
 import io.kinetra.node.security.KeyRing;
-import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.socket.SeedList;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -13,7 +12,7 @@ import java.util.function.Supplier;
 
 /** A builder's addresses, keys and labels, resolved and checked against each other. */
 record NodeSettings(
-    long bindAddress,
+    NodeAddress bindAddress,
     NodeIdentity identity,
     SeedList seeds,
     Supplier<KeyRing> keyRing,
@@ -21,16 +20,15 @@ record NodeSettings(
     String zone) {
 
   static NodeSettings resolve(NodeBuilder builder) throws IOException {
-    long bindAddress = builder.bindAddress.resolve();
-    long address =
+    NodeAddress bindAddress = builder.bindAddress.resolve();
+    NodeAddress address =
         builder.advertisedAddress == null ? bindAddress : builder.advertisedAddress.resolve();
     KeyRing fixedKeys = builder.keyRing;
     Supplier<KeyRing> keyRing =
         builder.keyFile == null ? () -> fixedKeys : new KeyFileWatcher(builder.keyFile);
     checkAddresses(bindAddress, address, keyRing.get());
     SeedList seeds = resolveSeeds(builder, address);
-    String machine =
-        builder.machine.isEmpty() ? Addresses.format(address).split(":", 2)[0] : builder.machine;
+    String machine = builder.machine.isEmpty() ? address.formatHost() : builder.machine;
     NodeIdentity identity =
         new NodeIdentity(
             address,
@@ -41,24 +39,23 @@ record NodeSettings(
     return new NodeSettings(bindAddress, identity, seeds, keyRing, machine, builder.zone);
   }
 
-  private static void checkAddresses(long bindAddress, long address, KeyRing keyRing) {
-    for (long candidate : new long[] {bindAddress, address}) {
-      if (keyRing.containsBuiltInKey() && !HostPort.isLoopback(candidate)) {
+  private static void checkAddresses(
+      NodeAddress bindAddress, NodeAddress address, KeyRing keyRing) {
+    for (NodeAddress candidate : new NodeAddress[] {bindAddress, address}) {
+      if (keyRing.containsBuiltInKey() && !candidate.isLoopback()) {
         throw new IllegalArgumentException(
             "address "
-                + Addresses.format(candidate)
+                + candidate
                 + " is beyond loopback, so key_file is required; create one with `kinetra key generate FILE`");
       }
     }
-    if (Addresses.getIpv4(address) == 0) {
+    if (address.isWildcard()) {
       throw new IllegalArgumentException(
-          "other nodes cannot reach "
-              + Addresses.format(address)
-              + "; set advertise to this node's own HOST:PORT");
+          "other nodes cannot reach " + address + "; set advertise to this node's own HOST:PORT");
     }
   }
 
-  private static SeedList resolveSeeds(NodeBuilder builder, long address) {
+  private static SeedList resolveSeeds(NodeBuilder builder, NodeAddress address) {
     if (builder.seeds.isEmpty() || builder.seeds.size() > View.MAX_SLOT_COUNT) {
       throw new IllegalArgumentException(
           "seeds must list 1 to "
@@ -67,7 +64,7 @@ record NodeSettings(
               + builder.seeds.size()
               + "; the first node of a cluster lists itself and waits for `kinetra cluster init`");
     }
-    SeedList seeds = new SeedList(builder.seeds, HostPort::resolveAll);
+    SeedList seeds = new SeedList(builder.seeds, seed -> seed.resolveAll(address.isIpv4()));
     if (builder.isSeedListComplete && seeds.containsNames()) {
       throw new IllegalArgumentException(
           "seeds_complete=true requires IP addresses as seeds, because a name's addresses can change");
@@ -77,7 +74,7 @@ record NodeSettings(
       throw new IllegalArgumentException(
           "seeds_complete=true requires seeds to contain this node's"
               + " address "
-              + Addresses.format(address));
+              + address.toString());
     }
     return seeds;
   }

@@ -1,6 +1,7 @@
 package io.kinetra.node;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.socket.JdkUdpSocket;
 import io.kinetra.node.socket.LinuxUdpSocket;
@@ -15,7 +16,8 @@ final class NodeSockets {
 
   private NodeSockets() {}
 
-  static UdpSocket openSocket(long bindAddress, Channel channel, Config config) throws IOException {
+  static UdpSocket openSocket(NodeAddress bindAddress, Channel channel, Config config)
+      throws IOException {
     int bufferSize = Math.toIntExact(config.get(NodeConfig.SOCKET_BUFFER_SIZE));
     boolean isNative = config.get(NodeConfig.NATIVE_SOCKET) && LinuxUdpSocket.isAvailable();
     UdpSocket socket =

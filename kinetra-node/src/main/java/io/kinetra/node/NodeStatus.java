@@ -3,12 +3,11 @@ package io.kinetra.node;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.kinetra.core.DataStatus;
-import io.kinetra.core.cluster.ControlStatus;
-import io.kinetra.core.cluster.NodePhase;
+import io.kinetra.core.control.lifecycle.ControlStatus;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
-import io.kinetra.core.transport.Addresses;
-import io.kinetra.core.view.MemberProfile;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.NodePhase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -79,7 +78,7 @@ public record NodeStatus(
       String address, int generation, int refutation, MemberStatus status, boolean isDraining) {
     static MemberInfo of(ControlStatus.MemberEntry entry) {
       return new MemberInfo(
-          Addresses.format(entry.member().address()),
+          entry.member().address().toString(),
           entry.member().generation(),
           entry.refutation(),
           entry.status(),

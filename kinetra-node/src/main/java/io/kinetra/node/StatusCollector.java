@@ -1,10 +1,9 @@
 package io.kinetra.node;
 
 import io.kinetra.core.DataStatus;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlStatus;
+import io.kinetra.core.control.lifecycle.ControlStatus;
 import io.kinetra.core.event.RejectReason;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.ClusterState;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HexFormat;
@@ -48,7 +47,7 @@ final class StatusCollector {
     NodeSettings settings = runtime.settings;
     ClusterState state = control.state();
     return new NodeStatus(
-        Addresses.format(settings.identity().address()),
+        settings.identity().address().toString(),
         settings.machine(),
         settings.zone(),
         ProcessHandle.current().pid(),
@@ -69,7 +68,7 @@ final class StatusCollector {
         settings.keyRing().get().getFingerprints(),
         listsMembers
             ? control.members().stream()
-                .sorted(Comparator.comparingLong(entry -> entry.member().address()))
+                .sorted(Comparator.comparing(entry -> entry.member().address()))
                 .map(NodeStatus.MemberInfo::of)
                 .toList()
             : List.of(),

@@ -12,17 +12,18 @@ import io.kinetra.api.Reply;
 import io.kinetra.core.ControlLoop;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.actor.ApplicationCatalog;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.ControlOutput;
-import io.kinetra.core.cluster.DataOutput;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.lifecycle.ControlOutput;
+import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
-import io.kinetra.core.view.MemberProfile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Runs a rolling restart of a throwaway cluster under load, in memory and on a virtual clock,
@@ -47,7 +49,8 @@ final class WarmUp {
    */
   private static final int REQUESTS_PER_STEP = 3;
 
-  private static final List<Long> ADDRESSES = List.of(1L, 2L, 3L);
+  private static final List<NodeAddress> ADDRESSES =
+      IntStream.rangeClosed(1, 3).mapToObj(host -> NodeAddress.ofIpv4(host, 1)).toList();
   private static final ActorKind<String, String> KIND =
       ActorKind.of("warm-up", Codecs.STRING, Codecs.STRING, Echo::new).withActivationOnDemand();
 
@@ -141,10 +144,10 @@ final class WarmUp {
     boolean hasLeft;
     long hintCount;
 
-    Node(long address) {
+    Node(NodeAddress address) {
       ApplicationCatalog catalog = ApplicationCatalog.of(List.of(builder -> builder.addKind(KIND)));
       NodeIdentity identity =
-          new NodeIdentity(address, (int) address, ADDRESSES, false, random.nextLong())
+          new NodeIdentity(address, address.getIpv4(), ADDRESSES, false, random.nextLong())
               .withProfile(catalog.createProfile(MemberProfile.DEFAULT_ROLES));
       control =
           new ControlLoop(
@@ -191,7 +194,7 @@ final class WarmUp {
     public void startEffect(long effectId, String effectName, byte[] input) {}
   }
 
-  private Transport createTransport(long source, Function<Node, Loop> channel) {
+  private Transport createTransport(NodeAddress source, Function<Node, Loop> channel) {
     return (destination, buffer, offset, length) -> {
       byte[] datagram = Arrays.copyOfRange(buffer, offset, offset + length);
       inputs.add(

@@ -15,10 +15,10 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
-import io.kinetra.core.cluster.NodePhase;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.RejectReason;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodePhase;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.node.loop.LoopObserver;
@@ -98,7 +98,7 @@ class KinetraNodeTest {
       assertThat(getValue(nodes.get(1).ask(TARGET, "increment").join())).isEqualTo("2");
       assertThat(getValue(nodes.get(2).ask(TARGET, "effect").join())).isEqualTo("kinetra-effect");
       assertThat(getValue(nodes.get(2).lookup(TARGET).join()).host())
-          .isEqualTo(Addresses.format(nodes.get(0).getAddress()));
+          .isEqualTo(nodes.get(0).getAddress().toString());
 
       nodes.get(0).drain().join();
 
@@ -146,7 +146,10 @@ class KinetraNodeTest {
       node.initialize();
       createLocally(node);
       for (int length : new int[] {0, 1, 43, 44, 1_445, 60_000}) {
-        for (long address : new long[] {node.getAddress(), node.getAddress() + 1}) {
+        for (NodeAddress address :
+            new NodeAddress[] {
+              node.getAddress(), Channel.DATA.getSocketAddress(node.getAddress())
+            }) {
           socket.send(
               new DatagramPacket(new byte[length], length, HostPort.toSocketAddress(address)));
         }

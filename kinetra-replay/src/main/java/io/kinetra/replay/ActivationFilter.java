@@ -5,6 +5,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.recording.RecordedEventSink;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -75,14 +76,14 @@ final class ActivationFilter implements RecordedEventSink {
   }
 
   @Override
-  public void onRoute(long nowNanos, ActorKey key, long host) {
+  public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
     if (isOpen) {
       next.onRoute(nowNanos, key, host);
     }
   }
 
   @Override
-  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+  public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
     if (isOpen) {
       next.onDatagramRejected(nowNanos, source, reason);
     }

@@ -3,6 +3,7 @@ package io.kinetra.replay;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.recording.RecordedEventSink;
 import io.kinetra.node.recording.RecordedView;
 import io.kinetra.verify.trace.NodeAddresses;
@@ -16,12 +17,12 @@ record ControlEventWriter(NodeTrace trace, NodeAddresses nodes) implements Recor
   @Override
   public void onMember(
       long nowNanos,
-      long member,
+      NodeAddress member,
       int generation,
       int refutation,
       MemberStatus status,
       MemberCause cause,
-      long reporter) {
+      NodeAddress reporter) {
     trace.onMember(nowNanos, member, generation, refutation, status, cause, reporter);
   }
 
@@ -46,7 +47,7 @@ record ControlEventWriter(NodeTrace trace, NodeAddresses nodes) implements Recor
   }
 
   @Override
-  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+  public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
     trace.onDatagramRejected(nowNanos, source, reason);
   }
 

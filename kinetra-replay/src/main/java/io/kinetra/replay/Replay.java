@@ -4,7 +4,6 @@ import io.kinetra.api.Application;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.replay.infer.InferredScenario;
 import io.kinetra.replay.merge.ClusterHistory;
@@ -121,7 +120,7 @@ public final class Replay {
     return new ReplayReport.Difference(
         process.clock().toRunTime(divergence.localNanos()),
         process.node(),
-        Addresses.format(divergence.process().getAddress()),
+        divergence.process().getAddress().toString(),
         divergence.channel().name().toLowerCase(Locale.ROOT),
         divergence.entryIndex(),
         divergence.input(),

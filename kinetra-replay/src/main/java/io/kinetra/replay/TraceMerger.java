@@ -1,7 +1,6 @@
 package io.kinetra.replay;
 
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.replay.infer.InferredScenario;
@@ -102,8 +101,7 @@ final class TraceMerger {
         new Mark(
             0,
             () ->
-                writer.recordNote(
-                    0, node, "address " + Addresses.format(history.addresses().get(node)))));
+                writer.recordNote(0, node, "address " + history.addresses().get(node).toString())));
     List<ProcessHistory> processes = history.processesByNode().get(node);
     if (processes.isEmpty()) {
       markGap(node, new Interval(0, history.endNanos()), "no recording");

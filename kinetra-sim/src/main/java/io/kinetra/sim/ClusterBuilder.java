@@ -4,7 +4,7 @@ import io.kinetra.api.Application;
 import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.View;
 import io.kinetra.verify.scenario.ClusterSpec;
 import io.kinetra.verify.scenario.NetworkSpec;
 import io.kinetra.verify.scenario.Scenario;

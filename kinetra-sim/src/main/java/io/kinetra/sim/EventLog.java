@@ -7,7 +7,8 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import io.kinetra.sim.fabric.FabricAddresses;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -93,12 +94,12 @@ public final class EventLog {
     @Override
     public void onMember(
         long nowNanos,
-        long member,
+        NodeAddress member,
         int generation,
         int refutation,
         MemberStatus status,
         MemberCause cause,
-        long reporter) {
+        NodeAddress reporter) {
       int index = FabricAddresses.findNode(member, nodeCount);
       memberChanges.add(
           new MemberChange(clock.getAsLong(), node, index, generation, refutation, status, cause));
@@ -131,7 +132,7 @@ public final class EventLog {
     }
 
     @Override
-    public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+    public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
       rejections.add(
           new Rejection(
               clock.getAsLong(), node, FabricAddresses.findNode(source, nodeCount), reason));

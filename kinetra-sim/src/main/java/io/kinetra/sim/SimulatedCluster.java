@@ -6,7 +6,7 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.sim.engine.Scheduler;
 import io.kinetra.sim.fabric.Fabric;
 import io.kinetra.sim.fabric.FabricAddresses;
@@ -97,7 +97,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** Returns the index of the node at {@code host}, as an {@link Owner} or an outcome gives it. */
   public int findNode(String host) {
-    return FabricAddresses.findNode(Addresses.parse(host), getNodeCount());
+    return FabricAddresses.findNode(NodeAddress.parse(host), getNodeCount());
   }
 
   /** Returns whether {@code node} has a process, which may be paused. */

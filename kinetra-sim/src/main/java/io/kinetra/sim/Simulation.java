@@ -1,8 +1,8 @@
 package io.kinetra.sim;
 
-import io.kinetra.core.cluster.ControlCommand;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.sim.engine.Scheduler;
 import io.kinetra.sim.fabric.Fabric;
 import io.kinetra.sim.fabric.NodeSoftware;

@@ -1,6 +1,6 @@
 package io.kinetra.sim;
 
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.View;
 
 /** Follows the views of a scenario run without changing its trace. */
 @FunctionalInterface

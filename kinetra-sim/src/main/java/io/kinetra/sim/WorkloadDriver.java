@@ -2,7 +2,7 @@ package io.kinetra.sim;
 
 import io.kinetra.api.Application;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.View;
 import io.kinetra.sim.fabric.NodeSoftware;
 import io.kinetra.sim.fabric.SimulatedNode;
 import io.kinetra.sim.fabric.SimulatedProcess;

@@ -2,6 +2,7 @@ package io.kinetra.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.example.match.MatchApplication;
 import io.kinetra.gateway.Gateway;
@@ -51,7 +52,8 @@ final class MatchNode {
 
   private record IsolatingLoop(Loop next) implements Loop {
     @Override
-    public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+    public void handleDatagram(
+        long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
       if (!isIsolated) {
         next.handleDatagram(nowNanos, source, buffer, offset, length);
       }

@@ -12,7 +12,6 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.Watcher;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.node.KinetraNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -74,7 +73,7 @@ final class OperationRun {
       isLocal =
           ((Outcome.Ok<Owner>) node.create(candidate).join())
               .host()
-              .equals(Addresses.format(node.getAddress()));
+              .equals(node.getAddress().toString());
     } while (isLocal == operation.isRemote());
     target = candidate;
   }

@@ -3,7 +3,7 @@ package io.kinetra.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.admin.AdminClient;
@@ -22,13 +22,13 @@ import java.util.function.Predicate;
  * tolerates the added fields of another version; an unreachable node's has only {@code address} and
  * {@code error}.
  */
-public record ClusterClient(AdminClient admin, List<Long> seeds) {
+public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final int MAX_CONNECTION_COUNT = 64;
   private static final long POLL_INTERVAL_MILLIS = 100;
 
-  static long getAddress(JsonNode status) {
-    return Addresses.parse(status.path("address").asText());
+  static NodeAddress getAddress(JsonNode status) {
+    return NodeAddress.parse(status.path("address").asText());
   }
 
   static boolean isReachable(JsonNode status) {
@@ -66,21 +66,21 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
    *
    * @param seedStatuses the statuses of all seeds, without their member lists
    */
-  record Contact(long address, JsonNode status, List<JsonNode> seedStatuses) {}
+  record Contact(NodeAddress address, JsonNode status, List<JsonNode> seedStatuses) {}
 
-  JsonNode queryNode(long address, String argument) {
+  JsonNode queryNode(NodeAddress address, String argument) {
     try {
       return MAPPER.readTree(admin.call(address, AdminCommands.STATUS, argument));
     } catch (IOException e) {
       return JsonNodeFactory.instance
           .objectNode()
-          .put("address", Addresses.format(address))
+          .put("address", address.toString())
           .put("error", e.getMessage());
     }
   }
 
   /** Queries {@code addresses} in parallel, without their member lists. */
-  List<JsonNode> queryNodes(List<Long> addresses) {
+  List<JsonNode> queryNodes(List<NodeAddress> addresses) {
     ExecutorService executor =
         Executors.newFixedThreadPool(MAX_CONNECTION_COUNT, DaemonThreads.createFactory("query"));
     List<CompletableFuture<JsonNode>> statuses =
@@ -113,7 +113,7 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
                     .thenComparing(contact -> getViewNumber(contact.status()))
                     .thenComparing(contact -> contact.status().path("highest_view_number").asInt())
                     .thenComparing(contact -> remembersCluster(contact.status()))
-                    .thenComparing(contact -> -contact.address()))
+                    .thenComparing(contact -> contact.address(), Comparator.reverseOrder()))
             .orElseThrow();
     JsonNode status = isReachable(best.status()) ? queryNode(best.address(), "") : best.status();
     if (!isReachable(status)) {
@@ -124,12 +124,12 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
   }
 
   /** Returns the addresses in the latest view that a seed knows. */
-  public List<Long> findMembers() throws IOException {
+  public List<NodeAddress> findMembers() throws IOException {
     return listMembers(findContact().status());
   }
 
-  static List<Long> listMembers(JsonNode status) {
-    List<Long> addresses = new ArrayList<>();
+  static List<NodeAddress> listMembers(JsonNode status) {
+    List<NodeAddress> addresses = new ArrayList<>();
     status.path("members").forEach(member -> addresses.add(getAddress(member)));
     return addresses;
   }
@@ -137,7 +137,7 @@ public record ClusterClient(AdminClient admin, List<Long> seeds) {
   /**
    * Polls one node until {@code condition} holds or the timeout passes; returns its last status.
    */
-  JsonNode waitUntil(long address, Predicate<JsonNode> condition, Duration timeout)
+  JsonNode waitUntil(NodeAddress address, Predicate<JsonNode> condition, Duration timeout)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     JsonNode status = queryNode(address, "");

@@ -3,7 +3,7 @@ package io.kinetra.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.cli.ExitStatus;
 import io.kinetra.config.BadInputException;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.socket.HostPort;
 import java.io.IOException;
@@ -135,7 +135,7 @@ public final class ClusterCommand {
       int floorViewNumber,
       Duration blockedTimeout)
       throws IOException, InterruptedException {
-    String address = Addresses.format(contact.address());
+    String address = contact.address().toString();
     spec.commandLine().getErr().println("Waiting for " + address + " to hold a lease");
     Predicate<JsonNode> isServing =
         status ->
@@ -162,16 +162,16 @@ public final class ClusterCommand {
           List<String> nodes)
       throws IOException {
     ClusterClient client = target.createClient();
-    for (long address : nodes.stream().map(ClusterCommand::resolveNode).toList()) {
-      spec.commandLine().getErr().println("Draining " + Addresses.format(address));
+    for (NodeAddress address : nodes.stream().map(ClusterCommand::resolveNode).toList()) {
+      spec.commandLine().getErr().println("Draining " + address.toString());
       client.admin().call(address, AdminCommands.DRAIN, "");
-      getOut().println(Addresses.format(address) + " has left the cluster");
+      getOut().println(address + " has left the cluster");
     }
   }
 
-  static long resolveNode(String text) {
+  static NodeAddress resolveNode(String text) {
     try {
-      List<Long> addresses = HostPort.parse(text).resolveAll();
+      List<NodeAddress> addresses = HostPort.parse(text).resolveAll();
       if (addresses.size() > 1) {
         throw new BadInputException(
             text + " names " + addresses.size() + " nodes; give one address");

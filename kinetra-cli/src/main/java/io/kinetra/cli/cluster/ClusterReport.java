@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.log.LogText;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -60,7 +61,7 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes, List<JsonNode> othe
   private static List<JsonNode> findOtherClusters(
       ClusterClient client, ClusterClient.Contact contact, List<JsonNode> members) {
     Set<String> clusterIds = new HashSet<>(Set.of(ClusterClient.getClusterId(contact.status())));
-    Set<Long> knownAddresses = new HashSet<>(ClusterClient.listMembers(contact.status()));
+    Set<NodeAddress> knownAddresses = new HashSet<>(ClusterClient.listMembers(contact.status()));
     List<JsonNode> others = new ArrayList<>();
     for (JsonNode status :
         Stream.concat(contact.seedStatuses().stream(), members.stream()).toList()) {
@@ -70,7 +71,7 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes, List<JsonNode> othe
       } else if (ClusterClient.isLeased(status)
           && ClusterClient.getClusterId(status).equals(ClusterClient.getClusterId(contact.status()))
           && !knownAddresses.contains(ClusterClient.getAddress(status))) {
-        List<Long> side =
+        List<NodeAddress> side =
             ClusterClient.listMembers(client.queryNode(ClusterClient.getAddress(status), ""));
         if (!side.isEmpty() && Collections.disjoint(side, knownAddresses)) {
           others.add(status);

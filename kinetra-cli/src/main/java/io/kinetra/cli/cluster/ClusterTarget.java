@@ -4,6 +4,7 @@ import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.Setting;
 import io.kinetra.cli.node.Settings;
 import io.kinetra.config.BadInputException;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
@@ -63,7 +64,7 @@ public final class ClusterTarget {
         .addOptions(spec.commandLine().getParseResult());
   }
 
-  private static List<Long> resolveAddresses(List<HostPort> hostPorts) {
+  private static List<NodeAddress> resolveAddresses(List<HostPort> hostPorts) {
     SeedList list = new SeedList(hostPorts, HostPort::resolveAll);
     list.refresh();
     if (list.getAddresses().isEmpty()) {

@@ -8,7 +8,7 @@ import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.cli.node.Setting;
 import io.kinetra.cli.node.Settings;
 import io.kinetra.config.BadInputException;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
@@ -145,7 +145,7 @@ final class RestartCommand implements Callable<Integer> {
     }
   }
 
-  private void restartSupervisedNode(ClusterClient client, long address)
+  private void restartSupervisedNode(ClusterClient client, NodeAddress address)
       throws IOException, InterruptedException {
     int generation = waitUntilSafe(client, address).path("generation").asInt();
     client.admin().call(address, NodeCommand.PREPARE_RESTART, "");
@@ -159,7 +159,7 @@ final class RestartCommand implements Callable<Integer> {
   }
 
   /** Returns the node's status once it and every other member of its view are ready. */
-  private JsonNode waitUntilSafe(ClusterClient client, long address)
+  private JsonNode waitUntilSafe(ClusterClient client, NodeAddress address)
       throws IOException, InterruptedException {
     JsonNode status =
         client.waitUntil(address, current -> findObstacle(client, current).isEmpty(), timeout);
@@ -193,8 +193,8 @@ final class RestartCommand implements Callable<Integer> {
     return status.path("is_ready").asBoolean();
   }
 
-  private void drainNode(ClusterClient client, long address) {
-    spec.commandLine().getErr().println("Draining " + Addresses.format(address));
+  private void drainNode(ClusterClient client, NodeAddress address) {
+    spec.commandLine().getErr().println("Draining " + address.toString());
     try {
       client.admin().call(address, AdminCommands.DRAIN, "");
     } catch (IOException e) {

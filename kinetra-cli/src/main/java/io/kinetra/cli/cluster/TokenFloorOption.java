@@ -1,7 +1,7 @@
 package io.kinetra.cli.cluster;
 
 import io.kinetra.config.BadInputException;
-import io.kinetra.core.view.ViewNumbers;
+import io.kinetra.core.model.ViewNumbers;
 import picocli.CommandLine.Option;
 
 /** The operator's lower bound on fencing tokens. */

@@ -7,9 +7,9 @@ import io.kinetra.cli.node.KeyCommand;
 import io.kinetra.cli.node.Setting;
 import io.kinetra.cli.node.Settings;
 import io.kinetra.config.BadInputException;
-import io.kinetra.core.cluster.StoredState;
-import io.kinetra.core.transport.Addresses;
-import io.kinetra.core.view.ViewNumbers;
+import io.kinetra.core.control.lifecycle.StoredState;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.gateway.GatewayConfig;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.admin.AdminClient;
@@ -70,9 +70,9 @@ final class UpCommand implements Callable<Integer> {
               + cluster.getDirectory()
               + "; stop it with `kinetra cluster down`, or choose another --dir");
     }
-    List<Long> addresses =
-        selectPorts().stream().map(port -> Addresses.parse("127.0.0.1:" + port)).toList();
-    writeFiles(addresses.stream().map(Addresses::format).toList());
+    List<NodeAddress> addresses =
+        selectPorts().stream().map(port -> NodeAddress.parse("127.0.0.1:" + port)).toList();
+    writeFiles(addresses.stream().map(NodeAddress::toString).toList());
     List<StoredState> storedStates =
         cluster.listDataDirectories().stream().map(DataDirectory::readState).toList();
     ClusterClient client =
@@ -109,7 +109,9 @@ final class UpCommand implements Callable<Integer> {
                 + addresses.stream()
                     .map(
                         address ->
-                            scheme + Addresses.format(address + LocalCluster.GATEWAY_PORT_OFFSET))
+                            scheme
+                                + address.withPort(
+                                    address.port() + LocalCluster.GATEWAY_PORT_OFFSET))
                     .collect(Collectors.joining(" ")));
     return ExitStatus.SUCCESS;
   }

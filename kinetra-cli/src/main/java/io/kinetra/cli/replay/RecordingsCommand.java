@@ -4,7 +4,7 @@ import io.kinetra.cli.Durations;
 import io.kinetra.cli.ExitStatus;
 import io.kinetra.cli.cluster.ClusterClient;
 import io.kinetra.cli.cluster.ClusterTarget;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.admin.FileTransfer;
@@ -55,7 +55,7 @@ public final class RecordingsCommand {
       String ageNanos = Long.toString(Durations.parseOption("--since", since).toNanos());
       ClusterClient cluster = target.createClient();
       // An evicted node is no member, and often has the most to tell.
-      List<Long> addresses =
+      List<NodeAddress> addresses =
           Stream.concat(cluster.findMembers().stream(), cluster.seeds().stream())
               .distinct()
               .toList();
@@ -83,14 +83,14 @@ public final class RecordingsCommand {
       return collectedCount > 0 ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
 
-    private boolean tryCollect(AdminClient admin, long address, String ageNanos) {
+    private boolean tryCollect(AdminClient admin, NodeAddress address, String ageNanos) {
       try {
         FileTransfer.fetch(
             admin,
             address,
             Recorder.ADMIN_COMMAND,
             ageNanos,
-            outputDirectory.resolve(Addresses.format(address).replace(':', '-')));
+            outputDirectory.resolve(address.toString().replace(':', '-')));
         return true;
       } catch (IOException e) {
         spec.commandLine().getErr().println("missing: " + e.getMessage());

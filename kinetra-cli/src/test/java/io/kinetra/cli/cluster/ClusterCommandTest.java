@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.cli.ExitStatus;
 import io.kinetra.cli.KinetraCommand;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeStatus;
@@ -70,7 +69,7 @@ class ClusterCommandTest {
         nodes.add(cluster.startNode(index, builder -> builder));
       }
       KinetraNode survivor = nodes.get(2);
-      String target = "--seeds=" + Addresses.format(survivor.getAddress());
+      String target = "--seeds=" + survivor.getAddress().toString();
       assertThat(runCommand(ExitStatus.VIOLATION, "cluster", "status", target))
           .contains("in no cluster");
       runCommand(ExitStatus.SUCCESS, "cluster", "init", target);

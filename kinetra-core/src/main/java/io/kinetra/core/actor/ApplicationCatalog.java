@@ -10,7 +10,7 @@ import io.kinetra.api.Service;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.view.MemberProfile;
+import io.kinetra.core.model.MemberProfile;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

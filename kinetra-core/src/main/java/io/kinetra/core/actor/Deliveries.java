@@ -7,9 +7,9 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.registry.Resolution;
-import io.kinetra.core.routing.Envelope;
-import io.kinetra.core.routing.Responder;
+import io.kinetra.core.data.registry.Resolution;
+import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.data.routing.Responder;
 import org.jspecify.annotations.Nullable;
 
 /** Validates each incoming envelope, and handles, bounces or refuses it. */

@@ -6,7 +6,7 @@ import io.kinetra.api.Owner;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
-import io.kinetra.core.routing.Request;
+import io.kinetra.core.data.routing.Request;
 import java.util.function.Consumer;
 
 /** A creation, lookup or watch, whose answer is the identity of the activation that gave it. */

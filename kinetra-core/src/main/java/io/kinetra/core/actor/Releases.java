@@ -1,6 +1,6 @@
 package io.kinetra.core.actor;
 
-import io.kinetra.core.link.AckFence;
+import io.kinetra.core.data.link.AckFence;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
-import io.kinetra.core.routing.Request;
+import io.kinetra.core.data.routing.Request;
 import java.util.function.Consumer;
 
 /** An {@code ask}, whose answer is the actor's reply. */

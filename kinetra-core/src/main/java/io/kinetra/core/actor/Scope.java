@@ -13,7 +13,7 @@ import io.kinetra.api.Watcher;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
-import io.kinetra.core.routing.Router;
+import io.kinetra.core.data.routing.Router;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;

@@ -11,7 +11,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 
@@ -46,7 +46,7 @@ final class Watches {
         terminate();
         return;
       }
-      hostSlot = plane.getView().findSlot(Addresses.parse(ok.host()));
+      hostSlot = plane.getView().findSlot(NodeAddress.parse(ok.host()));
       if (isCancelled) {
         sendUnwatch(hostSlot, id);
       }

@@ -1,10 +1,11 @@
 package io.kinetra.core.control;
 
-import io.kinetra.core.view.View;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongCollection;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongList;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectCollection;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,10 +20,10 @@ public final class Broadcast {
   private static final long MAX_RETRY_NANOS = 300 * Durations.MILLISECOND;
 
   private final Messenger messenger;
-  private LongLinkedOpenHashSet pendingAddresses = new LongLinkedOpenHashSet(0);
+  private ObjectLinkedOpenHashSet<NodeAddress> pendingAddresses = new ObjectLinkedOpenHashSet<>(0);
   private @Nullable ControlMessage message;
   private List<byte[]> datagrams = new ArrayList<>();
-  private long[] roundAddresses = new long[0];
+  private NodeAddress[] roundAddresses = new NodeAddress[0];
   private int roundIndex;
   private int roundLimit;
   private int remainingRoundCount;
@@ -34,8 +35,8 @@ public final class Broadcast {
   }
 
   /** Returns the addresses of the members of {@code view} other than {@code selfSlot}. */
-  public static LongList listPeers(View view, int selfSlot) {
-    LongList addresses = new LongArrayList(view.getMemberCount());
+  public static ObjectList<NodeAddress> listPeers(View view, int selfSlot) {
+    ObjectList<NodeAddress> addresses = new ObjectArrayList<>(view.getMemberCount());
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
       if (slot != selfSlot && view.isOccupied(slot)) {
         addresses.add(view.getAddress(slot));
@@ -45,10 +46,11 @@ public final class Broadcast {
   }
 
   /** Replaces the current broadcast; the first round begins at the next poll. */
-  public void start(ControlMessage newMessage, LongCollection addresses, int roundCount) {
+  public void start(
+      ControlMessage newMessage, ObjectCollection<NodeAddress> addresses, int roundCount) {
     stop();
     message = newMessage;
-    pendingAddresses = new LongLinkedOpenHashSet(addresses);
+    pendingAddresses = new ObjectLinkedOpenHashSet<>(addresses);
     remainingRoundCount = roundCount;
     roundLimit = UNLIMITED;
     retryNanos = FIRST_RETRY_NANOS;
@@ -66,7 +68,7 @@ public final class Broadcast {
   }
 
   /** Stops sending to {@code address}, and returns whether it was pending. */
-  public boolean acknowledge(long address) {
+  public boolean acknowledge(NodeAddress address) {
     return message != null && pendingAddresses.remove(address);
   }
 
@@ -77,9 +79,9 @@ public final class Broadcast {
   public void stop() {
     if (message != null) {
       message = null;
-      pendingAddresses = new LongLinkedOpenHashSet(0);
+      pendingAddresses = new ObjectLinkedOpenHashSet<>(0);
       datagrams = new ArrayList<>();
-      roundAddresses = new long[0];
+      roundAddresses = new NodeAddress[0];
       roundIndex = 0;
       deadlineNanos = Durations.NEVER;
     }
@@ -93,12 +95,13 @@ public final class Broadcast {
       datagrams = messenger.encode(message);
       roundAddresses =
           Arrays.copyOf(
-              pendingAddresses.toLongArray(), Math.min(roundLimit, pendingAddresses.size()));
+              pendingAddresses.toArray(new NodeAddress[0]),
+              Math.min(roundLimit, pendingAddresses.size()));
       roundLimit = UNLIMITED;
       roundIndex = 0;
     }
     for (; roundIndex < roundAddresses.length; roundIndex++) {
-      long address = roundAddresses[roundIndex];
+      NodeAddress address = roundAddresses[roundIndex];
       if (pendingAddresses.contains(address)
           && !messenger.trySendPaced(nowNanos, address, datagrams)) {
         deadlineNanos = messenger.getPacingDeadlineNanos();

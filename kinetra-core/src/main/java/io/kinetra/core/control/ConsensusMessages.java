@@ -2,8 +2,8 @@ package io.kinetra.core.control;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.view.ViewDelta;
-import io.kinetra.core.view.ViewRef;
+import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.ViewRef;
 import org.jspecify.annotations.Nullable;
 
 /** The messages that decide and spread the successor of {@code view}. */

@@ -1,8 +1,9 @@
 package io.kinetra.core.control;
 
-import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.event.EventSink;
-import io.kinetra.core.membership.Membership;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 
 /** The collaborators that all parts of one control loop share. */
@@ -14,11 +15,11 @@ public record ControlContext(
     SeededRandom random,
     EventSink events) {
 
-  public long selfAddress() {
+  public NodeAddress selfAddress() {
     return identity.address();
   }
 
-  public void send(long destination, ControlMessage message) {
+  public void send(NodeAddress destination, ControlMessage message) {
     messenger.send(destination, message);
   }
 }

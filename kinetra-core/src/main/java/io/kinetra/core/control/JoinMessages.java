@@ -2,9 +2,10 @@ package io.kinetra.core.control;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.ViewRef;
 import io.kinetra.core.transport.Transport;
-import io.kinetra.core.view.MemberProfile;
-import io.kinetra.core.view.ViewRef;
 
 /** The messages between a member and a process outside its view. */
 public final class JoinMessages {
@@ -23,7 +24,7 @@ public final class JoinMessages {
       ViewRef view,
       int memberCount,
       int oldestGeneration,
-      long oldestAddress,
+      NodeAddress oldestAddress,
       boolean hasQuorum,
       long challengeNanos,
       long echoNanos,
@@ -37,7 +38,7 @@ public final class JoinMessages {
           ViewRef.read(reader),
           ViewRef.readSlot(reader),
           ViewRef.readNumber(reader),
-          reader.readVarLong(),
+          NodeAddress.read(reader),
           reader.readBoolean(),
           Timestamps.read(reader),
           Timestamps.read(reader),
@@ -57,7 +58,7 @@ public final class JoinMessages {
       view.write(writer);
       writer.writeVarLong(memberCount);
       writer.writeVarLong(oldestGeneration);
-      writer.writeVarLong(oldestAddress).writeBoolean(hasQuorum);
+      oldestAddress.write(writer).writeBoolean(hasQuorum);
       Timestamps.write(challengeNanos, writer);
       Timestamps.write(echoNanos, writer);
       writer.writeInt(configFingerprint);
@@ -77,7 +78,7 @@ public final class JoinMessages {
    * @param profile the joiner's profile; empty in a request that only asks for a notice
    */
   public record JoinRequest(
-      long address,
+      NodeAddress address,
       String clusterName,
       int machineId,
       long memberId,
@@ -90,7 +91,7 @@ public final class JoinMessages {
       implements ControlMessage {
     static JoinRequest read(WireReader reader) {
       return new JoinRequest(
-          reader.readVarLong(),
+          NodeAddress.read(reader),
           reader.readString(),
           reader.readInt(),
           reader.readLong(),
@@ -109,7 +110,7 @@ public final class JoinMessages {
 
     @Override
     public void write(WireWriter writer) {
-      writer.writeVarLong(address).writeString(clusterName);
+      address.write(writer).writeString(clusterName);
       writer.writeInt(machineId).writeLong(memberId);
       writer.writeInt(joinId);
       writer.writeInt(configFingerprint);

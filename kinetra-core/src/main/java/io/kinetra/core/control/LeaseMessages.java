@@ -2,8 +2,9 @@ package io.kinetra.core.control;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.view.SlotLists;
-import io.kinetra.core.view.ViewRef;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.SlotLists;
+import io.kinetra.core.model.ViewRef;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /** The messages that renew leases and find silent members. */
@@ -86,9 +87,9 @@ public final class LeaseMessages {
   }
 
   /** Asks a member whose votes have stopped for a reply to the proposer at {@code origin}. */
-  public record Poll(ViewRef view, long origin) implements ViewMessage {
+  public record Poll(ViewRef view, NodeAddress origin) implements ViewMessage {
     static Poll read(WireReader reader) {
-      return new Poll(ViewRef.read(reader), reader.readVarLong());
+      return new Poll(ViewRef.read(reader), NodeAddress.read(reader));
     }
 
     @Override
@@ -99,7 +100,7 @@ public final class LeaseMessages {
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
-      writer.writeVarLong(origin);
+      origin.write(writer);
     }
   }
 
@@ -128,7 +129,7 @@ public final class LeaseMessages {
    */
   public record PollReply(
       ViewRef view,
-      long origin,
+      NodeAddress origin,
       int subjectSlot,
       int subjectGeneration,
       ViewRef subjectView,
@@ -137,7 +138,7 @@ public final class LeaseMessages {
     static PollReply read(WireReader reader) {
       return new PollReply(
           ViewRef.read(reader),
-          reader.readVarLong(),
+          NodeAddress.read(reader),
           ViewRef.readSlot(reader),
           ViewRef.readNumber(reader),
           ViewRef.read(reader),
@@ -152,7 +153,7 @@ public final class LeaseMessages {
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
-      writer.writeVarLong(origin);
+      origin.write(writer);
       writer.writeVarLong(subjectSlot);
       writer.writeVarLong(subjectGeneration);
       subjectView.write(writer);

@@ -2,7 +2,8 @@ package io.kinetra.core.control;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.membership.Membership;
+import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ public final class Messenger {
   }
 
   /** Sends {@code message} once, in fragments if it exceeds a datagram. */
-  public void send(long destination, ControlMessage message) {
+  public void send(NodeAddress destination, ControlMessage message) {
     writeDatagram(message, message);
     if (writer.getLength() <= Transport.MAX_DATAGRAM_LENGTH) {
       transport.send(destination, writer.getBuffer(), 0, writer.getLength());
@@ -53,7 +54,7 @@ public final class Messenger {
   }
 
   /** Sends {@code message} to a cluster that this process is not yet a member of. */
-  public void sendToCluster(long targetClusterId, long destination, ControlMessage message) {
+  public void sendToCluster(long targetClusterId, NodeAddress destination, ControlMessage message) {
     long ownClusterId = clusterId;
     clusterId = targetClusterId;
     send(destination, message);
@@ -83,7 +84,7 @@ public final class Messenger {
   }
 
   /** Sends {@code datagrams} unless the send rate is exhausted, and returns whether it did. */
-  boolean trySendPaced(long nowNanos, long destination, List<byte[]> datagrams) {
+  boolean trySendPaced(long nowNanos, NodeAddress destination, List<byte[]> datagrams) {
     if (pacedUntilNanos > nowNanos + BURST_NANOS) {
       return false;
     }

@@ -3,6 +3,7 @@ package io.kinetra.core.control;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public final class Reassembler {
       new Long2ObjectLinkedOpenHashMap<>(0);
 
   /** Stores {@code fragment}, and returns the message if that completes it. */
-  public @Nullable ControlMessage add(long source, int generation, Fragment fragment) {
+  public @Nullable ControlMessage add(NodeAddress source, int generation, Fragment fragment) {
     int count = fragment.fragmentCount();
     if (count > MAX_FRAGMENT_COUNT || fragment.index() >= count) {
       throw new MalformedMessageException(
@@ -32,7 +33,8 @@ public final class Reassembler {
               + ", which must be <= "
               + MAX_FRAGMENT_COUNT);
     }
-    long key = SeededRandom.deriveSeed(fragment.messageHash() + generation, source) + count;
+    long key =
+        SeededRandom.deriveSeed(fragment.messageHash() + generation, source.getDigest()) + count;
     byte[][] parts = partialMessages.getAndMoveToLast(key);
     if (parts == null || parts.length != count) {
       parts = new byte[count][];

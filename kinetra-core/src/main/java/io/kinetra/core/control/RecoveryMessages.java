@@ -2,9 +2,10 @@ package io.kinetra.core.control;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.view.MemberProfile;
-import io.kinetra.core.view.MemberRecord;
-import io.kinetra.core.view.ViewRef;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.ViewRef;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -60,20 +61,20 @@ public final class RecoveryMessages {
   public record DiscoveryReply(
       PeerInfo sender,
       boolean isLeased,
-      long coordinator,
+      NodeAddress coordinator,
       int missingCount,
-      List<Long> missingAddresses)
+      List<NodeAddress> missingAddresses)
       implements ControlMessage {
     static DiscoveryReply read(WireReader reader) {
       DiscoveryReply reply =
           new DiscoveryReply(
               PeerInfo.read(reader),
               reader.readBoolean(),
-              reader.readVarLong(),
+              NodeAddress.read(reader),
               reader.readVarInt(),
               new ArrayList<>());
       for (int count = reader.readVarInt(); count > 0; count--) {
-        reply.missingAddresses.add(reader.readVarLong());
+        reply.missingAddresses.add(NodeAddress.read(reader));
       }
       return reply;
     }
@@ -85,9 +86,9 @@ public final class RecoveryMessages {
 
     @Override
     public void write(WireWriter writer) {
-      sender.write(writer).writeBoolean(isLeased).writeVarLong(coordinator);
+      coordinator.write(sender.write(writer).writeBoolean(isLeased));
       writer.writeVarLong(missingCount).writeVarLong(missingAddresses.size());
-      missingAddresses.forEach(writer::writeVarLong);
+      missingAddresses.forEach(address -> address.write(writer));
     }
   }
 

@@ -2,7 +2,7 @@ package io.kinetra.core.control;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.view.ViewRef;
+import io.kinetra.core.model.ViewRef;
 import java.util.List;
 
 /**

@@ -1,6 +1,6 @@
 package io.kinetra.core.control;
 
-import io.kinetra.core.view.ViewRef;
+import io.kinetra.core.model.ViewRef;
 
 /** A message between members, which states the sender's view so that either side can catch up. */
 public interface ViewMessage extends ControlMessage {

@@ -2,7 +2,7 @@ package io.kinetra.core.control;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.view.ViewRef;
+import io.kinetra.core.model.ViewRef;
 
 /**
  * Asks the leader for a view whose number exceeds {@code floorViewNumber}, and whose active wire

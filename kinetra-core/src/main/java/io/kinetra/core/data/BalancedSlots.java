@@ -1,6 +1,6 @@
 package io.kinetra.core.data;
 
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 

@@ -3,13 +3,13 @@ package io.kinetra.core.data;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
-import io.kinetra.core.cluster.ClusterState;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.event.EventSink;
-import io.kinetra.core.link.LinkLayer;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.View;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.kinetra.core.data;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.view.View;
 import java.util.function.IntPredicate;
 
 /**

@@ -2,8 +2,9 @@ package io.kinetra.core.event;
 
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.view.Member;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.Member;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,19 +19,19 @@ public final class CompositeEventSink implements EventSink {
   @Override
   public void onMember(
       long nowNanos,
-      long member,
+      NodeAddress member,
       int generation,
       int refutation,
       MemberStatus status,
       MemberCause cause,
-      long reporter) {
+      NodeAddress reporter) {
     for (EventSink sink : sinks) {
       sink.onMember(nowNanos, member, generation, refutation, status, cause, reporter);
     }
   }
 
   @Override
-  public void onProbe(long nowNanos, long peer, long roundTripNanos) {
+  public void onProbe(long nowNanos, NodeAddress peer, long roundTripNanos) {
     for (EventSink sink : sinks) {
       sink.onProbe(nowNanos, peer, roundTripNanos);
     }
@@ -81,7 +82,7 @@ public final class CompositeEventSink implements EventSink {
   }
 
   @Override
-  public void onRoute(long nowNanos, ActorKey key, long host) {
+  public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
     for (EventSink sink : sinks) {
       sink.onRoute(nowNanos, key, host);
     }
@@ -95,7 +96,7 @@ public final class CompositeEventSink implements EventSink {
   }
 
   @Override
-  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+  public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
     for (EventSink sink : sinks) {
       sink.onDatagramRejected(nowNanos, source, reason);
     }

@@ -2,8 +2,9 @@ package io.kinetra.core.event;
 
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.view.Member;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.Member;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +22,15 @@ public interface EventSink {
    */
   default void onMember(
       long nowNanos,
-      long member,
+      NodeAddress member,
       int generation,
       int refutation,
       MemberStatus status,
       MemberCause cause,
-      long reporter) {}
+      NodeAddress reporter) {}
 
   /** Reports that {@code peer} acknowledged a probe. */
-  default void onProbe(long nowNanos, long peer, long roundTripNanos) {}
+  default void onProbe(long nowNanos, NodeAddress peer, long roundTripNanos) {}
 
   /**
    * Reports an installed view; {@code previous} is {@link View#EMPTY} for a process's first one.
@@ -63,11 +64,11 @@ public interface EventSink {
       long nowNanos, String kindName, ActorKey key, long fencingToken, String reason) {}
 
   /** Reports that this node now sends messages for {@code key} to {@code host}. */
-  default void onRoute(long nowNanos, ActorKey key, long host) {}
+  default void onRoute(long nowNanos, ActorKey key, NodeAddress host) {}
 
   /** Reports an exception from application code; {@code subject} names the actor or callback. */
   default void onApplicationFailure(long nowNanos, String subject, Throwable failure) {}
 
   /** Reports, during its {@code handleDatagram} call, that a datagram is discarded. */
-  default void onDatagramRejected(long nowNanos, long source, RejectReason reason) {}
+  default void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {}
 }

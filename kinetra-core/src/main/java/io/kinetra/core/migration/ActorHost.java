@@ -2,7 +2,7 @@ package io.kinetra.core.migration;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.registry.Predecessor;
+import io.kinetra.core.data.registry.Predecessor;
 import org.jspecify.annotations.Nullable;
 
 /** What moves need from the part of a node that runs actors, beside {@link MovableActor}. */

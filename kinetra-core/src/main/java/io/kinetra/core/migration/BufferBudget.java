@@ -2,7 +2,7 @@ package io.kinetra.core.migration;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.DataPlane;
-import io.kinetra.core.routing.Envelope;
+import io.kinetra.core.data.routing.Envelope;
 
 /** Limits the bytes in all {@link MessageBuffer}s of one direction, and in each of them. */
 final class BufferBudget {

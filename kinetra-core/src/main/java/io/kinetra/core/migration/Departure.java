@@ -1,10 +1,10 @@
 package io.kinetra.core.migration;
 
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.data.routing.OutputLog;
+import io.kinetra.core.data.routing.SendBarrier;
 import io.kinetra.core.event.MoveCause;
-import io.kinetra.core.routing.Envelope;
-import io.kinetra.core.routing.OutputLog;
-import io.kinetra.core.routing.SendBarrier;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.Consumer;

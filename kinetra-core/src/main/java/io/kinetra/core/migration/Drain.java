@@ -1,16 +1,16 @@
 package io.kinetra.core.migration;
 
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.DataOutput;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.link.AckFence;
+import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.routing.Router;
+import io.kinetra.core.data.routing.SendBarrier;
 import io.kinetra.core.event.MoveCause;
-import io.kinetra.core.link.AckFence;
 import io.kinetra.core.migration.HandOverRequest.Mode;
 import io.kinetra.core.migration.HandOverRequest.Urgency;
-import io.kinetra.core.registry.Registrar;
-import io.kinetra.core.routing.Router;
-import io.kinetra.core.routing.SendBarrier;
+import io.kinetra.core.model.ControlCommand;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;

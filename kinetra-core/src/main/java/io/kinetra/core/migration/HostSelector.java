@@ -3,7 +3,7 @@ package io.kinetra.core.migration;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataPlane;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;

@@ -3,8 +3,8 @@ package io.kinetra.core.migration;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.MessageType;
-import io.kinetra.core.routing.Envelope;
-import io.kinetra.core.view.View;
+import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.model.View;
 
 /**
  * The messages that reach an actor while it moves. Each has the layout: caller's slot and

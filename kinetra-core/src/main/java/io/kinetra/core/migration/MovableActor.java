@@ -2,9 +2,9 @@ package io.kinetra.core.migration;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.registry.Registration;
-import io.kinetra.core.routing.Envelope;
-import io.kinetra.core.view.View;
+import io.kinetra.core.data.registry.Registration;
+import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
 

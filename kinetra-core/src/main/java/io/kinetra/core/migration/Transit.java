@@ -1,7 +1,7 @@
 package io.kinetra.core.migration;
 
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.routing.Envelope;
+import io.kinetra.core.data.routing.Envelope;
 
 /** An actor's way out of this node or into it. */
 interface Transit {

@@ -1,5 +1,7 @@
 package io.kinetra.core.transport;
 
+import io.kinetra.core.model.NodeAddress;
+
 /**
  * A single-threaded, sans-I/O state machine. Its outputs are a pure function of its constructor
  * arguments and of the sequence of calls. {@code nowNanos} is the node's monotonic clock: it is
@@ -7,7 +9,7 @@ package io.kinetra.core.transport;
  */
 public interface Loop {
   /** Handles one datagram of any content; {@code buffer} is valid only during the call. */
-  void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length);
+  void handleDatagram(long nowNanos, NodeAddress source, byte[] buffer, int offset, int length);
 
   /**
    * Fires due timers and flushes output. The driver calls it after each batch of other inputs and

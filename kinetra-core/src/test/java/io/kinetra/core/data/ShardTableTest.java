@@ -2,8 +2,9 @@ package io.kinetra.core.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.core.view.Member;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.Member;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import java.util.IntSummaryStatistics;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -20,7 +21,8 @@ class ShardTableTest {
             slotCount,
             IntStream.range(0, slotCount)
                 .filter(isOccupied)
-                .mapToObj(slot -> new Member(slot, slot + 1L, 1, slot / 30, false))
+                .mapToObj(
+                    slot -> new Member(slot, NodeAddress.ofIpv4(0, slot + 1), 1, slot / 30, false))
                 .toList()));
   }
 

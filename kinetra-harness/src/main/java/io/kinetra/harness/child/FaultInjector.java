@@ -1,5 +1,6 @@
 package io.kinetra.harness.child;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
@@ -41,7 +42,7 @@ final class FaultInjector implements Loop {
       NodeClock clock,
       @Nullable SharedBandwidth bandwidth) {}
 
-  private record Delayed(long dueNanos, long order, long source, byte[] bytes) {}
+  private record Delayed(long dueNanos, long order, NodeAddress source, byte[] bytes) {}
 
   private final Environment environment;
   private final NodeClock clock;
@@ -67,7 +68,8 @@ final class FaultInjector implements Loop {
   }
 
   @Override
-  public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+  public void handleDatagram(
+      long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     int sender = environment.addresses().findIndex(source);
     if (sender == NodeAddresses.NO_NODE || sender == environment.node()) {
       deliver(nowNanos, source, buffer, offset, length);
@@ -136,14 +138,14 @@ final class FaultInjector implements Loop {
             bitsPerSecond);
   }
 
-  private void delay(long dueNanos, long source, byte[] buffer, int offset, int length) {
+  private void delay(long dueNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     delayed.add(
         new Delayed(
             dueNanos, delayedCount++, source, Arrays.copyOfRange(buffer, offset, offset + length)));
     delayedBytes += length;
   }
 
-  private void deliver(long nowNanos, long source, byte[] buffer, int offset, int length) {
+  private void deliver(long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     double factor = clock.getCpuFactor(clock.toScenarioTime(nowNanos));
     long startNanos = factor > 1 ? System.nanoTime() : 0;
     next.handleDatagram(nowNanos, source, buffer, offset, length);

@@ -1,6 +1,7 @@
 package io.kinetra.harness.child;
 
-import io.kinetra.core.cluster.ControlCommand;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.loop.LoopObserver;
 import io.kinetra.verify.trace.DropReason;
@@ -62,7 +63,7 @@ final class LoopTrace implements LoopObserver, FaultInjector.DropListener, Close
   }
 
   @Override
-  public void onDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+  public void onDatagram(long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     inputNanos = nowNanos;
     if (hasDeliveries) {
       writer.recordDelivered(
@@ -87,7 +88,7 @@ final class LoopTrace implements LoopObserver, FaultInjector.DropListener, Close
   }
 
   @Override
-  public void onSend(long destination, byte[] buffer, int offset, int length) {
+  public void onSend(NodeAddress destination, byte[] buffer, int offset, int length) {
     if (hasAllDatagrams) {
       writer.recordSent(
           clock.toRunTime(inputNanos),

@@ -1,8 +1,8 @@
 package io.kinetra.harness.child;
 
 import io.kinetra.api.ActorSystem;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.ApplicationLoader;
 import io.kinetra.node.DaemonThreads;
@@ -55,8 +55,7 @@ public final class NodeMain {
     this.plan = plan;
     Scenario scenario = ScenarioReader.readText(plan.scenarioText(), NodeConfig.ALL_KEYS);
     FaultTimeline timeline = InjectedFaults.select(scenario, FaultTimeline.resolve(scenario));
-    NodeAddresses addresses =
-        new NodeAddresses(plan.addresses().stream().mapToLong(Long::longValue).toArray());
+    NodeAddresses addresses = new NodeAddresses(plan.addresses().toArray(new NodeAddress[0]));
     clock =
         new NodeClock(
             timeline,
@@ -116,7 +115,7 @@ public final class NodeMain {
   }
 
   private void configureNode(Scenario scenario) throws IOException {
-    List<String> seeds = plan.addresses().stream().map(Addresses::format).toList();
+    List<String> seeds = plan.addresses().stream().map(NodeAddress::toString).toList();
     builder
         .bind(seeds.get(plan.node()))
         .seeds(seeds)

@@ -2,6 +2,7 @@ package io.kinetra.harness.child;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.NodeAddress;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  */
 public record NodePlan(
     String scenarioText,
-    List<Long> addresses,
+    List<NodeAddress> addresses,
     int node,
     int processIndex,
     long originNanos,
@@ -29,7 +30,7 @@ public record NodePlan(
   /** Returns the plan as one line of text. */
   public String encode() {
     WireWriter writer = new WireWriter().writeString(scenarioText).writeVarLong(addresses.size());
-    addresses.forEach(writer::writeVarLong);
+    addresses.forEach(address -> address.write(writer));
     writer.writeVarLong(applicationJars.size());
     applicationJars.forEach(jar -> writer.writeString(jar.toString()));
     writer
@@ -47,7 +48,8 @@ public record NodePlan(
   static NodePlan decode(String line) {
     WireReader reader = new WireReader().wrap(Base64.getDecoder().decode(line));
     String scenarioText = reader.readString();
-    List<Long> addresses = Stream.generate(reader::readVarLong).limit(reader.readVarInt()).toList();
+    List<NodeAddress> addresses =
+        Stream.generate(() -> NodeAddress.read(reader)).limit(reader.readVarInt()).toList();
     List<Path> jars =
         Stream.generate(reader::readString).limit(reader.readVarInt()).map(Path::of).toList();
     return new NodePlan(

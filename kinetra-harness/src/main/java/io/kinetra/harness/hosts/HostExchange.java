@@ -1,7 +1,7 @@
 package io.kinetra.harness.hosts;
 
 import io.kinetra.config.BadInputException;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
@@ -68,17 +68,12 @@ public final class HostExchange implements Coordination {
     this.mac = Beacon.createMac(keys);
     this.phasesByHost = new Phase[hosts.getHostCount()];
     Arrays.fill(phasesByHost, Phase.ABSENT);
-    long address = hosts.getExchangeAddress(hosts.ownIndex());
+    NodeAddress address = hosts.getExchangeAddress(hosts.ownIndex());
     try {
       socket = new DatagramSocket(HostPort.toSocketAddress(address));
     } catch (BindException e) {
       throw new BadInputException(
-          "--host-index "
-              + hosts.ownIndex()
-              + ": cannot bind "
-              + Addresses.format(address)
-              + ": "
-              + e.getMessage(),
+          "--host-index " + hosts.ownIndex() + ": cannot bind " + address + ": " + e.getMessage(),
           e);
     }
   }
@@ -120,7 +115,7 @@ public final class HostExchange implements Coordination {
       } else if (elapsedNanos > timeout.toNanos()) {
         throw new IOException(
             "host 0 at "
-                + Addresses.format(hosts.getExchangeAddress(0))
+                + hosts.getExchangeAddress(0)
                 + " did not answer within "
                 + timeout.toSeconds()
                 + " s; it must run, be reachable over UDP and have the same key file");

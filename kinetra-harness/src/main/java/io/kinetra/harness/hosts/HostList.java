@@ -1,7 +1,7 @@
 package io.kinetra.harness.hosts;
 
 import io.kinetra.config.BadInputException;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.socket.HostPort;
 import io.kinetra.verify.scenario.ClusterSpec;
 import java.net.UnknownHostException;
@@ -13,9 +13,9 @@ import java.util.stream.IntStream;
  * The machines of a run and this one's position. Host {@code h} exchanges phases on port {@code
  * basePort + h}, and the nodes' ports follow those, so several hosts may share one address.
  *
- * @param ipv4Addresses one address for each host
+ * @param addresses one address for each host
  */
-public record HostList(List<Integer> ipv4Addresses, int ownIndex, int basePort) {
+public record HostList(List<NodeAddress> addresses, int ownIndex, int basePort) {
   private static final int PORTS_PER_NODE = 2;
   private static final int MAX_PORT = 65_535;
 
@@ -25,15 +25,15 @@ public record HostList(List<Integer> ipv4Addresses, int ownIndex, int basePort) 
       throw new BadInputException(
           "--host-index " + ownIndex + " must be between 0 and " + (hosts.size() - 1));
     }
-    List<Integer> addresses = new ArrayList<>();
+    List<NodeAddress> addresses = new ArrayList<>();
     for (String host : hosts) {
       try {
-        addresses.add(Addresses.getIpv4(HostPort.parse(host.strip() + ":1").resolve()));
+        addresses.add(HostPort.parse(host.strip() + ":1").resolve());
       } catch (UnknownHostException | IllegalArgumentException e) {
         throw new BadInputException(
             "--hosts: '"
                 + host
-                + "' must be an IPv4 address or a name that has one, without a port",
+                + "' must be an IPv4 address, an IPv6 address in brackets or a name that has one, without a port",
             e);
       }
     }
@@ -41,12 +41,12 @@ public record HostList(List<Integer> ipv4Addresses, int ownIndex, int basePort) 
   }
 
   public int getHostCount() {
-    return ipv4Addresses.size();
+    return addresses.size();
   }
 
   /** Returns the UDP address of a host's exchange, which is also the TCP address of its output. */
-  public long getExchangeAddress(int host) {
-    return Addresses.of(ipv4Addresses.get(host), basePort + host);
+  public NodeAddress getExchangeAddress(int host) {
+    return addresses.get(host).withPort(basePort + host);
   }
 
   /** Returns the host of {@code node}; the nodes of one scenario machine share a host. */
@@ -55,7 +55,7 @@ public record HostList(List<Integer> ipv4Addresses, int ownIndex, int basePort) 
   }
 
   /** Returns every node's address; throws {@link BadInputException} if the cluster does not fit. */
-  public List<Long> assignAddresses(ClusterSpec cluster) {
+  public List<NodeAddress> assignAddresses(ClusterSpec cluster) {
     if (cluster.machineCount() < getHostCount()) {
       throw new BadInputException(
           "cluster.machines="
@@ -78,8 +78,7 @@ public record HostList(List<Integer> ipv4Addresses, int ownIndex, int basePort) 
     return IntStream.range(0, cluster.nodeCount())
         .mapToObj(
             node ->
-                Addresses.of(
-                    ipv4Addresses.get(getHost(cluster, node)), firstPort + PORTS_PER_NODE * node))
+                addresses.get(getHost(cluster, node)).withPort(firstPort + PORTS_PER_NODE * node))
         .toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.kinetra.harness.hosts;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.admin.AdminServer;
@@ -83,7 +84,7 @@ public final class OutputGatherer {
 
   private boolean tryFetch(int host, Path destination) {
     AdminClient client = new AdminClient(keys);
-    long address = hosts.getExchangeAddress(host);
+    NodeAddress address = hosts.getExchangeAddress(host);
     long startNanos = System.nanoTime();
     while (true) {
       try {

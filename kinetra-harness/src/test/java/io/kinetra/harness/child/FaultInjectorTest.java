@@ -2,6 +2,7 @@ package io.kinetra.harness.child;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.verify.scenario.FaultTimeline;
@@ -20,7 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FaultInjectorTest {
   private static final long MILLISECOND = 1_000_000;
-  private static final long[] ADDRESSES = {100, 101, 102};
+  private static final NodeAddress[] ADDRESSES = {
+    NodeAddress.ofIpv4(0, 100), NodeAddress.ofIpv4(0, 101), NodeAddress.ofIpv4(0, 102)
+  };
   private static final int DATAGRAM_LENGTH = 972;
 
   @TempDir Path directory;
@@ -44,7 +47,7 @@ class FaultInjectorTest {
         new Loop() {
           @Override
           public void handleDatagram(
-              long nowNanos, long source, byte[] buffer, int offset, int length) {
+              long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
             delivered.add(Arrays.copyOfRange(buffer, offset, offset + length));
           }
 

@@ -1,6 +1,6 @@
 package io.kinetra.node.admin;
 
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
 import java.io.ByteArrayOutputStream;
@@ -24,7 +24,7 @@ public final class AdminClient {
   }
 
   /** Runs {@code command} and returns its whole response as text. */
-  public String call(long address, String command, String argument) throws IOException {
+  public String call(NodeAddress address, String command, String argument) throws IOException {
     ByteArrayOutputStream response = new ByteArrayOutputStream();
     call(address, command, argument, response);
     return response.toString(StandardCharsets.UTF_8);
@@ -35,7 +35,7 @@ public final class AdminClient {
    *
    * @throws IOException naming the node, if it is unreachable, refuses, or ends the response early
    */
-  public void call(long address, String command, String argument, OutputStream output)
+  public void call(NodeAddress address, String command, String argument, OutputStream output)
       throws IOException {
     try (Socket socket = new Socket()) {
       socket.connect(HostPort.toSocketAddress(address), CONNECT_TIMEOUT_MILLIS);
@@ -46,9 +46,9 @@ public final class AdminClient {
       socket.setSoTimeout(RESPONSE_TIMEOUT_MILLIS);
       copyResponse(connection, output);
     } catch (EOFException e) {
-      throw new IOException(Addresses.format(address) + ": the node closed the connection", e);
+      throw new IOException(address + ": the node closed the connection", e);
     } catch (IOException e) {
-      throw new IOException(Addresses.format(address) + ": " + e.getMessage(), e);
+      throw new IOException(address + ": " + e.getMessage(), e);
     }
   }
 

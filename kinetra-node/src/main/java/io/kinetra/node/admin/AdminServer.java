@@ -1,6 +1,6 @@
 package io.kinetra.node.admin;
 
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.ResourceUnavailableException;
 import io.kinetra.node.security.KeyRing;
@@ -44,7 +44,7 @@ public final class AdminServer implements Closeable {
       DaemonThreads.createPool("admin", MAX_CONNECTION_COUNT, new SynchronousQueue<>());
 
   /** Binds the port; connections wait until {@link #start}. */
-  public AdminServer(long bindAddress, Supplier<KeyRing> keyRing) throws IOException {
+  public AdminServer(NodeAddress bindAddress, Supplier<KeyRing> keyRing) throws IOException {
     this.keyRing = keyRing;
     workers.setCorePoolSize(0);
     try {
@@ -52,7 +52,7 @@ public final class AdminServer implements Closeable {
     } catch (IOException e) {
       serverSocket.close();
       throw new ResourceUnavailableException(
-          "cannot bind TCP " + Addresses.format(bindAddress) + ": " + e.getMessage(), e);
+          "cannot bind TCP " + bindAddress + ": " + e.getMessage(), e);
     }
   }
 

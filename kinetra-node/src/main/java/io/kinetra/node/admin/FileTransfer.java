@@ -1,5 +1,6 @@
 package io.kinetra.node.admin;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.storage.PrivateFiles;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -45,7 +46,7 @@ public final class FileTransfer {
    * @return the number of files
    */
   public static int fetch(
-      AdminClient client, long address, String command, String argument, Path directory)
+      AdminClient client, NodeAddress address, String command, String argument, Path directory)
       throws IOException {
     PrivateFiles.createDirectories(directory);
     Path archive = Files.createTempFile(directory, ".transfer", ".zip");

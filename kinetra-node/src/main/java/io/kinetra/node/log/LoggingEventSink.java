@@ -7,8 +7,8 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
-import io.kinetra.core.transport.Addresses;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -24,14 +24,14 @@ public final class LoggingEventSink implements EventSink {
   private static final Logger TRANSPORT = LoggerFactory.getLogger("io.kinetra.transport");
   private static final int MAX_LISTED_MEMBER_COUNT = 32;
 
-  private final long address;
+  private final NodeAddress address;
   private final LogQueue queue;
   private final LogThrottle failureThrottle = new LogThrottle(10);
   private final LogThrottle lossThrottle = new LogThrottle(20);
   private final LogThrottle rejectionThrottle = new LogThrottle(1);
 
   /** Creates the sink of one loop of the node at {@code address}. */
-  public LoggingEventSink(long address, LogQueue queue) {
+  public LoggingEventSink(NodeAddress address, LogQueue queue) {
     this.address = address;
     this.queue = queue;
   }
@@ -39,12 +39,12 @@ public final class LoggingEventSink implements EventSink {
   @Override
   public void onMember(
       long nowNanos,
-      long member,
+      NodeAddress member,
       int generation,
       int refutation,
       MemberStatus status,
       MemberCause cause,
-      long reporter) {
+      NodeAddress reporter) {
     Level level = selectLevel(member, status, cause);
     if (MEMBERSHIP.isEnabledForLevel(level)) {
       queue.submit(
@@ -53,8 +53,8 @@ public final class LoggingEventSink implements EventSink {
                   .atLevel(level)
                   .log(
                       "{} marks {} (incarnation {}.{}) {}: {}",
-                      Addresses.format(address),
-                      member == address ? "itself" : Addresses.format(member),
+                      address.toString(),
+                      member.equals(address) ? "itself" : member.toString(),
                       generation,
                       refutation,
                       toLowerCase(status),
@@ -63,17 +63,18 @@ public final class LoggingEventSink implements EventSink {
   }
 
   /** In a large cluster only first-hand evidence and verdicts are worth a line on every node. */
-  private Level selectLevel(long member, MemberStatus status, MemberCause cause) {
+  private Level selectLevel(NodeAddress member, MemberStatus status, MemberCause cause) {
     return switch (cause) {
       case PROBE_TIMEOUT, REFUTATION -> Level.INFO;
       case SUSPICION_TIMEOUT -> Level.WARN;
-      case VIEW -> member == address ? Level.INFO : Level.DEBUG;
+      case VIEW -> member.equals(address) ? Level.INFO : Level.DEBUG;
       case GOSSIP, DIRECT_CONTACT -> status == MemberStatus.DEAD ? Level.INFO : Level.DEBUG;
     };
   }
 
-  private static String describeCause(MemberStatus status, MemberCause cause, long reporter) {
-    String source = reporter == Addresses.NONE ? "another node" : Addresses.format(reporter);
+  private static String describeCause(
+      MemberStatus status, MemberCause cause, NodeAddress reporter) {
+    String source = reporter.isNone() ? "another node" : reporter.toString();
     return switch (cause) {
       case VIEW -> status == MemberStatus.ALIVE ? "a view admitted it" : "a view removed it";
       case PROBE_TIMEOUT -> "its direct and indirect probes went unanswered";
@@ -90,7 +91,7 @@ public final class LoggingEventSink implements EventSink {
         () ->
             MEMBERSHIP.info(
                 "{} installs view {} with {} members; added {}, removed {}",
-                Addresses.format(address),
+                address.toString(),
                 view.getNumber(),
                 view.getMemberCount(),
                 describeDifference(view, previous),
@@ -104,7 +105,7 @@ public final class LoggingEventSink implements EventSink {
             .filter(
                 slot ->
                     view.isOccupied(slot) && view.getGeneration(slot) != other.getGeneration(slot))
-            .mapToObj(slot -> Addresses.format(view.getAddress(slot)))
+            .mapToObj(slot -> view.getAddress(slot).toString())
             .toList();
     return addresses.size() <= MAX_LISTED_MEMBER_COUNT
         ? addresses.toString()
@@ -131,7 +132,7 @@ public final class LoggingEventSink implements EventSink {
                       "Actor {} with fencing token {} on {}: {}{}",
                       LogText.quote(kindName + "/" + key.getName()),
                       fencingToken,
-                      Addresses.format(address),
+                      address.toString(),
                       toLowerCase(event),
                       stopReason == null ? "" : " (" + toLowerCase(stopReason) + ")"));
     }
@@ -164,7 +165,7 @@ public final class LoggingEventSink implements EventSink {
   }
 
   @Override
-  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+  public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
     String advice =
         switch (reason) {
           case UNAUTHENTICATED ->
@@ -179,8 +180,8 @@ public final class LoggingEventSink implements EventSink {
           () ->
               TRANSPORT.warn(
                   "{} rejects datagrams that name the source {} as {}: {}",
-                  Addresses.format(address),
-                  Addresses.format(source),
+                  address.toString(),
+                  source.toString(),
                   toLowerCase(reason),
                   advice));
     }

@@ -4,11 +4,11 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.node.NodeConfig;
-import io.kinetra.node.bundle.BundlingLayer;
 import io.kinetra.node.loop.EventLoop.BatchLimits;
 import io.kinetra.node.security.DecryptingLoop;
 import io.kinetra.node.security.EncryptingTransport;
@@ -28,8 +28,8 @@ import java.util.stream.Stream;
  * The layers between one loop and its socket.
  *
  * <pre>
- * socket, inbound decorator, decryption, unbundling, observer, loop
- * loop, observer, outbound decorator, bundling, encryption, socket
+ * socket, inbound decorator, decryption, observer, loop
+ * loop, observer, outbound decorator, encryption, socket
  * </pre>
  */
 public final class ChannelStack {
@@ -41,21 +41,21 @@ public final class ChannelStack {
 
   private static final long MAX_DATA_RECEIVE_NANOS = 3_000_000;
 
-  private final long address;
+  private final NodeAddress address;
   private final Channel channel;
   private final UdpSocket socket;
   private final Supplier<KeyRing> keyRing;
   private final LongSupplier clock;
   private final ChannelHooks hooks;
   private final boolean isNativeCipherAllowed;
-  private final BundlingLayer bundling;
+  private final Transport encrypting;
   private final EventLoop eventLoop;
   private final EventSink events;
   private final AtomicLongArray rejectionCounts = new AtomicLongArray(RejectReason.values().length);
 
   /** Assembles the layers of {@code channel} for the node that advertises {@code address}. */
   public ChannelStack(
-      long address,
+      NodeAddress address,
       Channel channel,
       UdpSocket socket,
       Supplier<KeyRing> keyRing,
@@ -69,11 +69,7 @@ public final class ChannelStack {
     this.clock = clock;
     this.hooks = hooks;
     isNativeCipherAllowed = config.get(NodeConfig.NATIVE_CIPHER);
-    bundling =
-        new BundlingLayer(
-            address,
-            channel == Channel.DATA ? config.get(NodeConfig.BUNDLER_PORT) : 0,
-            new EncryptingTransport(address, channel, keyRing, createCipherFactory(), socket));
+    encrypting = new EncryptingTransport(address, channel, keyRing, createCipherFactory(), socket);
     BatchLimits limits =
         channel == Channel.CONTROL
             ? new BatchLimits(MAX_CONTROL_BATCH, Long.MAX_VALUE, 0)
@@ -83,7 +79,7 @@ public final class ChannelStack {
     EventSink counter =
         new EventSink() {
           @Override
-          public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+          public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
             rejectionCounts.incrementAndGet(reason.ordinal());
           }
         };
@@ -110,7 +106,7 @@ public final class ChannelStack {
 
   /** Returns the transport for the loop. */
   Transport createTransport() {
-    Transport transport = hooks.outboundDecorator().apply(bundling);
+    Transport transport = hooks.outboundDecorator().apply(encrypting);
     LoopObserver observer = hooks.observer();
     return (destination, buffer, offset, length) -> {
       observer.onSend(destination, buffer, offset, length);
@@ -122,17 +118,15 @@ public final class ChannelStack {
   void run(Loop loop) throws IOException {
     Loop observed = new ObservedLoop(loop, hooks.observer());
     try {
-      runDecrypted(channel == Channel.DATA ? bundling.wrapLoop(observed, events) : observed);
+      eventLoop.run(
+          hooks
+              .inboundDecorator()
+              .apply(
+                  new DecryptingLoop(
+                      address, channel, keyRing, createCipherFactory(), events, observed)));
     } finally {
       hooks.observer().onStop(clock.getAsLong());
     }
-  }
-
-  /** Does the same for a loop that takes whole bundles and has no observer. */
-  void runDecrypted(Loop loop) throws IOException {
-    Loop decrypting =
-        new DecryptingLoop(address, channel, keyRing, createCipherFactory(), events, loop);
-    eventLoop.run(hooks.inboundDecorator().apply(decrypting));
   }
 
   /** Each direction has its own, so that received datagrams do not displace the sending key. */
@@ -160,7 +154,8 @@ public final class ChannelStack {
 
   private record ObservedLoop(Loop loop, LoopObserver observer) implements Loop {
     @Override
-    public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+    public void handleDatagram(
+        long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
       observer.onDatagram(nowNanos, source, buffer, offset, length);
       loop.handleDatagram(nowNanos, source, buffer, offset, length);
     }

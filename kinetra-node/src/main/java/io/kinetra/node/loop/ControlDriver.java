@@ -1,12 +1,12 @@
 package io.kinetra.node.loop;
 
 import io.kinetra.core.ControlLoop;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.ControlOutput;
-import io.kinetra.core.cluster.ControlStatus;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.lifecycle.ControlOutput;
+import io.kinetra.core.control.lifecycle.ControlStatus;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeIdentity;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 

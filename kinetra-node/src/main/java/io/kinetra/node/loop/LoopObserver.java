@@ -2,10 +2,11 @@ package io.kinetra.node.loop;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.core.actor.EffectResult;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
 import java.util.function.Consumer;
 
@@ -22,7 +23,8 @@ public interface LoopObserver {
   default void onStart(long nowNanos, NodeIdentity identity, Config config, byte[] hint) {}
 
   /** Input of both loops. */
-  default void onDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {}
+  default void onDatagram(
+      long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {}
 
   /** Input of both loops. */
   default void onPoll(long nowNanos) {}
@@ -45,7 +47,7 @@ public interface LoopObserver {
   }
 
   /** Output of both loops. */
-  default void onSend(long destination, byte[] buffer, int offset, int length) {}
+  default void onSend(NodeAddress destination, byte[] buffer, int offset, int length) {}
 
   /** Output of the control loop. */
   default void onPublish(ClusterState state) {}

@@ -2,10 +2,11 @@ package io.kinetra.node.loop;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.core.actor.EffectResult;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
 import java.util.function.Consumer;
 
@@ -18,7 +19,7 @@ public record ObserverPair(LoopObserver first, LoopObserver second) implements L
   }
 
   @Override
-  public void onDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+  public void onDatagram(long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     first.onDatagram(nowNanos, source, buffer, offset, length);
     second.onDatagram(nowNanos, source, buffer, offset, length);
   }
@@ -59,7 +60,7 @@ public record ObserverPair(LoopObserver first, LoopObserver second) implements L
   }
 
   @Override
-  public void onSend(long destination, byte[] buffer, int offset, int length) {
+  public void onSend(NodeAddress destination, byte[] buffer, int offset, int length) {
     first.onSend(destination, buffer, offset, length);
     second.onSend(destination, buffer, offset, length);
   }

@@ -1,6 +1,6 @@
 package io.kinetra.node.process;
 
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.socket.HostPort;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -44,7 +44,8 @@ public final class FreePorts {
   public static boolean isNodePortFree(int controlPort) {
     try {
       for (int port = controlPort; port < controlPort + PORTS_PER_NODE; port++) {
-        InetSocketAddress address = HostPort.toSocketAddress(Addresses.of(LOOPBACK_IPV4, port));
+        InetSocketAddress address =
+            HostPort.toSocketAddress(NodeAddress.ofIpv4(LOOPBACK_IPV4, port));
         new DatagramSocket(address).close();
         new ServerSocket(port, 1, address.getAddress()).close();
       }

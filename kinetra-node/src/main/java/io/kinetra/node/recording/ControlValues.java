@@ -1,11 +1,11 @@
 package io.kinetra.node.recording;
 
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.lang.reflect.RecordComponent;

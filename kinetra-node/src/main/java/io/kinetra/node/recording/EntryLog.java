@@ -1,8 +1,8 @@
 package io.kinetra.node.recording;
 
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Channel;
 import java.util.Objects;
 import java.util.function.LongSupplier;

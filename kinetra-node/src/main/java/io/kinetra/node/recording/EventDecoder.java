@@ -8,6 +8,7 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
 
 /** Turns the event entries of one loop back into calls of a sink, without running the loop. */
 public final class EventDecoder {
@@ -84,7 +85,7 @@ public final class EventDecoder {
           reader.readVarInt(),
           readConstant(reader, MemberStatus.class),
           MemberCause.VIEW,
-          0);
+          NodeAddress.NONE);
     }
   }
 

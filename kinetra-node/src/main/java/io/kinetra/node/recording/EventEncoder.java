@@ -2,15 +2,16 @@ package io.kinetra.node.recording;
 
 import io.kinetra.api.StopReason;
 import io.kinetra.core.DataLoop;
-import io.kinetra.core.cluster.ControlStatus;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.control.lifecycle.ControlStatus;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +29,12 @@ public class EventEncoder implements EventSink {
   @Override
   public void onMember(
       long nowNanos,
-      long member,
+      NodeAddress member,
       int generation,
       int refutation,
       MemberStatus status,
       MemberCause cause,
-      long reporter) {
+      NodeAddress reporter) {
     RecordedAddresses.writeAddress(payload.clear(), member)
         .writeVarLong(generation)
         .writeVarLong(refutation)
@@ -75,7 +76,7 @@ public class EventEncoder implements EventSink {
   }
 
   @Override
-  public void onRoute(long nowNanos, ActorKey key, long host) {
+  public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
     key.write(payload.clear());
     sink.append(EntryType.ROUTE, RecordedAddresses.writeAddress(payload, host));
   }
@@ -86,7 +87,7 @@ public class EventEncoder implements EventSink {
   }
 
   @Override
-  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+  public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
     // The transport rejects these before the loop sees them. Anyone can send them, so recording
     // them would let a stranger overwrite the ring.
     if (reason != RejectReason.UNAUTHENTICATED && reason != RejectReason.REPLAYED) {

@@ -2,12 +2,13 @@ package io.kinetra.node.recording;
 
 import io.kinetra.api.StopReason;
 import io.kinetra.core.DataLoop;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.node.loop.LoopObserver;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ final class EventRecorder implements LoopObserver, EventSink {
   }
 
   @Override
-  public void onDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+  public void onDatagram(long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     if (hasDatagrams) {
       log.advanceTo(nowNanos);
       log.append(
@@ -46,7 +47,7 @@ final class EventRecorder implements LoopObserver, EventSink {
   }
 
   @Override
-  public void onSend(long destination, byte[] buffer, int offset, int length) {
+  public void onSend(NodeAddress destination, byte[] buffer, int offset, int length) {
     if (hasDatagrams) {
       log.append(
           EntryType.SEND,
@@ -85,7 +86,7 @@ final class EventRecorder implements LoopObserver, EventSink {
   }
 
   @Override
-  public void onRoute(long nowNanos, ActorKey key, long host) {
+  public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
     log.advanceTo(nowNanos);
     encoder.onRoute(nowNanos, key, host);
   }

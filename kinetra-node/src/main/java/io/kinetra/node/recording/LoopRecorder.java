@@ -1,12 +1,13 @@
 package io.kinetra.node.recording;
 
 import io.kinetra.core.ControlLoop;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.node.loop.LoopObserver;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +48,7 @@ final class LoopRecorder implements LoopObserver {
   }
 
   @Override
-  public void onDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+  public void onDatagram(long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     appendInput(
         nowNanos,
         EntryType.DATAGRAM,
@@ -75,7 +76,7 @@ final class LoopRecorder implements LoopObserver {
   }
 
   @Override
-  public void onSend(long destination, byte[] buffer, int offset, int length) {
+  public void onSend(NodeAddress destination, byte[] buffer, int offset, int length) {
     outputs.send(destination, buffer, offset, length);
   }
 

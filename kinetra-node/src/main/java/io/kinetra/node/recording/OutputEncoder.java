@@ -1,9 +1,10 @@
 package io.kinetra.node.recording;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlOutput;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.control.lifecycle.ControlOutput;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Transport;
 
 /**
@@ -20,7 +21,7 @@ public final class OutputEncoder extends EventEncoder implements Transport, Cont
   }
 
   @Override
-  public void send(long destination, byte[] buffer, int offset, int length) {
+  public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
     sink.append(
         EntryType.SEND,
         RecordedDatagram.write(payload.clear(), destination, buffer, offset, length));

@@ -1,9 +1,10 @@
 package io.kinetra.node.recording;
 
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,7 +17,11 @@ import java.util.stream.Stream;
  * @param settings the configuration keys that were set
  */
 public record ProcessHeader(
-    long address, int machineId, List<Long> seeds, long id, SortedMap<String, String> settings) {
+    NodeAddress address,
+    int machineId,
+    List<NodeAddress> seeds,
+    long id,
+    SortedMap<String, String> settings) {
   static ProcessHeader of(NodeIdentity identity, Config config) {
     return new ProcessHeader(
         identity.address(),
@@ -35,9 +40,9 @@ public record ProcessHeader(
   }
 
   static ProcessHeader read(WireReader reader) {
-    long address = RecordedAddresses.readAddress(reader);
+    NodeAddress address = RecordedAddresses.readAddress(reader);
     int machineId = reader.readInt();
-    List<Long> seeds =
+    List<NodeAddress> seeds =
         Stream.generate(() -> RecordedAddresses.readAddress(reader))
             .limit(reader.readVarInt())
             .toList();

@@ -2,6 +2,7 @@ package io.kinetra.node.recording;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.NodeAddress;
 
 /**
  * The payload of a {@code DATAGRAM} or {@code SEND} entry.
@@ -9,7 +10,7 @@ import io.kinetra.core.codec.WireWriter;
  * @param peer the source of a received datagram, or the destination of a sent one
  */
 @SuppressWarnings("ArrayRecordComponent") // Datagrams are never compared.
-public record RecordedDatagram(long peer, byte[] buffer, int offset, int length) {
+public record RecordedDatagram(NodeAddress peer, byte[] buffer, int offset, int length) {
   public static RecordedDatagram read(Entry entry) {
     WireReader reader = entry.openPayload();
     return new RecordedDatagram(
@@ -19,7 +20,8 @@ public record RecordedDatagram(long peer, byte[] buffer, int offset, int length)
         reader.getRemaining());
   }
 
-  static WireWriter write(WireWriter writer, long peer, byte[] buffer, int offset, int length) {
+  static WireWriter write(
+      WireWriter writer, NodeAddress peer, byte[] buffer, int offset, int length) {
     return RecordedAddresses.writeAddress(writer, peer).writeRawBytes(buffer, offset, length);
   }
 }

@@ -2,7 +2,8 @@ package io.kinetra.node.recording;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,7 @@ public record RecordedView(
     List<Occupant> added,
     List<Occupant> removed) {
   /** The member in one slot. */
-  public record Occupant(int slot, long address, int generation) {}
+  public record Occupant(int slot, NodeAddress address, int generation) {}
 
   /** Writes the slots of {@code view} that differ from {@code base}. */
   static WireWriter write(WireWriter writer, View base, View view) {

@@ -11,16 +11,17 @@ import com.esotericsoftware.kryo.util.DefaultClassResolver;
 import com.esotericsoftware.kryo.util.DefaultInstantiatorStrategy;
 import com.esotericsoftware.kryo.util.MapReferenceResolver;
 import io.kinetra.core.ControlLoop;
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.ControlOutput;
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Transport;
-import io.kinetra.core.view.View;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import java.util.List;
 import java.util.function.Supplier;
@@ -68,7 +69,8 @@ public final class SnapshotCodec {
     OutputEncoder ports = new OutputEncoder((type, payload) -> {});
     ControlLoop loop =
         new ControlLoop(
-            new NodeIdentity(1, 1, List.of(1L), true, 1),
+            new NodeIdentity(
+                NodeAddress.ofIpv4(0, 1), 1, List.of(NodeAddress.ofIpv4(0, 1)), true, 1),
             Config.DEFAULT,
             new byte[0],
             ports,

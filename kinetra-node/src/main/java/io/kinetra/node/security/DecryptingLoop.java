@@ -2,10 +2,11 @@ package io.kinetra.node.security;
 
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,9 +26,9 @@ public final class DecryptingLoop implements Loop {
     final GcmCipher cipher;
     final ReplayWindow window = new ReplayWindow();
 
-    Session(ClusterKey key, byte[] buffer, int offset) {
-      header = Arrays.copyOfRange(buffer, offset, offset + Envelope.SESSION_HEADER_LENGTH);
-      cipher = ciphers.createCipher(Envelope.deriveSessionKey(key, channel, buffer, offset));
+    Session(ClusterKey key, byte[] buffer, int offset, int headerLength) {
+      header = Arrays.copyOfRange(buffer, offset, offset + headerLength - Integer.BYTES);
+      cipher = ciphers.createCipher(Envelope.deriveSessionKey(key, channel, header));
     }
 
     boolean matchesHeader(byte[] buffer, int offset) {
@@ -35,7 +36,7 @@ public final class DecryptingLoop implements Loop {
     }
   }
 
-  private final long address;
+  private final long streamId;
   private final Channel channel;
   private final Supplier<KeyRing> keyRing;
   private final GcmCipher.Factory ciphers;
@@ -44,18 +45,18 @@ public final class DecryptingLoop implements Loop {
   private final byte[] plaintext = new byte[Transport.MAX_DATAGRAM_LENGTH];
 
   /** Sources in the order of their latest new session; each list has its latest used one first. */
-  private final Long2ObjectLinkedOpenHashMap<List<Session>> sessionsBySource =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final Object2ObjectLinkedOpenHashMap<NodeAddress, List<Session>> sessionsBySource =
+      new Object2ObjectLinkedOpenHashMap<>();
 
   /** Creates the receiver of the node at {@code address}; rejections go to {@code events}. */
   public DecryptingLoop(
-      long address,
+      NodeAddress address,
       Channel channel,
       Supplier<KeyRing> keyRing,
       GcmCipher.Factory ciphers,
       EventSink events,
       Loop next) {
-    this.address = address;
+    streamId = address.getDigest();
     this.channel = channel;
     this.keyRing = keyRing;
     this.ciphers = ciphers;
@@ -64,7 +65,8 @@ public final class DecryptingLoop implements Loop {
   }
 
   @Override
-  public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+  public void handleDatagram(
+      long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     RejectReason reason = tryDeliver(nowNanos, buffer, offset, length);
     if (reason != null) {
       events.onDatagramRejected(nowNanos, source, reason);
@@ -72,28 +74,23 @@ public final class DecryptingLoop implements Loop {
   }
 
   private @Nullable RejectReason tryDeliver(long nowNanos, byte[] buffer, int offset, int length) {
-    if (length < Envelope.OVERHEAD
-        || length > Envelope.MAX_LENGTH
-        || buffer[offset] != (byte) Envelope.FORMAT) {
+    int headerLength = Envelope.readHeaderLength(buffer, offset, length);
+    if (headerLength < 0) {
       return RejectReason.UNAUTHENTICATED;
     }
     ClusterKey key = keyRing.get().findKey(Envelope.readKeyId(buffer, offset));
     if (key == null) {
       return RejectReason.UNAUTHENTICATED;
     }
-    long source = Envelope.readSource(buffer, offset, length);
+    NodeAddress source = Envelope.readSource(buffer, offset, length);
     List<Session> sessions = sessionsBySource.getOrDefault(source, List.of());
     int index = findSession(sessions, buffer, offset);
-    Session session = index >= 0 ? sessions.get(index) : new Session(key, buffer, offset);
-    long counter = Envelope.readCounter(buffer, offset);
+    Session session =
+        index >= 0 ? sessions.get(index) : new Session(key, buffer, offset, headerLength);
+    long counter = Envelope.readCounter(buffer, offset, headerLength);
     int plaintextLength =
         session.cipher.decrypt(
-            address,
-            counter,
-            buffer,
-            offset + Envelope.HEADER_LENGTH,
-            length - Envelope.HEADER_LENGTH,
-            plaintext);
+            streamId, counter, buffer, offset + headerLength, length - headerLength, plaintext);
     if (plaintextLength < 0) {
       return RejectReason.UNAUTHENTICATED;
     }
@@ -116,7 +113,7 @@ public final class DecryptingLoop implements Loop {
     return -1;
   }
 
-  private void moveToFront(long source, List<Session> sessions, Session session) {
+  private void moveToFront(NodeAddress source, List<Session> sessions, Session session) {
     List<Session> reordered = new ArrayList<>(sessions);
     reordered.remove(session);
     reordered.add(0, session);

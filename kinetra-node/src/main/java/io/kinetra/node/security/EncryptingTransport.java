@@ -1,5 +1,6 @@
 package io.kinetra.node.security;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Transport;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -17,20 +18,24 @@ public final class EncryptingTransport implements Transport {
   /** Bounds the counter table of a process that outlives many peers' addresses. */
   private static final int MAX_DESTINATION_COUNT = 1 << 15;
 
-  private final long address;
+  private final NodeAddress address;
   private final Channel channel;
   private final Supplier<KeyRing> keyRing;
   private final GcmCipher.Factory ciphers;
   private final Transport downstream;
   private final SecureRandom random = new SecureRandom();
   private final byte[] envelope = new byte[Envelope.MAX_LENGTH];
+
+  /** Destinations with equal digests share a counter, so no nonce repeats. */
   private final Long2LongOpenHashMap countersByDestination = new Long2LongOpenHashMap();
+
   private GcmCipher cipher;
+  private int headerLength;
   private long datagramCount;
 
   /** Creates the sender of the node at {@code address}; it follows the ring's current primary. */
   public EncryptingTransport(
-      long address,
+      NodeAddress address,
       Channel channel,
       Supplier<KeyRing> keyRing,
       GcmCipher.Factory ciphers,
@@ -44,7 +49,7 @@ public final class EncryptingTransport implements Transport {
   }
 
   @Override
-  public void send(long destination, byte[] buffer, int offset, int length) {
+  public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
     ClusterKey primary = keyRing.get().getPrimary();
     if (primary.getId() != Envelope.readKeyId(envelope, 0)
         || datagramCount == MAX_SESSION_DATAGRAM_COUNT
@@ -52,20 +57,22 @@ public final class EncryptingTransport implements Transport {
       cipher = startSession(primary);
     }
     datagramCount++;
-    long counter = countersByDestination.addTo(destination, 1);
-    Envelope.writeCounter(envelope, counter);
+    long streamId = destination.getDigest();
+    long counter = countersByDestination.addTo(streamId, 1);
+    Envelope.writeCounter(envelope, headerLength, counter);
     int ciphertextLength =
-        cipher.encrypt(
-            destination, counter, buffer, offset, length, envelope, Envelope.HEADER_LENGTH);
-    downstream.send(destination, envelope, 0, Envelope.HEADER_LENGTH + ciphertextLength);
+        cipher.encrypt(streamId, counter, buffer, offset, length, envelope, headerLength);
+    downstream.send(destination, envelope, 0, headerLength + ciphertextLength);
   }
 
   private GcmCipher startSession(ClusterKey key) {
     byte[] sessionId = new byte[Envelope.SESSION_ID_LENGTH];
     random.nextBytes(sessionId);
-    Envelope.writeSessionHeader(envelope, key, sessionId, address);
+    byte[] header = Envelope.createSessionHeader(key, sessionId, address);
+    System.arraycopy(header, 0, envelope, 0, header.length);
+    headerLength = header.length + Integer.BYTES;
     countersByDestination.clear();
     datagramCount = 0;
-    return ciphers.createCipher(Envelope.deriveSessionKey(key, channel, envelope, 0));
+    return ciphers.createCipher(Envelope.deriveSessionKey(key, channel, header));
   }
 }

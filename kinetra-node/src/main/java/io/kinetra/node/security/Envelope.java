@@ -1,10 +1,11 @@
 package io.kinetra.node.security;
 
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Transport;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import javax.crypto.spec.SecretKeySpec;
@@ -13,32 +14,35 @@ import javax.crypto.spec.SecretKeySpec;
  * The big-endian layout of an encrypted datagram.
  *
  * <pre>
- * offset  0  format (uint8)
+ * offset  0  format (uint8), which also gives the family of the source
  *         1  key fingerprint (uint24)
- *         4  session id (96 random bits)
- *        16  source address (uint48)
- *        22  counter of this session and destination (uint48)
- *        28  ciphertext, then the 16-byte tag
+ *         4  session id (80 random bits)
+ *        14  source port (uint16), then its IPv4 or IPv6 address
+ *  20 or 32  counter of this session and destination (uint32)
+ *  24 or 36  ciphertext, then the 16-byte tag
  * </pre>
  *
- * <p>The first 22 bytes and the channel select the session's key, and the destination address and
- * the counter form the nonce. So every field is authenticated without associated data.
+ * <p>The bytes before the counter and the channel select the session's key. A digest of the
+ * destination and the counter form the nonce. So every field is authenticated without associated
+ * data.
  */
 public final class Envelope {
-  static final int HEADER_LENGTH = 28;
-  public static final int OVERHEAD = HEADER_LENGTH + GcmCipher.TAG_LENGTH;
-  public static final int MAX_LENGTH = Transport.MAX_DATAGRAM_LENGTH + OVERHEAD;
-
-  /** The high four bits identify the protocol, and the low four bits its version. */
-  static final int FORMAT = 0xB1;
-
-  static final int SESSION_ID_LENGTH = 12;
-  static final int SESSION_HEADER_LENGTH = 22;
+  static final int SESSION_ID_LENGTH = 10;
 
   private static final int SESSION_ID_OFFSET = 4;
-  private static final int SOURCE_OFFSET = 16;
-  private static final int COUNTER_OFFSET = 22;
-  private static final long UINT48_MASK = (1L << 48) - 1;
+  private static final int PORT_OFFSET = SESSION_ID_OFFSET + SESSION_ID_LENGTH;
+  private static final int HOST_OFFSET = PORT_OFFSET + Short.BYTES;
+  private static final int IPV4_HEADER_LENGTH = HOST_OFFSET + Integer.BYTES + Integer.BYTES;
+  private static final int IPV6_HEADER_LENGTH = HOST_OFFSET + 2 * Long.BYTES + Integer.BYTES;
+
+  /** The bytes that encryption adds to a datagram from an IPv4 address. */
+  public static final int OVERHEAD = IPV4_HEADER_LENGTH + GcmCipher.TAG_LENGTH;
+
+  public static final int MAX_LENGTH =
+      IPV6_HEADER_LENGTH + Transport.MAX_DATAGRAM_LENGTH + GcmCipher.TAG_LENGTH;
+
+  private static final byte IPV4_FORMAT = (byte) 0xB2;
+  private static final byte IPV6_FORMAT = (byte) 0xB3;
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle LONG =
@@ -46,42 +50,62 @@ public final class Envelope {
 
   private Envelope() {}
 
-  /** Returns the source that a datagram claims, which is not yet authenticated, or 0. */
-  public static long readSource(byte[] buffer, int offset, int length) {
-    return length < HEADER_LENGTH ? Addresses.NONE : readUint48(buffer, offset + SOURCE_OFFSET);
+  /** Returns the source that a datagram claims, which is not yet authenticated, or {@code NONE}. */
+  public static NodeAddress readSource(byte[] buffer, int offset, int length) {
+    int headerLength = readHeaderLength(buffer, offset, length);
+    if (headerLength < 0) {
+      return NodeAddress.NONE;
+    }
+    int port = (int) INT.get(buffer, offset + PORT_OFFSET) >>> Short.SIZE;
+    int hostOffset = offset + HOST_OFFSET;
+    return headerLength == IPV4_HEADER_LENGTH
+        ? NodeAddress.ofIpv4((int) INT.get(buffer, hostOffset), port)
+        : new NodeAddress(
+            (long) LONG.get(buffer, hostOffset),
+            (long) LONG.get(buffer, hostOffset + Long.BYTES),
+            port);
+  }
+
+  /**
+   * Returns the offset of the ciphertext in a datagram, or -1 if its format or length is invalid.
+   */
+  static int readHeaderLength(byte[] buffer, int offset, int length) {
+    if (length == 0 || (buffer[offset] != IPV4_FORMAT && buffer[offset] != IPV6_FORMAT)) {
+      return -1;
+    }
+    int headerLength = buffer[offset] == IPV4_FORMAT ? IPV4_HEADER_LENGTH : IPV6_HEADER_LENGTH;
+    int plaintextLength = length - headerLength - GcmCipher.TAG_LENGTH;
+    return plaintextLength >= 0 && plaintextLength <= Transport.MAX_DATAGRAM_LENGTH
+        ? headerLength
+        : -1;
   }
 
   static int readKeyId(byte[] buffer, int offset) {
     return (int) INT.get(buffer, offset) & 0xFF_FFFF;
   }
 
-  static long readCounter(byte[] buffer, int offset) {
-    return readUint48(buffer, offset + COUNTER_OFFSET);
+  static long readCounter(byte[] buffer, int offset, int headerLength) {
+    return Integer.toUnsignedLong((int) INT.get(buffer, offset + headerLength - Integer.BYTES));
   }
 
-  static void writeSessionHeader(byte[] buffer, ClusterKey key, byte[] sessionId, long source) {
-    INT.set(buffer, 0, FORMAT << 24 | key.getId());
-    System.arraycopy(sessionId, 0, buffer, SESSION_ID_OFFSET, SESSION_ID_LENGTH);
-    writeUint48(buffer, SOURCE_OFFSET, source);
+  static void writeCounter(byte[] buffer, int headerLength, long counter) {
+    INT.set(buffer, headerLength - Integer.BYTES, (int) counter);
   }
 
-  static void writeCounter(byte[] buffer, long counter) {
-    writeUint48(buffer, COUNTER_OFFSET, counter);
+  /** Returns the bytes that precede the counter in each datagram of a session. */
+  static byte[] createSessionHeader(ClusterKey key, byte[] sessionId, NodeAddress source) {
+    ByteBuffer header = ByteBuffer.allocate(IPV6_HEADER_LENGTH);
+    header.putInt((source.isIpv4() ? IPV4_FORMAT : IPV6_FORMAT) << 24 | key.getId());
+    header.put(sessionId).putShort((short) source.port());
+    if (source.isIpv4()) {
+      header.putInt(source.getIpv4());
+    } else {
+      header.putLong(source.high()).putLong(source.low());
+    }
+    return Arrays.copyOf(header.array(), header.position());
   }
 
-  /** Derives the key of the session whose header begins at {@code offset}. */
-  static SecretKeySpec deriveSessionKey(
-      ClusterKey key, Channel channel, byte[] buffer, int offset) {
-    byte[] header = Arrays.copyOfRange(buffer, offset, offset + SESSION_HEADER_LENGTH);
-    return key.deriveKey("datagram " + channel.name(), header);
-  }
-
-  /** Accesses the eight bytes that end with the field; no field begins before index 2. */
-  private static long readUint48(byte[] buffer, int index) {
-    return (long) LONG.get(buffer, index - 2) & UINT48_MASK;
-  }
-
-  private static void writeUint48(byte[] buffer, int index, long value) {
-    LONG.set(buffer, index - 2, ((long) LONG.get(buffer, index - 2) & ~UINT48_MASK) | value);
+  static SecretKeySpec deriveSessionKey(ClusterKey key, Channel channel, byte[] sessionHeader) {
+    return key.deriveKey("datagram " + channel.name(), sessionHeader);
   }
 }

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * AES-256-GCM under one key, for one thread. The 96-bit nonce is a 48-bit stream id and a 48-bit
+ * AES-256-GCM under one key, for one thread. The 96-bit nonce is a 64-bit stream id and a 32-bit
  * counter; the caller never encrypts twice with one pair.
  */
 public interface GcmCipher {
@@ -26,7 +26,7 @@ public interface GcmCipher {
 
   /** Writes the nonce to the start of a big-endian {@code buffer}. */
   static void writeNonce(ByteBuffer buffer, long streamId, long counter) {
-    buffer.putLong(0, streamId << 16 | counter >>> 32).putInt(Long.BYTES, (int) counter);
+    buffer.putLong(0, streamId).putInt(Long.BYTES, (int) counter);
   }
 
   /** Writes the ciphertext and its tag to {@code output} and returns their length. */

@@ -1,6 +1,6 @@
 package io.kinetra.node.socket;
 
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** An IPv4 address or DNS name with a port, as an operator writes it. */
+/**
+ * An IPv4 address, an IPv6 address in brackets or a DNS name, with a port, as an operator writes
+ * it.
+ */
 public record HostPort(String host, int port) {
   /** The address of a node that is given none; its port is the default for every host. */
   public static final HostPort DEFAULT = new HostPort("127.0.0.1", 7400);
@@ -19,8 +22,9 @@ public record HostPort(String host, int port) {
   /** The highest control port, because the data port follows it. */
   private static final int MAX_PORT = 65_534;
 
-  private static final Pattern SYNTAX = Pattern.compile("([\\w.-]{1,253})(?::(\\d{1,5}))?");
-  private static final Pattern NUMERIC_HOST = Pattern.compile("[\\d.]+");
+  private static final Pattern SYNTAX =
+      Pattern.compile("([\\w.-]{1,253}|\\[[\\w:]{2,39}])(?::(\\d{1,5}))?");
+  private static final Pattern NUMERIC_HOST = Pattern.compile("[\\d.]+|\\[.*");
 
   /** Parses {@code host:port}, or {@code host} for the default port. */
   public static HostPort parse(String text) {
@@ -34,12 +38,12 @@ public record HostPort(String host, int port) {
           "value '"
               + text
               + "' must be HOST:PORT, with an IPv4"
-              + " address or a DNS name, and a port between 1 and "
+              + " address, an IPv6 address in brackets or a DNS name, and a port between 1 and "
               + MAX_PORT);
     }
     HostPort hostPort = new HostPort(matcher.group(1), port);
     if (hostPort.isNumeric()) {
-      Addresses.parse(hostPort.toString());
+      NodeAddress.parse(hostPort.toString());
     }
     return hostPort;
   }
@@ -48,35 +52,41 @@ public record HostPort(String host, int port) {
     return NUMERIC_HOST.matcher(host).matches();
   }
 
-  /** Returns every IPv4 address of the host in the encoding of {@link Addresses}; it may block. */
-  public List<Long> resolveAll() throws UnknownHostException {
-    List<Long> addresses =
-        Arrays.stream(InetAddress.getAllByName(host))
-            .filter(Inet4Address.class::isInstance)
-            .map(address -> Addresses.of(ByteBuffer.wrap(address.getAddress()).getInt(), port))
-            .toList();
-    if (addresses.isEmpty()) {
-      throw new UnknownHostException(host + ": no IPv4 address");
-    }
-    return addresses;
+  /** Returns the host's IPv4 addresses, or its IPv6 addresses if it has none; it may block. */
+  public List<NodeAddress> resolveAll() throws UnknownHostException {
+    return resolveAll(/* isIpv4Preferred= */ true);
   }
 
-  /** Returns the host's first IPv4 address; it may block. */
-  public long resolve() throws UnknownHostException {
+  /** Returns the host's addresses of one family, so that no node is listed twice; it may block. */
+  public List<NodeAddress> resolveAll(boolean isIpv4Preferred) throws UnknownHostException {
+    List<NodeAddress> addresses =
+        Arrays.stream(InetAddress.getAllByName(host)).map(this::toNodeAddress).toList();
+    List<NodeAddress> preferred =
+        addresses.stream().filter(address -> address.isIpv4() == isIpv4Preferred).toList();
+    return preferred.isEmpty() ? addresses : preferred;
+  }
+
+  /** Returns the first address of {@link #resolveAll()}. */
+  public NodeAddress resolve() throws UnknownHostException {
     return resolveAll().get(0);
   }
 
-  public static boolean isLoopback(long address) {
-    return Addresses.getIpv4(address) >>> 24 == 127;
+  private NodeAddress toNodeAddress(InetAddress address) {
+    ByteBuffer bytes = ByteBuffer.wrap(address.getAddress());
+    return address instanceof Inet4Address
+        ? NodeAddress.ofIpv4(bytes.getInt(), port)
+        : new NodeAddress(bytes.getLong(), bytes.getLong(), port);
   }
 
   /** Converts a node address without a name lookup. */
-  public static InetSocketAddress toSocketAddress(long address) {
-    byte[] ipv4 = ByteBuffer.allocate(Integer.BYTES).putInt(Addresses.getIpv4(address)).array();
+  public static InetSocketAddress toSocketAddress(NodeAddress address) {
+    ByteBuffer bytes =
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(address.high()).putLong(address.low());
     try {
-      return new InetSocketAddress(InetAddress.getByAddress(ipv4), Addresses.getPort(address));
+      // The JDK turns an IPv4-mapped address into an Inet4Address.
+      return new InetSocketAddress(InetAddress.getByAddress(bytes.array()), address.port());
     } catch (UnknownHostException e) {
-      throw new IllegalStateException("four bytes are a valid IPv4 address", e);
+      throw new IllegalStateException("16 bytes are a valid IPv6 address", e);
     }
   }
 

@@ -1,9 +1,9 @@
 package io.kinetra.node.socket;
 
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.ResourceUnavailableException;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
@@ -23,13 +24,13 @@ public final class JdkUdpSocket implements UdpSocket {
   /** A selector cannot wait less than a millisecond; waits up to this long park instead. */
   private static final long MAX_PARK_NANOS = 200_000;
 
-  private final int portOffset;
+  private final Channel channel;
   private final DatagramChannel socket;
   private final Selector selector;
   private final ByteBuffer sendBuffer = ByteBuffer.allocateDirect(BUFFER_LENGTH);
   private final ByteBuffer receiveBuffer = ByteBuffer.allocateDirect(BUFFER_LENGTH);
-  private final Long2ObjectOpenHashMap<InetSocketAddress> socketAddresses =
-      new Long2ObjectOpenHashMap<>();
+  private final Object2ObjectOpenHashMap<NodeAddress, InetSocketAddress> socketAddresses =
+      new Object2ObjectOpenHashMap<>();
   private final AtomicLong sendFailureCount = new AtomicLong();
 
   /**
@@ -37,32 +38,33 @@ public final class JdkUdpSocket implements UdpSocket {
    *
    * @param bufferSize the kernel buffer size to request in each direction
    */
-  public JdkUdpSocket(long bindAddress, Channel channel, int bufferSize) throws IOException {
-    portOffset = channel == Channel.DATA ? 1 : 0;
-    socket = DatagramChannel.open(StandardProtocolFamily.INET);
+  public JdkUdpSocket(NodeAddress bindAddress, Channel channel, int bufferSize) throws IOException {
+    this.channel = channel;
+    socket =
+        DatagramChannel.open(
+            bindAddress.isIpv4() ? StandardProtocolFamily.INET : StandardProtocolFamily.INET6);
     try {
       socket.setOption(StandardSocketOptions.SO_RCVBUF, bufferSize);
       socket.setOption(StandardSocketOptions.SO_SNDBUF, bufferSize);
-      socket.bind(HostPort.toSocketAddress(bindAddress + portOffset));
+      socket.bind(HostPort.toSocketAddress(channel.getSocketAddress(bindAddress)));
       socket.configureBlocking(false);
       selector = Selector.open();
       socket.register(selector, SelectionKey.OP_READ);
     } catch (IOException e) {
       socket.close();
       throw new ResourceUnavailableException(
-          "cannot bind UDP " + Addresses.format(bindAddress + portOffset) + ": " + e.getMessage(),
-          e);
+          "cannot bind UDP " + channel.getSocketAddress(bindAddress) + ": " + e.getMessage(), e);
     }
   }
 
   @Override
-  public void send(long destination, byte[] buffer, int offset, int length) {
+  public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
     sendBuffer.clear().put(buffer, offset, length).flip();
     try {
       if (socket.send(sendBuffer, getSocketAddress(destination)) < length) {
         sendFailureCount.incrementAndGet();
       }
-    } catch (IOException e) {
+    } catch (IOException | UnsupportedAddressTypeException e) {
       sendFailureCount.incrementAndGet();
     }
   }
@@ -70,13 +72,13 @@ public final class JdkUdpSocket implements UdpSocket {
   @Override
   public void flush() {}
 
-  private InetSocketAddress getSocketAddress(long destination) {
+  private InetSocketAddress getSocketAddress(NodeAddress destination) {
     InetSocketAddress address = socketAddresses.get(destination);
     if (address == null) {
       if (socketAddresses.size() == MAX_CACHED_ADDRESS_COUNT) {
         socketAddresses.clear();
       }
-      address = HostPort.toSocketAddress(destination + portOffset);
+      address = HostPort.toSocketAddress(channel.getSocketAddress(destination));
       socketAddresses.put(destination, address);
     }
     return address;

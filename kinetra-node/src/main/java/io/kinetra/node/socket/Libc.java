@@ -4,6 +4,8 @@ import com.sun.jna.Native;
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.transport.Channel;
 import io.kinetra.node.foreign.NativeFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Libc {
   static final int AF_INET = 2;
+  static final int AF_INET6 = 10;
   static final int SOCK_DGRAM = 2;
   static final int O_NONBLOCK = 0x800;
   static final int O_CLOEXEC = 0x8_0000;
@@ -30,7 +33,8 @@ final class Libc {
   static final int EINVAL = 22;
   static final int EMSGSIZE = 90;
 
-  static final int SOCKADDR_LENGTH = 16;
+  static final int MAX_SOCKADDR_LENGTH = 28;
+  private static final int IPV4_SOCKADDR_LENGTH = 16;
 
   private static final @Nullable NativeLibrary LIBRARY = tryLoadLibrary();
   private static final @Nullable NativeFunction SENDMMSG = findFunction("sendmmsg");
@@ -89,11 +93,18 @@ final class Libc {
     return Pointer.nativeValue(Native.getDirectBufferPointer(buffer));
   }
 
-  /** Writes the {@code sockaddr_in} of an address in the encoding of {@code Addresses}. */
-  static void putSocketAddress(ByteBuffer buffer, int offset, long address) {
-    buffer.putShort(offset, (short) AF_INET);
-    buffer.putShort(offset + 2, Short.reverseBytes((short) address));
-    buffer.putInt(offset + 4, Integer.reverseBytes((int) (address >>> Short.SIZE)));
+  /** Writes the {@code sockaddr_in} or {@code sockaddr_in6} of a channel; returns its length. */
+  static int putSocketAddress(ByteBuffer buffer, int offset, NodeAddress address, Channel channel) {
+    buffer.putShort(offset, (short) (address.isIpv4() ? AF_INET : AF_INET6));
+    buffer.putShort(offset + 2, Short.reverseBytes((short) channel.getPort(address)));
+    if (address.isIpv4()) {
+      buffer.putInt(offset + 4, Integer.reverseBytes(address.getIpv4()));
+      return IPV4_SOCKADDR_LENGTH;
+    }
+    buffer.putInt(offset + 4, 0); // The flow label. The scope id at offset 24 stays 0.
+    buffer.putLong(offset + 8, Long.reverseBytes(address.high()));
+    buffer.putLong(offset + 16, Long.reverseBytes(address.low()));
+    return MAX_SOCKADDR_LENGTH;
   }
 
   /** Returns {@code result}, or throws with the text of {@code errno} if it is negative. */

@@ -1,6 +1,6 @@
 package io.kinetra.node.socket;
 
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.ResourceUnavailableException;
 import java.io.IOException;
@@ -19,7 +19,6 @@ public final class LinuxUdpSocket implements UdpSocket {
   private static final int READ_COUNTER = 32;
   private static final int WRITTEN_COUNTER = 40;
 
-  private final int portOffset;
   private final int socketDescriptor;
   private final int eventDescriptor;
   private final SendBatch sendBatch;
@@ -34,26 +33,30 @@ public final class LinuxUdpSocket implements UdpSocket {
    *
    * @param bufferSize the kernel buffer size to request in each direction
    */
-  public LinuxUdpSocket(long bindAddress, Channel channel, int bufferSize) throws IOException {
-    portOffset = channel == Channel.DATA ? 1 : 0;
+  public LinuxUdpSocket(NodeAddress bindAddress, Channel channel, int bufferSize)
+      throws IOException {
+
     socketDescriptor =
         Libc.checkResult(
-            Libc.socket(Libc.AF_INET, Libc.SOCK_DGRAM | Libc.O_NONBLOCK | Libc.O_CLOEXEC, 0));
+            Libc.socket(
+                bindAddress.isIpv4() ? Libc.AF_INET : Libc.AF_INET6,
+                Libc.SOCK_DGRAM | Libc.O_NONBLOCK | Libc.O_CLOEXEC,
+                0));
     try {
       Libc.checkResult(setOption(Libc.SOL_SOCKET, Libc.SO_RCVBUF, bufferSize));
       Libc.checkResult(setOption(Libc.SOL_SOCKET, Libc.SO_SNDBUF, bufferSize));
-      ByteBuffer socketAddress = Libc.allocateBuffer(Libc.SOCKADDR_LENGTH);
-      Libc.putSocketAddress(socketAddress, 0, bindAddress + portOffset);
-      Libc.checkResult(Libc.bind(socketDescriptor, socketAddress, Libc.SOCKADDR_LENGTH));
+      ByteBuffer socketAddress = Libc.allocateBuffer(Libc.MAX_SOCKADDR_LENGTH);
+      int addressLength = Libc.putSocketAddress(socketAddress, 0, bindAddress, channel);
+      Libc.checkResult(Libc.bind(socketDescriptor, socketAddress, addressLength));
       eventDescriptor = Libc.checkResult(Libc.eventfd(0, Libc.O_NONBLOCK | Libc.O_CLOEXEC));
     } catch (IOException e) {
       Libc.close(socketDescriptor);
       throw new ResourceUnavailableException(
-          "cannot bind UDP " + Addresses.format(bindAddress + portOffset) + ": " + e.getMessage(),
-          e);
+          "cannot bind UDP " + channel.getSocketAddress(bindAddress) + ": " + e.getMessage(), e);
     }
     // Kernels before 4.18 and 5.0 refuse these options, and the socket works without them.
-    sendBatch = new SendBatch(socketDescriptor, setOption(Libc.SOL_UDP, Libc.UDP_SEGMENT, 0) == 0);
+    sendBatch =
+        new SendBatch(socketDescriptor, channel, setOption(Libc.SOL_UDP, Libc.UDP_SEGMENT, 0) == 0);
     setOption(Libc.SOL_UDP, Libc.UDP_GRO, 1);
     receiveBatch = new ReceiveBatch(socketDescriptor);
     waitArguments
@@ -71,9 +74,9 @@ public final class LinuxUdpSocket implements UdpSocket {
   }
 
   @Override
-  public void send(long destination, byte[] buffer, int offset, int length) {
+  public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
     if (!isClosed) {
-      sendBatch.addDatagram(destination + portOffset, buffer, offset, length);
+      sendBatch.addDatagram(destination, buffer, offset, length);
     }
   }
 

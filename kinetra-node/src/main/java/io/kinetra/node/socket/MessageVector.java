@@ -1,10 +1,12 @@
 package io.kinetra.node.socket;
 
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.transport.Channel;
 import java.nio.ByteBuffer;
 
 /**
  * An array of {@code struct mmsghdr} with its payload memory. Each message has one {@code iovec},
- * one {@code sockaddr_in} and room for one control message, which holds a segment length.
+ * one {@code sockaddr} and room for one control message, which holds a segment length.
  */
 final class MessageVector {
   private static final int MMSGHDR_LENGTH = 64;
@@ -19,13 +21,13 @@ final class MessageVector {
   // Offsets within the structures that one header points to.
   private static final int IOV_BASE = 0;
   private static final int IOV_LEN = 8;
-  private static final int SOCKADDR = 16;
+  private static final int SOCKADDR = 64;
   private static final int CMSG_LEN = 32;
   private static final int CMSG_LEVEL = 40;
   private static final int CMSG_TYPE = 44;
   private static final int CMSG_DATA = 48;
   private static final int CMSG_SPACE = 24;
-  private static final int DETAIL_LENGTH = 64;
+  private static final int DETAIL_LENGTH = 96;
 
   final ByteBuffer payloads;
   private final ByteBuffer headers;
@@ -58,12 +60,12 @@ final class MessageVector {
     details.putLong(index * DETAIL_LENGTH + IOV_LEN, length);
   }
 
-  void setDestination(int index, long address) {
+  void setDestination(int index, NodeAddress address, Channel channel) {
     headers.putLong(
         index * MMSGHDR_LENGTH + MSG_NAME,
         detailsAddress + (long) index * DETAIL_LENGTH + SOCKADDR);
-    headers.putInt(index * MMSGHDR_LENGTH + MSG_NAMELEN, Libc.SOCKADDR_LENGTH);
-    Libc.putSocketAddress(details, index * DETAIL_LENGTH + SOCKADDR, address);
+    int length = Libc.putSocketAddress(details, index * DETAIL_LENGTH + SOCKADDR, address, channel);
+    headers.putInt(index * MMSGHDR_LENGTH + MSG_NAMELEN, length);
   }
 
   /**

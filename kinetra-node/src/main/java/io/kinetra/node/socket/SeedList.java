@@ -1,5 +1,6 @@
 package io.kinetra.node.socket;
 
+import io.kinetra.core.model.NodeAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.List;
@@ -13,15 +14,15 @@ public final class SeedList {
   @FunctionalInterface
   public interface Resolver {
     /** Returns at least one address. */
-    List<Long> resolveAll(HostPort seed) throws UnknownHostException;
+    List<NodeAddress> resolveAll(HostPort seed) throws UnknownHostException;
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SeedList.class);
 
   private final List<HostPort> seeds;
   private final Resolver resolver;
-  private final Map<HostPort, List<Long>> addressesBySeed = new HashMap<>();
-  private volatile List<Long> addresses = List.of();
+  private final Map<HostPort, List<NodeAddress>> addressesBySeed = new HashMap<>();
+  private volatile List<NodeAddress> addresses = List.of();
   private volatile List<HostPort> unresolvedSeeds;
 
   /** Creates a list that has no addresses before the first {@link #refresh}. */
@@ -42,17 +43,17 @@ public final class SeedList {
         }
       }
     }
-    List<Long> previous = addresses;
+    List<NodeAddress> previous = addresses;
     addresses = seeds.stream().flatMap(seed -> findAddresses(seed).stream()).distinct().toList();
     unresolvedSeeds = seeds.stream().filter(seed -> findAddresses(seed).isEmpty()).toList();
     return !addresses.equals(previous);
   }
 
-  private List<Long> findAddresses(HostPort seed) {
+  private List<NodeAddress> findAddresses(HostPort seed) {
     return addressesBySeed.getOrDefault(seed, List.of());
   }
 
-  public List<Long> getAddresses() {
+  public List<NodeAddress> getAddresses() {
     return addresses;
   }
 

@@ -1,6 +1,8 @@
 package io.kinetra.node.socket;
 
 import com.sun.jna.Native;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.transport.Channel;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -16,6 +18,7 @@ final class SendBatch {
   private static final int MAX_MESSAGE_LENGTH = 65_507;
 
   private final int descriptor;
+  private final Channel channel;
   private final MessageVector messages = new MessageVector(MAX_MESSAGE_COUNT, PAYLOAD_CAPACITY);
   private final AtomicLong failureCount = new AtomicLong();
   private boolean isSegmentationEnabled;
@@ -23,13 +26,14 @@ final class SendBatch {
   private int payloadEnd;
 
   // The last message.
-  private long runDestination;
+  private NodeAddress runDestination = NodeAddress.NONE;
   private int runOffset;
   private int runSegmentLength;
   private int runSegmentCount;
 
-  SendBatch(int descriptor, boolean isSegmentationEnabled) {
+  SendBatch(int descriptor, Channel channel, boolean isSegmentationEnabled) {
     this.descriptor = descriptor;
+    this.channel = channel;
     this.isSegmentationEnabled = isSegmentationEnabled;
   }
 
@@ -37,7 +41,7 @@ final class SendBatch {
     return failureCount.get();
   }
 
-  void addDatagram(long destination, byte[] buffer, int offset, int length) {
+  void addDatagram(NodeAddress destination, byte[] buffer, int offset, int length) {
     if (messageCount == MAX_MESSAGE_COUNT || payloadEnd + length > PAYLOAD_CAPACITY) {
       flush();
     }
@@ -45,7 +49,7 @@ final class SendBatch {
       messages.setSegmentLength(messageCount - 1, runSegmentLength);
       runSegmentCount++;
     } else {
-      messages.setDestination(messageCount, destination);
+      messages.setDestination(messageCount, destination, channel);
       messages.setSegmentLength(messageCount++, 0);
       runDestination = destination;
       runOffset = payloadEnd;
@@ -72,11 +76,11 @@ final class SendBatch {
   }
 
   /** Only the last datagram of a run may be shorter than its first. */
-  private boolean canExtendRun(long destination, int length) {
+  private boolean canExtendRun(NodeAddress destination, int length) {
     int runLength = payloadEnd - runOffset;
     return isSegmentationEnabled
         && messageCount > 0
-        && destination == runDestination
+        && destination.equals(runDestination)
         && length > 0
         && length <= runSegmentLength
         && runLength == runSegmentCount * runSegmentLength

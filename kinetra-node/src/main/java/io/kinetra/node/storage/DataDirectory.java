@@ -1,6 +1,6 @@
 package io.kinetra.node.storage;
 
-import io.kinetra.core.cluster.StoredState;
+import io.kinetra.core.control.lifecycle.StoredState;
 import io.kinetra.node.DaemonThreads;
 import java.io.Closeable;
 import java.io.IOException;
@@ -75,7 +75,7 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Returns the {@link io.kinetra.core.cluster.NodeIdentity#lockId} of this process. */
+  /** Returns the {@link io.kinetra.core.model.NodeIdentity#lockId} of this process. */
   public long getLockId() {
     return lock.getId();
   }

@@ -3,7 +3,7 @@ package io.kinetra.node.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.security.ClusterKey;
 import io.kinetra.node.security.KeyRing;
@@ -22,11 +22,11 @@ import org.junit.jupiter.api.Test;
 class AdminServerTest {
   private final KeyRing keys = KeyRing.generate();
   private final AtomicInteger callCount = new AtomicInteger();
-  private final long address;
+  private final NodeAddress address;
   private final AdminServer server;
 
   AdminServerTest() throws IOException {
-    address = Addresses.parse("127.0.0.1:" + FreePorts.findNodePorts(1).get(0));
+    address = NodeAddress.parse("127.0.0.1:" + FreePorts.findNodePorts(1).get(0));
     server = new AdminServer(address, () -> keys);
     server.start(
         Map.of(

@@ -2,7 +2,7 @@ package io.kinetra.node.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.node.process.FreePorts;
@@ -23,11 +23,11 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class EventLoopTest {
-  private final long address;
+  private final NodeAddress address;
   private final UdpSocket socket;
 
   EventLoopTest() throws IOException {
-    address = Addresses.parse("127.0.0.1:" + FreePorts.findNodePorts(1).get(0));
+    address = NodeAddress.parse("127.0.0.1:" + FreePorts.findNodePorts(1).get(0));
     socket = new JdkUdpSocket(address, Channel.CONTROL, 1 << 16);
   }
 
@@ -39,7 +39,8 @@ class EventLoopTest {
   /** Reports each call by name, and has no timers. */
   private record ReportingLoop(Consumer<String> listener) implements Loop {
     @Override
-    public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+    public void handleDatagram(
+        long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
       listener.accept("datagram");
     }
 

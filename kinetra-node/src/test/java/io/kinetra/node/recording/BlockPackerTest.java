@@ -9,9 +9,9 @@ import io.kinetra.core.control.ControlMessage;
 import io.kinetra.core.control.LeaseMessages.Grant;
 import io.kinetra.core.control.LeaseMessages.Vote;
 import io.kinetra.core.control.Report;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.ViewRef;
 import io.kinetra.core.transport.DatagramHeader;
-import io.kinetra.core.view.ViewRef;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -111,7 +111,7 @@ class BlockPackerTest {
 
   private static WireWriter encodeDatagram(int voter, int generation, ControlMessage message) {
     WireWriter payload =
-        new WireWriter().writeVarLong(Addresses.parse("10.0.0.1:7400") + 2L * voter);
+        NodeAddress.parse("10.0.0.1:" + (7_400 + 2 * voter)).write(new WireWriter());
     DatagramHeader.write(payload, 0x1234_8765_00FF_80AAL, generation, 0);
     message.write(payload.writeByte(message.getType().ordinal()));
     return payload;

@@ -2,9 +2,10 @@ package io.kinetra.node.recording;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.core.cluster.NodeIdentity;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Channel;
 import java.io.IOException;
@@ -28,7 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 class EntryLogTest {
   private static final long SECOND = 1_000_000_000;
   private static final long RING_BYTES = 256 << 10;
-  private static final NodeIdentity IDENTITY = new NodeIdentity(1, 2, List.of(1L, 3L), true, 4);
+  private static final NodeIdentity IDENTITY =
+      new NodeIdentity(NodeAddress.ofIpv4(0, 1), 2, List.of(NodeAddress.ofIpv4(0, 1)), true, 4);
 
   @TempDir Path root;
 

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.core.ControlLoop;
-import io.kinetra.core.cluster.NodeIdentity;
-import io.kinetra.core.cluster.NodePhase;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.NodePhase;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,8 @@ class SnapshotCodecTest {
         SnapshotCodec.createWarm()
             .write(
                 new ControlLoop(
-                    new NodeIdentity(1, 1, List.of(1L), true, 1),
+                    new NodeIdentity(
+                        NodeAddress.ofIpv4(0, 1), 1, List.of(NodeAddress.ofIpv4(0, 1)), true, 1),
                     Config.DEFAULT,
                     new byte[0],
                     ports,

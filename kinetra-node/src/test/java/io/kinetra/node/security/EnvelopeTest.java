@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
@@ -19,8 +19,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class EnvelopeTest {
-  private static final long SOURCE = Addresses.parse("200.1.2.3:65000");
-  private static final long DESTINATION = Addresses.parse("10.0.0.2:7400");
+  private static final NodeAddress SOURCE = NodeAddress.parse("200.1.2.3:65000");
+  private static final NodeAddress DESTINATION = NodeAddress.parse("10.0.0.2:7400");
   private static final KeyRing KEYS = KeyRing.generate();
 
   private static final class Sender {
@@ -39,7 +39,7 @@ class EnvelopeTest {
                   lastDatagram = Arrays.copyOfRange(buffer, offset, offset + length));
     }
 
-    byte[] encrypt(long destination, String text) {
+    byte[] encrypt(NodeAddress destination, String text) {
       transport.send(destination, text.getBytes(StandardCharsets.UTF_8), 0, text.length());
       return lastDatagram;
     }
@@ -62,18 +62,19 @@ class EnvelopeTest {
       result = "";
       byte[] padded = new byte[datagram.length + 3];
       System.arraycopy(datagram, 0, padded, 3, datagram.length);
-      decrypting.handleDatagram(1, Addresses.NONE, padded, 3, datagram.length);
+      decrypting.handleDatagram(1, NodeAddress.NONE, padded, 3, datagram.length);
       return result;
     }
 
     @Override
-    public void handleDatagram(long nowNanos, long source, byte[] buffer, int offset, int length) {
+    public void handleDatagram(
+        long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
       assertThat(source).isEqualTo(SOURCE);
       result = new String(buffer, offset, length, StandardCharsets.UTF_8);
     }
 
     @Override
-    public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+    public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
       result = reason.name();
     }
 
@@ -90,10 +91,10 @@ class EnvelopeTest {
   private final Receiver receiver = new Receiver();
 
   @Test
-  void addsFortyFourBytesAndHidesTheContent() {
+  void addsFortyBytesAndHidesTheContent() {
     for (String text : List.of("", "secret".repeat(3), "x".repeat(Transport.MAX_DATAGRAM_LENGTH))) {
       byte[] datagram = sender.encrypt(DESTINATION, text);
-      assertThat(datagram).hasSize(text.length() + 44);
+      assertThat(datagram).hasSize(text.length() + 40);
       assertThat(new String(datagram, StandardCharsets.ISO_8859_1)).doesNotContain("secret");
       assertThat(receiver.receive(datagram)).isEqualTo(text);
     }
@@ -126,7 +127,8 @@ class EnvelopeTest {
 
   @Test
   void bindsDestinationChannelAndKey() {
-    assertThat(receiver.receive(sender.encrypt(DESTINATION + 2, "a"))).isEqualTo("UNAUTHENTICATED");
+    assertThat(receiver.receive(sender.encrypt(DESTINATION.withPort(7402), "a")))
+        .isEqualTo("UNAUTHENTICATED");
     assertThat(receiver.receive(new Sender(Channel.CONTROL).encrypt(DESTINATION, "a")))
         .isEqualTo("UNAUTHENTICATED");
     sender.keys = KeyRing.generate();
@@ -153,8 +155,8 @@ class EnvelopeTest {
     for (int restart = 0; restart < 20; restart++) {
       Sender restarted = new Sender(Channel.values()[restart % 2]);
       for (int i = 0; i < 60; i++) {
-        byte[] datagram = restarted.encrypt(DESTINATION + i % 3, "x".repeat(16));
-        ciphertexts.add(HexFormat.of().formatHex(datagram, Envelope.HEADER_LENGTH, 44));
+        byte[] datagram = restarted.encrypt(DESTINATION.withPort(7400 + i % 3), "x".repeat(16));
+        ciphertexts.add(HexFormat.of().formatHex(datagram, 24, 40));
       }
     }
     assertThat(ciphertexts).doesNotHaveDuplicates();

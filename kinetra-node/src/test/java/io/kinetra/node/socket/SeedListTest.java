@@ -3,6 +3,7 @@ package io.kinetra.node.socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.core.model.NodeAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SeedListTest {
   @Test
   void followsANameAndKeepsItsAddressesWhileDnsFails() {
-    List<Long> records = new ArrayList<>();
+    List<NodeAddress> records = new ArrayList<>();
     SeedList seeds =
         new SeedList(
             List.of(HostPort.parse("game.test")),
@@ -25,11 +26,12 @@ class SeedListTest {
             });
     assertThat(seeds.refresh()).isFalse();
     assertThat(seeds.getUnresolvedSeeds()).containsExactly(new HostPort("game.test", 7400));
-    records.addAll(List.of(9L, 5L));
+    records.addAll(List.of(NodeAddress.ofIpv4(0, 9), NodeAddress.ofIpv4(0, 5)));
     assertThat(seeds.refresh()).isTrue();
     records.clear();
     assertThat(seeds.refresh()).isFalse();
-    assertThat(seeds.getAddresses()).containsExactly(5L, 9L);
+    assertThat(seeds.getAddresses())
+        .containsExactly(NodeAddress.ofIpv4(0, 5), NodeAddress.ofIpv4(0, 9));
     assertThat(seeds.getUnresolvedSeeds()).isEmpty();
   }
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.process.FreePorts;
 import java.io.IOException;
@@ -24,12 +24,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UdpSocketTest {
   private static final long HOUR_NANOS = 3_600_000_000_000L;
 
-  private final List<Long> addresses;
+  private final List<NodeAddress> addresses;
 
   UdpSocketTest() throws IOException {
     addresses =
         FreePorts.findNodePorts(2).stream()
-            .map(port -> Addresses.parse("127.0.0.1:" + port))
+            .map(port -> NodeAddress.parse("127.0.0.1:" + port))
             .toList();
   }
 
@@ -63,7 +63,7 @@ class UdpSocketTest {
   @ValueSource(booleans = {true, false})
   void countsARefusedDatagramAndTruncatesAnOversizedOne(boolean isNative) throws IOException {
     try (UdpSocket socket = openSocket(isNative, 0)) {
-      long portZero = Addresses.parse("127.0.0.1:0");
+      NodeAddress portZero = NodeAddress.parse("127.0.0.1:0");
       socket.send(portZero, new byte[1], 0, 1);
       try (DatagramSocket raw = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
         raw.send(

@@ -2,7 +2,6 @@ package io.kinetra.replay.infer;
 
 import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.Config;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.ProcessHistory;
 import io.kinetra.replay.merge.ProcessSurvey;
@@ -93,7 +92,7 @@ public record InferredScenario(Scenario scenario, long originNanos) {
                     "# node "
                         + node
                         + " = "
-                        + Addresses.format(history.addresses().get(node))
+                        + history.addresses().get(node).toString()
                         + (history.processesByNode().get(node).isEmpty()
                             ? " (no recording, so its faults are unknown)"
                             : "")

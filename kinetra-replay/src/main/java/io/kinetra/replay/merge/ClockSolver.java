@@ -1,7 +1,6 @@
 package io.kinetra.replay.merge;
 
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.node.recording.SegmentHeader;
 import io.kinetra.replay.source.Warnings;
 import java.util.ArrayList;
@@ -163,7 +162,7 @@ final class ClockSolver {
     if (!roots.isEmpty()) {
       warnings.add(
           "no round trip connects a process of "
-              + Addresses.format(root.process.getAddress())
+              + root.process.getAddress()
               + " to the others, so its wall clock places it");
     }
     SegmentHeader header = root.process.getHeader();

@@ -1,5 +1,6 @@
 package io.kinetra.replay.merge;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.RecordingSet;
 import io.kinetra.replay.source.Warnings;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockErrorNanos the estimated bound on the error between two processes' times
  */
 public record ClusterHistory(
-    List<Long> addresses,
+    List<NodeAddress> addresses,
     NodeAddresses nodes,
     List<ProcessHistory> processes,
     List<List<ProcessHistory>> processesByNode,

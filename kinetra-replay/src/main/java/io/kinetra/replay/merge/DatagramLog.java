@@ -1,9 +1,10 @@
 package io.kinetra.replay.merge;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.recording.RecordedDatagram;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
 
 /** The control datagrams that one process sent, or received, in order and without their content. */
@@ -12,7 +13,7 @@ public final class DatagramLog {
   public static final long NO_MATCH = -1;
 
   private final LongArrayList times = new LongArrayList();
-  private final LongArrayList peers = new LongArrayList();
+  private final ObjectArrayList<NodeAddress> peers = new ObjectArrayList<>();
   private final LongArrayList hashes = new LongArrayList();
   private final LongArrayList matches = new LongArrayList();
 
@@ -29,13 +30,13 @@ public final class DatagramLog {
     return (int) reference;
   }
 
-  void add(long localNanos, long destination, RecordedDatagram datagram) {
+  void add(long localNanos, NodeAddress destination, RecordedDatagram datagram) {
     times.add(localNanos);
     peers.add(datagram.peer());
     hashes.add(
         Hashing.komihash5_0()
                 .hashBytesToLong(datagram.buffer(), datagram.offset(), datagram.length())
-            + SeededRandom.mix(destination));
+            + destination.getDigest());
     matches.add(NO_MATCH);
   }
 
@@ -48,8 +49,8 @@ public final class DatagramLog {
   }
 
   /** Returns the address at the other end. */
-  public long getPeer(int index) {
-    return peers.getLong(index);
+  public NodeAddress getPeer(int index) {
+    return peers.get(index);
   }
 
   /** Returns a reference to the same datagram in the other end's log, or {@link #NO_MATCH}. */

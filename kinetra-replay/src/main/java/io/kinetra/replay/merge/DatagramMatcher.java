@@ -1,5 +1,6 @@
 package io.kinetra.replay.merge;
 
+import io.kinetra.core.model.NodeAddress;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class DatagramMatcher {
 
   private final List<ProcessSurvey> surveys;
-  private final Map<Long, LongArrayList> receiptsBySource = new HashMap<>();
-  private final Map<Long, List<ProcessSurvey>> surveysByAddress;
+  private final Map<NodeAddress, LongArrayList> receiptsBySource = new HashMap<>();
+  private final Map<NodeAddress, List<ProcessSurvey>> surveysByAddress;
 
   DatagramMatcher(List<ProcessSurvey> surveys) {
     this.surveys = surveys;

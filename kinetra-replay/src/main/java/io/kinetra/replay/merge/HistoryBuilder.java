@@ -1,6 +1,6 @@
 package io.kinetra.replay.merge;
 
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.recording.OutputEncoder;
 import io.kinetra.replay.source.RecordingSet;
 import io.kinetra.replay.source.Warnings;
@@ -32,7 +32,7 @@ final class HistoryBuilder {
   private final List<ProcessSurvey> surveys;
   private final List<ProcessClock> clocks;
   private final long clockErrorNanos;
-  private final List<Long> addresses;
+  private final List<NodeAddress> addresses;
   private final NodeAddresses nodes;
   private final List<List<ProcessSurvey>> surveysByNode = new ArrayList<>();
 
@@ -48,7 +48,7 @@ final class HistoryBuilder {
     clockErrorNanos = measureClockError();
     matcher.matchByTime(clocks, clockErrorNanos);
     addresses = listAddresses();
-    nodes = new NodeAddresses(addresses.stream().mapToLong(Long::longValue).toArray());
+    nodes = new NodeAddresses(addresses.toArray(new NodeAddress[0]));
     addresses.forEach(unused -> surveysByNode.add(new ArrayList<>()));
     surveys.stream()
         .sorted(Comparator.comparingLong(survey -> toRunTime(survey, survey.firstNanos)))
@@ -73,8 +73,7 @@ final class HistoryBuilder {
         processes.add(describeProcess(node, position, lastHeardTimes, horizonNanos));
       }
       if (processes.isEmpty()) {
-        warnings.add(
-            "no recording of node " + node + " (" + Addresses.format(addresses.get(node)) + ")");
+        warnings.add("no recording of node " + node + " (" + addresses.get(node) + ")");
       }
       processesByNode.add(List.copyOf(processes));
     }
@@ -94,14 +93,14 @@ final class HistoryBuilder {
   }
 
   /** Follows the seed list, which gives a socket run's nodes their indexes in that run. */
-  private List<Long> listAddresses() {
-    Set<Long> seen = new TreeSet<>();
+  private List<NodeAddress> listAddresses() {
+    Set<NodeAddress> seen = new TreeSet<>();
     for (ProcessSurvey survey : surveys) {
       seen.add(survey.process.getAddress());
       seen.addAll(survey.memberAddresses);
       survey.memberAddresses.clear();
     }
-    Stream<Long> seeds =
+    Stream<NodeAddress> seeds =
         surveys.get(0).process.getHeader().process().seeds().stream().filter(seen::contains);
     return Stream.concat(seeds, seen.stream()).distinct().toList();
   }

@@ -6,6 +6,7 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.recording.ControlValues;
 import io.kinetra.node.recording.Entry;
@@ -17,8 +18,8 @@ import io.kinetra.replay.source.EntryStream;
 import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.Warnings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -43,7 +44,7 @@ public final class ProcessSurvey {
   final DatagramLog received = new DatagramLog();
   final List<Interval> pauses = new ArrayList<>();
   final List<Interval> gaps = new ArrayList<>();
-  final LongSet memberAddresses = new LongOpenHashSet();
+  final ObjectSet<NodeAddress> memberAddresses = new ObjectOpenHashSet<>();
   final Set<String> kindNames = new TreeSet<>();
   long firstNanos = NEVER;
   long lastNanos;
@@ -136,12 +137,12 @@ public final class ProcessSurvey {
     @Override
     public void onMember(
         long nowNanos,
-        long member,
+        NodeAddress member,
         int generation,
         int refutation,
         MemberStatus status,
         MemberCause cause,
-        long reporter) {
+        NodeAddress reporter) {
       memberAddresses.add(member);
     }
 

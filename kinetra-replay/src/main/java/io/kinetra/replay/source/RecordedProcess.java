@@ -2,6 +2,7 @@ package io.kinetra.replay.source;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.recording.SegmentHeader;
 import java.util.List;
@@ -19,7 +20,7 @@ public record RecordedProcess(int index, List<Segment> segments) {
     return segments.get(0).header();
   }
 
-  public long getAddress() {
+  public NodeAddress getAddress() {
     return getHeader().process().address();
   }
 

@@ -1,6 +1,7 @@
 package io.kinetra.replay.source;
 
 import io.kinetra.config.BadInputException;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.recording.ProcessHeader;
 import io.kinetra.node.recording.SegmentReader;
 import io.kinetra.node.recording.SegmentWriter;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All recorded processes below some directories, however the files are arranged there. */
 public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
-  private record ProcessKey(long address, long id) {}
+  private record ProcessKey(NodeAddress address, long id) {}
 
   /** Reads every header; throws {@link BadInputException} if no segment is readable. */
   public static RecordingSet scan(List<Path> directories) throws IOException {

@@ -3,7 +3,6 @@ package io.kinetra.replay.verify;
 import io.kinetra.core.DatagramDescriber;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.transport.Addresses;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.recording.ControlValues;
 import io.kinetra.node.recording.Entry;
@@ -38,7 +37,7 @@ final class EntryText {
         case DEADLINE -> " in " + reader.readSignedVarLong() + " ns";
         case MEMBER ->
             " "
-                + Addresses.format(RecordedAddresses.readAddress(reader))
+                + RecordedAddresses.readAddress(reader)
                 + " ("
                 + reader.readVarInt()
                 + ", "
@@ -46,10 +45,7 @@ final class EntryText {
                 + ") "
                 + reader.readString();
         case DATAGRAM_REJECTED ->
-            " from "
-                + Addresses.format(RecordedAddresses.readAddress(reader))
-                + " as "
-                + reader.readString();
+            " from " + RecordedAddresses.readAddress(reader) + " as " + reader.readString();
         default ->
             reader.getRemaining() == 0
                 ? ""
@@ -66,7 +62,7 @@ final class EntryText {
   private static String describeDatagram(Channel channel, Entry entry) {
     RecordedDatagram datagram = RecordedDatagram.read(entry);
     return (entry.getType() == EntryType.SEND ? " to " : " from ")
-        + Addresses.format(datagram.peer())
+        + datagram.peer()
         + " "
         + DatagramDescriber.describe(
                 channel, datagram.buffer(), datagram.offset(), datagram.length())

@@ -4,8 +4,8 @@ import io.kinetra.sim.engine.Event;
 
 /** One datagram on its way to a socket. It fires at the machine, and again if it has to queue. */
 final class Datagram extends Event {
-  /** The IPv4 and UDP headers (28), and the socket transport's envelope (44). */
-  static final int OVERHEAD_BYTES = 72;
+  /** The IPv4 and UDP headers (28), and the socket transport's envelope (40). */
+  static final int OVERHEAD_BYTES = 68;
 
   final int sourceNode;
   final byte[] bytes;

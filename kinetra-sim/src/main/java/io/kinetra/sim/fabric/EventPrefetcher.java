@@ -2,6 +2,7 @@ package io.kinetra.sim.fabric;
 
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.DataPrefetcher;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.sim.engine.Event;
 import io.kinetra.sim.engine.Prefetcher;
 import java.util.Arrays;
@@ -70,7 +71,7 @@ final class EventPrefetcher implements Prefetcher {
     int sum = driver.getObjectGraph().prefetchObjects(datagram.getScheduledNanos());
     sum += datagram.destination.prefetchConditions();
     if (driver.getLoop() instanceof DataLoop loop) {
-      long source = FabricAddresses.getAddress(datagram.sourceNode);
+      NodeAddress source = FabricAddresses.getAddress(datagram.sourceNode);
       data.addDatagram(loop, source, datagram.bytes, 0, datagram.bytes.length);
     }
     return sum;

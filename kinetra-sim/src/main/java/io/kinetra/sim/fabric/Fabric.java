@@ -1,6 +1,7 @@
 package io.kinetra.sim.fabric;
 
-import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.sim.engine.Scheduler;
 import io.kinetra.verify.scenario.BandwidthQueue;
@@ -42,7 +43,7 @@ public final class Fabric {
   private final Socket[] dataSockets;
   private final int[] machinesByNode;
   private final int[] partitionsByMachine;
-  private final List<Long> seeds;
+  private final List<NodeAddress> seeds;
 
   /** Spare nodes are no seeds, because no cluster is founded while a seed is silent. */
   private int seedCount;
@@ -65,7 +66,7 @@ public final class Fabric {
     int nodeCount = scenario.cluster().nodeCount();
     machinesByNode = IntStream.range(0, nodeCount).map(scenario.cluster()::getMachine).toArray();
     seeds = IntStream.range(0, nodeCount).mapToObj(FabricAddresses::getAddress).toList();
-    addresses = new NodeAddresses(seeds.stream().mapToLong(Long::longValue).toArray());
+    addresses = new NodeAddresses(seeds.toArray(new NodeAddress[0]));
     controlSockets = new Socket[nodeCount];
     dataSockets = new Socket[nodeCount];
     long queueBytes = scenario.network().queueBytes();
@@ -221,7 +222,7 @@ public final class Fabric {
     return software;
   }
 
-  List<Long> getSeeds() {
+  List<NodeAddress> getSeeds() {
     return List.copyOf(seeds.subList(0, seedCount));
   }
 

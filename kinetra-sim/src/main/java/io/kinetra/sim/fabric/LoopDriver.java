@@ -2,6 +2,7 @@ package io.kinetra.sim.fabric;
 
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
@@ -167,7 +168,7 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   }
 
   @Override
-  public void send(long destination, byte[] buffer, int offset, int length) {
+  public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
     chargeCpu(CpuCosts.SEND_NANOS + length * CpuCosts.BYTE_NANOS);
     socket.send(partition.getNowNanos(), busyUntilNanos, destination, buffer, offset, length);
   }

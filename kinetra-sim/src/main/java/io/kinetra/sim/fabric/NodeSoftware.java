@@ -3,8 +3,8 @@ package io.kinetra.sim.fabric;
 import io.kinetra.api.Application;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.EventSink;
-import io.kinetra.core.view.MemberProfile;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.View;
 import java.util.List;
 import java.util.function.Consumer;
 

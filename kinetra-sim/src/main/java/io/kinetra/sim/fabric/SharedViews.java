@@ -1,7 +1,7 @@
 package io.kinetra.sim.fabric;
 
-import io.kinetra.core.cluster.ClusterState;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.View;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -51,8 +51,8 @@ final class SharedViews {
       return false;
     }
     for (int slot = 0; slot < left.getSlotCount(); slot++) {
-      if (left.getAddress(slot) != right.getAddress(slot)
-          || left.getEvictedAddress(slot) != right.getEvictedAddress(slot)
+      if (!left.getAddress(slot).equals(right.getAddress(slot))
+          || !left.getEvictedAddress(slot).equals(right.getEvictedAddress(slot))
           || left.getLastGeneration(slot) != right.getLastGeneration(slot)
           || left.getRemovalViewNumber(slot) != right.getRemovalViewNumber(slot)
           || left.getMachineId(slot) != right.getMachineId(slot)

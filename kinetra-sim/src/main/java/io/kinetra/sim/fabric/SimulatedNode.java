@@ -1,7 +1,7 @@
 package io.kinetra.sim.fabric;
 
-import io.kinetra.core.cluster.ControlCommand;
-import io.kinetra.core.cluster.NodeIdentity;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.verify.scenario.DiskState;
 import io.kinetra.verify.scenario.TimelineEvent;

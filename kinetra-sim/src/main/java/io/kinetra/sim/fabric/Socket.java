@@ -1,5 +1,6 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Transport;
@@ -73,7 +74,8 @@ final class Socket {
    *
    * @param readyNanos when the loop has spent the CPU time up to this send; no two sends share one
    */
-  void send(long nowNanos, long readyNanos, long address, byte[] buffer, int offset, int length) {
+  void send(
+      long nowNanos, long readyNanos, NodeAddress address, byte[] buffer, int offset, int length) {
     if (length > Transport.MAX_DATAGRAM_LENGTH) {
       throw new IllegalArgumentException(
           "datagram length=" + length + " must be <= " + Transport.MAX_DATAGRAM_LENGTH);

@@ -4,8 +4,8 @@ import static io.kinetra.sim.search.Draws.MILLISECOND;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.view.Ranking;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.Ranking;
+import io.kinetra.core.model.View;
 import io.kinetra.sim.fabric.FabricAddresses;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.Scenario;

@@ -1,6 +1,6 @@
 package io.kinetra.sim.search;
 
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.View;
 import io.kinetra.sim.ViewObserver;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

@@ -8,7 +8,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
-import io.kinetra.core.cluster.ClusterState;
+import io.kinetra.core.model.ClusterState;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.SimulationOptions;

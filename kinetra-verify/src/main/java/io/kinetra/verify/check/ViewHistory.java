@@ -1,6 +1,6 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.core.view.Quorums;
+import io.kinetra.core.model.Quorums;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RunManifest;

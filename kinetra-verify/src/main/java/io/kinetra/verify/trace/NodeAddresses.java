@@ -1,7 +1,6 @@
 package io.kinetra.verify.trace;
 
-import io.kinetra.core.transport.Addresses;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import io.kinetra.core.model.NodeAddress;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 
 /** The immutable map from addresses to node indexes; one instance serves all nodes of a run. */
@@ -9,21 +8,21 @@ public final class NodeAddresses {
   /** The index of an address outside the run, and of events that belong to no node. */
   public static final int NO_NODE = -1;
 
-  private final Long2IntOpenHashMap indexesByAddress = new Long2IntOpenHashMap();
+  private final Object2IntOpenHashMap<NodeAddress> indexesByAddress = new Object2IntOpenHashMap<>();
   private final Object2IntOpenHashMap<String> indexesByText = new Object2IntOpenHashMap<>();
 
   /** Creates the map in which node {@code i} has {@code addresses[i]}. */
-  public NodeAddresses(long[] addresses) {
+  public NodeAddresses(NodeAddress[] addresses) {
     indexesByAddress.defaultReturnValue(NO_NODE);
     indexesByText.defaultReturnValue(NO_NODE);
     for (int i = 0; i < addresses.length; i++) {
       indexesByAddress.put(addresses[i], i);
-      indexesByText.put(Addresses.format(addresses[i]), i);
+      indexesByText.put(addresses[i].toString(), i);
     }
   }
 
-  public int findIndex(long address) {
-    return indexesByAddress.get(address);
+  public int findIndex(NodeAddress address) {
+    return indexesByAddress.getInt(address);
   }
 
   /** Returns the index of an address in the form {@code host:port}, or {@link #NO_NODE}. */

@@ -10,8 +10,9 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.core.view.View;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -135,12 +136,12 @@ public final class NodeTrace implements EventSink {
   @Override
   public void onMember(
       long nowNanos,
-      long member,
+      NodeAddress member,
       int generation,
       int refutation,
       MemberStatus status,
       MemberCause cause,
-      long reporter) {
+      NodeAddress reporter) {
     WireWriter body = begin(EventType.MEMBER, nowNanos);
     writeAddress(body, member).writeVarLong(generation).writeVarLong(refutation);
     writeAddress(body.writeByte(status.ordinal()).writeByte(cause.ordinal()), reporter);
@@ -206,13 +207,13 @@ public final class NodeTrace implements EventSink {
   }
 
   @Override
-  public void onRoute(long nowNanos, ActorKey key, long host) {
+  public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
     writeAddress(writeName(begin(EventType.ROUTE, nowNanos), key), host);
     writer.commit();
   }
 
   @Override
-  public void onProbe(long nowNanos, long member, long roundTripNanos) {
+  public void onProbe(long nowNanos, NodeAddress member, long roundTripNanos) {
     writeAddress(begin(EventType.PROBE, nowNanos), member).writeVarLong(roundTripNanos);
     writer.commit();
   }
@@ -228,7 +229,7 @@ public final class NodeTrace implements EventSink {
   }
 
   @Override
-  public void onDatagramRejected(long nowNanos, long source, RejectReason reason) {
+  public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
     boolean hasReachedLoop =
         reason != RejectReason.UNAUTHENTICATED && reason != RejectReason.REPLAYED;
     if (!hasReachedLoop || !writer.tryRejectDelivery(node, reason)) {
@@ -258,7 +259,7 @@ public final class NodeTrace implements EventSink {
     }
   }
 
-  private WireWriter writeAddress(WireWriter body, long address) {
+  private WireWriter writeAddress(WireWriter body, NodeAddress address) {
     return body.writeVarLong(addresses.findIndex(address) + 1L);
   }
 
@@ -280,7 +281,7 @@ public final class NodeTrace implements EventSink {
       int generation = included.getGeneration(slot);
       if (generation != 0
           && (generation != excluded.getGeneration(slot)
-              || included.getAddress(slot) != excluded.getAddress(slot))) {
+              || !included.getAddress(slot).equals(excluded.getAddress(slot)))) {
         slots.add(slot);
       }
     }

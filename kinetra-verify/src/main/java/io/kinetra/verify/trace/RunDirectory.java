@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.kinetra.config.BadInputException;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.kinetra.verify.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.View;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.trace.ProcessEvent;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.kinetra.verify.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.core.view.Member;
-import io.kinetra.core.view.View;
+import io.kinetra.core.model.Member;
+import io.kinetra.core.model.View;
 import io.kinetra.verify.report.Report;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -11,11 +11,11 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
-import io.kinetra.core.transport.Addresses;
+import io.kinetra.core.model.Member;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
-import io.kinetra.core.view.Member;
-import io.kinetra.core.view.View;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.trace.CheckSettings;
 import io.kinetra.verify.trace.Impairment;
@@ -52,7 +52,9 @@ public final class ScriptedHistory {
 
   private static final NodeAddresses ADDRESSES =
       new NodeAddresses(
-          IntStream.range(0, NODE_COUNT).mapToLong(ScriptedHistory::getAddress).toArray());
+          IntStream.range(0, NODE_COUNT)
+              .mapToObj(ScriptedHistory::getAddress)
+              .toArray(NodeAddress[]::new));
 
   private record Step(double seconds, int node, Consumer<TraceWriter> action) {}
 
@@ -84,8 +86,8 @@ public final class ScriptedHistory {
     return Math.round(seconds * 1e9);
   }
 
-  public static long getAddress(int node) {
-    return Addresses.of(0x0A000001 + node, 7400);
+  public static NodeAddress getAddress(int node) {
+    return NodeAddress.ofIpv4(0x0A000001 + node, 7400);
   }
 
   public ScriptedHistory useAvailablePolicy() {
@@ -220,7 +222,13 @@ public final class ScriptedHistory {
         observer,
         trace ->
             trace.onMember(
-                toNanos(seconds), getAddress(member), generation, refutation, status, cause, 0));
+                toNanos(seconds),
+                getAddress(member),
+                generation,
+                refutation,
+                status,
+                cause,
+                NodeAddress.NONE));
   }
 
   public ScriptedHistory markDead(double seconds, int observer, int member) {
@@ -295,7 +303,7 @@ public final class ScriptedHistory {
         seconds - 0.01,
         seconds,
         sequence,
-        new Outcome.Ok<>("", Addresses.format(getAddress(host)), fencingToken),
+        new Outcome.Ok<>("", getAddress(host).toString(), fencingToken),
         counter);
   }
 
@@ -313,7 +321,7 @@ public final class ScriptedHistory {
 
   public ScriptedHistory findOwner(
       double startSeconds, double seconds, int host, long fencingToken) {
-    String address = Addresses.format(getAddress(host));
+    String address = getAddress(host).toString();
     return endLookup(
         startSeconds,
         seconds,

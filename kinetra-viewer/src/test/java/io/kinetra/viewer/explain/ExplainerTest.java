@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.check.TraceSession;
@@ -107,7 +108,7 @@ class ExplainerTest {
               session.getPartitionWriter(0),
               0,
               Channel.DATA,
-              new NodeAddresses(new long[] {1}),
+              new NodeAddresses(new NodeAddress[] {NodeAddress.ofIpv4(0, 1)}),
               time -> time);
       trace.onLease(1, 1, 100);
       trace.onActor(2, "match", ActorKey.of("match", "42"), 1, 1, ActorEvent.STARTED, null);

@@ -1,0 +1,105 @@
+package io.kinetra.core.control.consensus;
+
+import io.kinetra.core.control.ConsensusMessages.Accept;
+import io.kinetra.core.control.ConsensusMessages.Accepted;
+import io.kinetra.core.control.ConsensusMessages.Prepare;
+import io.kinetra.core.control.ConsensusMessages.Promise;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewDelta;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Paxos acceptor for the successor of one view. Its state is in memory only: a restarted
+ * process is a new member and never votes in a view of its predecessor.
+ */
+public final class Acceptor {
+  private final View view;
+  private final ProposalLog log;
+  private @Nullable Accept deferredAccept;
+  private long promisedBallot;
+  private long acceptedBallot;
+  private @Nullable ViewDelta acceptedValue;
+  private long firstAcceptNanos = Durations.NEVER;
+  private long lastChangeNanos = Durations.DISTANT_PAST;
+
+  public Acceptor(View view, ProposalLog log) {
+    this.log = log;
+    this.view = view;
+  }
+
+  public Promise handlePrepare(long nowNanos, Prepare prepare) {
+    if (prepare.ballot() > promisedBallot) {
+      promisedBallot = prepare.ballot();
+      lastChangeNanos = nowNanos;
+    }
+    boolean needsValue =
+        promisedBallot == prepare.ballot() && acceptedBallot > prepare.knownBallot();
+    return new Promise(
+        view.getRef(), promisedBallot, acceptedBallot, needsValue ? acceptedValue : null);
+  }
+
+  /** Returns whether {@code accept} must wait for the disk before {@link #handleAccept}. */
+  public boolean deferUntilSynced(Accept accept) {
+    if (!mustWait(accept)) {
+      return false;
+    }
+    // A value that does not fit the view throws here, not when it is taken.
+    View unused = accept.value().applyTo(view);
+    deferredAccept = accept;
+    return true;
+  }
+
+  /** Returns the last deferred request once it is synced or obsolete, and otherwise null. */
+  public @Nullable Accept takeSyncedAccept() {
+    Accept accept = deferredAccept;
+    if (accept == null || mustWait(accept)) {
+      return null;
+    }
+    deferredAccept = null;
+    return accept;
+  }
+
+  public Accepted handleAccept(long nowNanos, Accept accept) {
+    if (isAcceptable(accept)) {
+      // A value that does not fit the view throws here, before it can be decided.
+      View unused = accept.value().applyTo(view);
+      promisedBallot = accept.ballot();
+      acceptedBallot = accept.ballot();
+      acceptedValue = accept.value();
+      firstAcceptNanos = Math.min(firstAcceptNanos, nowNanos);
+      lastChangeNanos = nowNanos;
+    }
+    return new Accepted(view.getRef(), promisedBallot, acceptedBallot);
+  }
+
+  /** Returns whether {@link #handleAccept} would change the accepted ballot. */
+  public boolean isAcceptable(Accept accept) {
+    return accept.ballot() >= promisedBallot && accept.ballot() > acceptedBallot;
+  }
+
+  public @Nullable ViewDelta getAcceptedValue() {
+    return acceptedValue;
+  }
+
+  /**
+   * Returns until when this member has vouched for the view. It stops at its first accept, so no
+   * quorum has vouched past the moment at which a successor was decided.
+   */
+  public long getVouchedNanos(long nowNanos) {
+    return Math.min(nowNanos, firstAcceptNanos);
+  }
+
+  /** Returns when a proposer last made progress here. */
+  public long getLastChangeNanos() {
+    return lastChangeNanos;
+  }
+
+  boolean mustWait(Accept accept) {
+    return isAcceptable(accept) && !log.trySync(view, accept.value());
+  }
+
+  long getPromisedBallot() {
+    return promisedBallot;
+  }
+}

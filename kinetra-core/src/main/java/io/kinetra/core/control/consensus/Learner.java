@@ -1,0 +1,129 @@
+package io.kinetra.core.control.consensus;
+
+import io.kinetra.core.control.Broadcast;
+import io.kinetra.core.control.ConsensusMessages.Decision;
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.MessageType;
+import io.kinetra.core.control.ViewMessage;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.ViewHistory;
+import io.kinetra.core.model.ViewRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads and learns decisions. The proposer announces each one, and every later message between
+ * two members with different views makes the lagging one catch up.
+ */
+public final class Learner {
+  private static final int ANNOUNCEMENT_ROUND_COUNT = 4;
+
+  /** A larger delta is sent only on request, since most members have accepted it already. */
+  private static final int MAX_UNSOLICITED_LENGTH = 320;
+
+  private final ControlContext context;
+  private final ViewHistory history;
+  private final CatchUp catchUp;
+  private final Broadcast announcement;
+
+  public Learner(ControlContext context, ViewHistory history) {
+    this.context = context;
+    this.history = history;
+    catchUp = new CatchUp(context);
+    announcement = new Broadcast(context.messenger());
+  }
+
+  /** Returns whether {@code message} belongs to the current view, and repairs a difference. */
+  public boolean compareViews(long nowNanos, NodeAddress source, ViewMessage message) {
+    ViewRef senderView = message.view();
+    if (senderView.equals(history.getView().getRef())) {
+      announcement.acknowledge(source);
+      return true;
+    }
+    noteNewerView(nowNanos, source, senderView.number());
+    if (isRequest(message.getType())) {
+      sendDecision(source, senderView, /* isRequested= */ false);
+    }
+    return false;
+  }
+
+  /** Sends the decision that followed {@code parent}, if it is logged. */
+  public void sendDecision(NodeAddress destination, ViewRef parent, boolean isRequested) {
+    ViewDelta delta = history.findDelta(parent);
+    if (delta != null) {
+      context.send(destination, createDecision(parent, delta, isRequested));
+    }
+  }
+
+  /** Starts to catch up from {@code source} if {@code viewNumber} is ahead of the current view. */
+  public void noteNewerView(long nowNanos, NodeAddress source, int viewNumber) {
+    if (viewNumber > history.getView().getNumber()) {
+      catchUp.noteNewerView(nowNanos, source, viewNumber);
+    }
+  }
+
+  /** Returns the delta that follows the current view, if {@code decision} determines it. */
+  public @Nullable ViewDelta learn(
+      long nowNanos, NodeAddress source, Decision decision, @Nullable ViewDelta acceptedValue) {
+    noteNewerView(nowNanos, source, decision.latestViewNumber());
+    ViewRef current = history.getView().getRef();
+    ViewDelta delta = decision.value() == null ? acceptedValue : decision.value();
+    boolean isNext =
+        decision.parent().equals(current)
+            && delta != null
+            && delta.deriveRef(current).equals(decision.next());
+    return isNext ? delta : null;
+  }
+
+  /** Announces that {@code delta} follows the current view, before this node installs it. */
+  public void announce(long nowNanos, ViewDelta delta, int selfSlot) {
+    View view = history.getView();
+    announcement.start(
+        createDecision(view.getRef(), delta, /* isRequested= */ false),
+        Broadcast.listPeers(view, selfSlot),
+        ANNOUNCEMENT_ROUND_COUNT);
+    announcement.poll(nowNanos);
+  }
+
+  /** Returns the complete decision that {@code delta} follows the current view. */
+  public Decision createCompleteDecision(ViewDelta delta) {
+    return createDecision(history.getView().getRef(), delta, /* isRequested= */ true);
+  }
+
+  public boolean isAnnouncing() {
+    return !announcement.isAcknowledged();
+  }
+
+  public void enterView(long nowNanos) {
+    catchUp.enterView(nowNanos, history.getView());
+  }
+
+  /** Returns whether this member is too far behind to catch up, and must join again. */
+  public boolean hasFailed() {
+    return catchUp.hasFailed();
+  }
+
+  public void poll(long nowNanos) {
+    catchUp.poll(nowNanos, history.getView());
+    announcement.poll(nowNanos);
+  }
+
+  public long getNextDeadlineNanos() {
+    return Math.min(catchUp.getNextDeadlineNanos(), announcement.getNextDeadlineNanos());
+  }
+
+  /** Replies that arrive just after a decision are normal, and need no answer. */
+  private static boolean isRequest(MessageType type) {
+    return type != MessageType.PROMISE && type != MessageType.ACCEPTED && type != MessageType.GRANT;
+  }
+
+  private Decision createDecision(ViewRef parent, ViewDelta delta, boolean isRequested) {
+    boolean includesValue = isRequested || delta.encode().length <= MAX_UNSOLICITED_LENGTH;
+    return new Decision(
+        parent,
+        delta.deriveRef(parent),
+        Math.max(delta.number(), history.getView().getNumber()),
+        includesValue ? delta : null);
+  }
+}

@@ -1,0 +1,158 @@
+package io.kinetra.core.control.consensus;
+
+import io.kinetra.core.control.Broadcast;
+import io.kinetra.core.control.ConsensusMessages.Accept;
+import io.kinetra.core.control.ConsensusMessages.Accepted;
+import io.kinetra.core.control.ConsensusMessages.Prepare;
+import io.kinetra.core.control.ConsensusMessages.Promise;
+import io.kinetra.core.control.Messenger;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewDelta;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Paxos ballot for the successor of a view. Transitions: PREPARING to PREPARED on a quorum of
+ * promises; to ACCEPTING on {@link #propose}; to DECIDED on a quorum of accepts; and any state but
+ * DECIDED to PREEMPTED on a higher ballot.
+ */
+public final class Proposer {
+  /** The progress of a ballot. */
+  public enum State {
+    PREPARING,
+    PREPARED,
+    ACCEPTING,
+    DECIDED,
+    PREEMPTED
+  }
+
+  private final View view;
+  private final int selfSlot;
+  private final Acceptor acceptor;
+  private final Electorate electorate;
+  private final Broadcast broadcast;
+  private final long ballot;
+  private State state = State.PREPARING;
+  private long valueBallot;
+  private @Nullable Accept ownAccept;
+  private @Nullable ViewDelta value;
+
+  /**
+   * Starts a ballot above any that the local {@code acceptor} has promised.
+   *
+   * @param absentSlots members that do not count towards the quorum; empty under {@code exclusive}
+   */
+  public Proposer(
+      long nowNanos,
+      Messenger messenger,
+      View view,
+      int selfSlot,
+      Acceptor acceptor,
+      IntList absentSlots) {
+    this.view = view;
+    this.selfSlot = selfSlot;
+    this.acceptor = acceptor;
+    electorate = new Electorate(view, absentSlots);
+    broadcast = new Broadcast(messenger);
+    long round = acceptor.getPromisedBallot() / View.MAX_SLOT_COUNT + 1;
+    ballot = round * View.MAX_SLOT_COUNT + selfSlot;
+    Prepare prepare = new Prepare(view.getRef(), ballot, 0);
+    broadcast.start(prepare, Broadcast.listPeers(view, selfSlot), Broadcast.UNLIMITED);
+    handlePromise(nowNanos, selfSlot, acceptor.handlePrepare(nowNanos, prepare));
+  }
+
+  /** Returns the slot of the member that owns {@code ballot}. */
+  public static int getProposerSlot(long ballot) {
+    return (int) (ballot % View.MAX_SLOT_COUNT);
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  /** Returns the value that this ballot must propose, has proposed or has decided, if any. */
+  public @Nullable ViewDelta getValue() {
+    return value;
+  }
+
+  /** Forgets the value that phase 1 found, which gives up agreement with its proposer. */
+  public void discardValue() {
+    value = null;
+  }
+
+  public void handlePromise(long nowNanos, int slot, Promise promise) {
+    if (!isCurrentBallot(nowNanos, promise.promisedBallot()) || state != State.PREPARING) {
+      return;
+    }
+    if (promise.acceptedBallot() > valueBallot) {
+      if (promise.value() == null) {
+        return;
+      }
+      // A value that does not fit the view throws here, not when it is proposed.
+      View unused = promise.value().applyTo(view);
+      valueBallot = promise.acceptedBallot();
+      value = promise.value();
+      broadcast.replaceMessage(new Prepare(view.getRef(), ballot, valueBallot));
+    }
+    countAnswer(slot, State.PREPARED);
+  }
+
+  /** Begins phase 2 with the value that phase 1 found, or else with {@code preferredValue}. */
+  public void propose(long nowNanos, ViewDelta preferredValue) {
+    value = value == null ? preferredValue : value;
+    state = State.ACCEPTING;
+    electorate.clearAnswers();
+    Accept accept = new Accept(view.getRef(), ballot, value);
+    broadcast.start(accept, FanOutTree.listAcceptors(view, accept), Broadcast.UNLIMITED);
+    if (FanOutTree.isUsed(view, accept)) {
+      broadcast.limitFirstRound(FanOutTree.FAN_OUT);
+    }
+    ownAccept = accept;
+    acceptLocally(nowNanos);
+  }
+
+  public void handleAccepted(long nowNanos, int slot, Accepted accepted) {
+    if (isCurrentBallot(nowNanos, accepted.promisedBallot())
+        && state == State.ACCEPTING
+        && accepted.acceptedBallot() == ballot) {
+      countAnswer(slot, State.DECIDED);
+    }
+  }
+
+  public void poll(long nowNanos) {
+    acceptLocally(nowNanos);
+    broadcast.poll(nowNanos);
+  }
+
+  public long getNextDeadlineNanos() {
+    return broadcast.getNextDeadlineNanos();
+  }
+
+  private void acceptLocally(long nowNanos) {
+    Accept accept = ownAccept;
+    if (accept != null && state == State.ACCEPTING && !acceptor.mustWait(accept)) {
+      ownAccept = null;
+      handleAccepted(nowNanos, selfSlot, acceptor.handleAccept(nowNanos, accept));
+    }
+  }
+
+  private void countAnswer(int slot, State stateAtQuorum) {
+    broadcast.acknowledge(view.getAddress(slot));
+    if (electorate.addAnswer(slot)) {
+      state = stateAtQuorum;
+      broadcast.stop();
+    }
+  }
+
+  /** Returns whether {@code promisedBallot} is this ballot, and yields to a higher one. */
+  private boolean isCurrentBallot(long nowNanos, long promisedBallot) {
+    if (promisedBallot > ballot && state != State.DECIDED) {
+      state = State.PREEMPTED;
+      broadcast.stop();
+      // The local acceptor remembers the rival, so that the next ballot is above it.
+      Promise unused =
+          acceptor.handlePrepare(nowNanos, new Prepare(view.getRef(), promisedBallot, 0));
+    }
+    return promisedBallot == ballot;
+  }
+}

@@ -1,0 +1,72 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.model.NodeAddress;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Why a process cannot obtain a lease without an operator or another node.
+ *
+ * @param nodeCount the number of nodes that {@code reason} refers to
+ * @param addresses the first of those nodes
+ */
+public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses) {
+  /** The blocker of a process that holds a lease or is making progress towards one. */
+  public static final Blocker NONE = new Blocker(Reason.NONE, 0, List.of());
+
+  private static final int MAX_ADDRESS_COUNT = 8;
+
+  /** The kinds of blocker. */
+  public enum Reason {
+    NONE,
+    /** No seed knows a cluster. */
+    NO_CLUSTER,
+    /** Seeds do not answer, so a cluster may exist. */
+    SILENT_SEEDS,
+    /** The seeds belong to different clusters. */
+    SEVERAL_CLUSTERS,
+    /** The seeds have another cluster name. */
+    OTHER_NAME,
+    /** Members of the newest stored view do not answer with their disks. */
+    MISSING_MEMBERS,
+    /** No disk lists the members of a view. */
+    UNKNOWN_MEMBERS
+  }
+
+  static Blocker of(Reason reason, List<NodeAddress> addresses) {
+    return new Blocker(
+        reason,
+        addresses.size(),
+        List.copyOf(addresses.subList(0, Math.min(addresses.size(), MAX_ADDRESS_COUNT))));
+  }
+
+  /** Returns what is missing and how to continue, or an empty string. */
+  public String describe() {
+    String nodes =
+        addresses.stream().map(NodeAddress::toString).collect(Collectors.joining(", "))
+            + (nodeCount > addresses.size()
+                ? " and " + (nodeCount - addresses.size()) + " more"
+                : "");
+    return switch (reason) {
+      case NONE -> "";
+      case NO_CLUSTER -> "no seed knows a cluster; found one with `kinetra cluster init`";
+      case SILENT_SEEDS ->
+          (nodeCount == 0 ? "the seeds have no address" : "seeds " + nodes + " do not answer")
+              + ", so a cluster may exist; start them, or remove them from the seeds";
+      case SEVERAL_CLUSTERS ->
+          "seeds "
+              + nodes
+              + " belong to different clusters; correct the seeds, or set cluster_name";
+      case OTHER_NAME ->
+          "seeds " + nodes + " have another cluster_name; correct the seeds or the name";
+      case MISSING_MEMBERS ->
+          "there is no quorum, and the nodes last seen at "
+              + nodes
+              + " do not answer with their data directories; the cluster continues when they do."
+              + " If they are down for good or have lost their data, run `kinetra cluster recover`";
+      case UNKNOWN_MEMBERS ->
+          "there is no quorum, and no data directory lists the cluster's members; if every node"
+              + " that does not answer is down for good, run `kinetra cluster recover`";
+    };
+  }
+}

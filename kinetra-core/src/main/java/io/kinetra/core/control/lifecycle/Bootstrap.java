@@ -1,0 +1,90 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.ControlMessage;
+import io.kinetra.core.control.RecoveryMessages.DiscoveryReply;
+import io.kinetra.core.control.RecoveryMessages.DiscoveryRequest;
+import io.kinetra.core.control.RecoveryMessages.Purpose;
+import io.kinetra.core.control.RecoveryMessages.StateReport;
+import io.kinetra.core.control.RecoveryMessages.StateRequest;
+import io.kinetra.core.model.NodeAddress;
+import java.util.stream.Stream;
+
+/** The roles that give a process a cluster to join: selecting, founding or recovering one. */
+final class Bootstrap {
+  private final ControlContext context;
+  private final Lifecycle lifecycle;
+  private final ClusterSelector selector;
+  private final StateResponder responder;
+  private final CoordinatorElection election;
+  private final Initializer initializer;
+  private final RecoveryCoordinator coordinator;
+
+  Bootstrap(long nowNanos, ControlContext context, ClusterMemory memory, Lifecycle lifecycle) {
+    this.context = context;
+    this.lifecycle = lifecycle;
+    selector = new ClusterSelector(nowNanos, context, memory, lifecycle);
+    responder = new StateResponder(context, memory, lifecycle);
+    election = new CoordinatorElection(context, memory);
+    initializer = new Initializer(context, memory, lifecycle, responder);
+    coordinator = new RecoveryCoordinator(context, memory, lifecycle, responder, election);
+  }
+
+  void initialize(long nowNanos, int floorViewNumber) {
+    initializer.initialize(nowNanos, floorViewNumber);
+  }
+
+  void recover(long nowNanos, int floorViewNumber) {
+    coordinator.recover(nowNanos, floorViewNumber);
+  }
+
+  boolean isSealed(long nowNanos) {
+    return responder.isSealed(nowNanos);
+  }
+
+  Blocker getBlocker(long nowNanos) {
+    return Stream.of(
+            initializer.getBlocker(), selector.getBlocker(nowNanos), election.getBlocker(nowNanos))
+        .filter(blocker -> blocker.reason() != Blocker.Reason.NONE)
+        .findFirst()
+        .orElse(Blocker.NONE);
+  }
+
+  /** Handles {@code message} from a process of any cluster; false if it is of another protocol. */
+  boolean tryHandle(long nowNanos, NodeAddress source, ControlMessage message) {
+    if (message instanceof DiscoveryRequest request) {
+      selector.handlePeer(nowNanos, source, request.sender());
+      election.handlePeer(nowNanos, source, request.sender());
+      context.send(source, election.createReply(lifecycle.getState().isLeased(nowNanos)));
+    } else if (message instanceof DiscoveryReply reply) {
+      selector.handlePeer(nowNanos, source, reply.sender());
+      election.handleReply(nowNanos, source, reply);
+    } else if (message instanceof StateRequest request) {
+      if (request.purpose() == Purpose.INITIALIZE) {
+        selector.addFounder(source);
+      }
+      StateReport report = responder.answer(nowNanos, source, request);
+      if (report != null) {
+        context.send(source, report);
+      }
+    } else if (message instanceof StateReport report) {
+      initializer.handleReport(source, report);
+      coordinator.handleReport(source, report);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void poll(long nowNanos) {
+    initializer.poll(nowNanos);
+    coordinator.poll(nowNanos);
+    selector.poll(nowNanos);
+  }
+
+  long getNextDeadlineNanos() {
+    return Math.min(
+        selector.getNextDeadlineNanos(),
+        Math.min(initializer.getNextDeadlineNanos(), coordinator.getNextDeadlineNanos()));
+  }
+}

@@ -1,0 +1,285 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.JoinMessages.JoinRequest;
+import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.control.ViewRequest;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.ViewDelta.Admission;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Batches the joins, drains and leaves that the leader has been asked for. It is soft state: the
+ * requesters repeat themselves until a view grants their request.
+ */
+final class ChangeQueue {
+  private static final long QUIET_NANOS = 100 * Durations.MILLISECOND;
+  private static final long MAX_BATCH_NANOS = Durations.SECOND;
+  private static final long JOIN_EXPIRY_NANOS = 1_600 * Durations.MILLISECOND;
+  private static final int CROWD_SIZE = 8;
+
+  /** Six datagrams: about 300 new or 1,020 returning members. */
+  private static final int MAX_ADMISSION_BYTE_COUNT = 8_192;
+
+  private static final int NEW_ADMISSION_LENGTH = 27;
+  private static final int RETURNING_ADMISSION_LENGTH = 8;
+
+  /** Two sides that share a store keep raising each other's floor. */
+  private static final long FLOOR_INTERVAL_NANOS = Durations.SECOND;
+
+  private record PendingJoin(JoinRequest request, long receivedNanos) {}
+
+  private final int selfSlot;
+  private final Object2ObjectLinkedOpenHashMap<NodeAddress, PendingJoin> joins =
+      new Object2ObjectLinkedOpenHashMap<>();
+  private final IntSortedSet drainingSlots = new IntRBTreeSet();
+  private final IntSortedSet leavingSlots = new IntRBTreeSet();
+  private View view;
+  private long firstChangeNanos = Durations.NEVER;
+  private long lastChangeNanos;
+  private int pendingByteCount;
+  private int floorViewNumber;
+  private long nextFloorNanos;
+  private int wireVersion;
+
+  ChangeQueue(View view, int selfSlot) {
+    this.view = view;
+    this.selfSlot = selfSlot;
+  }
+
+  /**
+   * Returns whether {@code request} may change {@code view}. Its sender must have been alive after
+   * the latest change at its address. A delayed request of an earlier process fails that test, and
+   * a duplicate from the admitted process is recognized by its join id.
+   */
+  static boolean isAdmissible(View view, JoinRequest request) {
+    if (!View.isValidAddress(request.address())
+        || request.floorViewNumber() == View.MAX_NUMBER
+        || !request.profile().supportsWireVersion(view.getWireVersion())) {
+      return false;
+    }
+    int slot = view.findLastSlot(request.address());
+    if (slot < 0) {
+      return request.seenViewNumber() > 0;
+    }
+    return view.isOccupied(slot)
+        ? request.seenViewNumber() >= view.getGeneration(slot)
+            && request.joinId() != view.getJoinId(slot)
+        : request.seenViewNumber() >= view.getRemovalViewNumber(slot);
+  }
+
+  /** Drops the requests that {@code newView} has granted, and those that are not being repeated. */
+  void enterView(long nowNanos, View newView) {
+    view = newView;
+    floorViewNumber = 0;
+    wireVersion = 0;
+    drainingSlots.clear();
+    leavingSlots.clear();
+    joins
+        .values()
+        .removeIf(
+            join ->
+                nowNanos - join.receivedNanos() > JOIN_EXPIRY_NANOS
+                    || !isAdmissible(view, join.request()));
+    pendingByteCount =
+        joins.values().stream().mapToInt(join -> estimateLength(join.request())).sum();
+    firstChangeNanos = joins.isEmpty() ? Durations.NEVER : firstChangeNanos;
+  }
+
+  /** Queues an admissible request. */
+  void addJoin(long nowNanos, JoinRequest request) {
+    PendingJoin previous = joins.get(request.address());
+    if (previous == null
+        ? joins.size() < View.MAX_SLOT_COUNT
+        : previous.request().seenViewNumber() <= request.seenViewNumber()) {
+      joins.put(request.address(), new PendingJoin(request, nowNanos));
+      pendingByteCount += previous == null ? estimateLength(request) : 0;
+      noteChange(nowNanos, previous == null);
+    }
+  }
+
+  /** The leader never removes itself: it drains, which passes the role to a member that stays. */
+  void addIntent(long nowNanos, int slot, Intent intent) {
+    if (intent == Intent.LEAVE && slot != selfSlot) {
+      noteChange(nowNanos, leavingSlots.add(slot));
+    } else if (intent != Intent.STAY && !view.isDraining(slot)) {
+      noteChange(nowNanos, drainingSlots.add(slot));
+    }
+  }
+
+  /** Queues the parts of {@code request} that the view lacks and that every member supports. */
+  void addViewRequest(long nowNanos, ViewRequest request) {
+    if (request.floorViewNumber() >= view.getNumber()
+        && request.floorViewNumber() < View.MAX_NUMBER
+        && (floorViewNumber != 0 || nowNanos >= nextFloorNanos)) {
+      noteChange(nowNanos, floorViewNumber == 0);
+      floorViewNumber = Math.max(floorViewNumber, request.floorViewNumber());
+      nextFloorNanos = nowNanos + FLOOR_INTERVAL_NANOS;
+    }
+    if (request.wireVersion() > Math.max(wireVersion, view.getWireVersion())
+        && IntStream.range(0, view.getSlotCount())
+            .filter(view::isOccupied)
+            .allMatch(slot -> view.getProfile(slot).supportsWireVersion(request.wireVersion()))) {
+      noteChange(nowNanos, true);
+      wireVersion = request.wireVersion();
+    }
+  }
+
+  /** Returns whether {@code delta}, a result of {@link #createDelta}, grants any request. */
+  boolean isRequested(ViewDelta delta) {
+    return delta.countChanges() > 0 || floorViewNumber != 0 || wireVersion != 0;
+  }
+
+  /** Returns when the batch is complete, or {@code NEVER} if it is empty. */
+  long getDueNanos() {
+    boolean isFull =
+        joins.size() >= view.getMemberCount() || pendingByteCount >= MAX_ADMISSION_BYTE_COUNT;
+    if (firstChangeNanos == Durations.NEVER || isFull) {
+      return firstChangeNanos;
+    }
+    // A crowd of joiners is a healed split or a deploy, and each further view would move shards
+    // again.
+    long quietNanos = joins.size() > CROWD_SIZE ? 3 * QUIET_NANOS : QUIET_NANOS;
+    return Math.min(lastChangeNanos + quietNanos, firstChangeNanos + MAX_BATCH_NANOS);
+  }
+
+  /**
+   * Combines the batch with the eviction of {@code silentSlots}.
+   *
+   * @param quietCount the number of members that do not answer, {@code silentSlots} included
+   */
+  ViewDelta createDelta(long nowNanos, IntList silentSlots, int quietCount) {
+    IntSortedSet evictedSlots = new IntRBTreeSet(silentSlots);
+    IntSortedSet leftSlots = selectLeavers(evictedSlots, quietCount);
+    List<JoinRequest> requests = selectJoins(nowNanos, evictedSlots, leftSlots);
+    int floorNumber = Math.max(view.getNumber(), floorViewNumber);
+    for (JoinRequest request : requests) {
+      floorNumber = Math.max(floorNumber, request.floorViewNumber());
+    }
+    List<MemberProfile> profiles = new ArrayList<>(view.getProfiles());
+    List<Admission> admissions = assignSlots(requests, profiles);
+    return new ViewDelta(
+        floorNumber + 1,
+        new IntArrayList(evictedSlots),
+        new IntArrayList(leftSlots),
+        new IntArrayList(drainingSlots),
+        admissions,
+        List.copyOf(profiles.subList(view.getProfiles().size(), profiles.size())),
+        getNextWireVersion());
+  }
+
+  private int getNextWireVersion() {
+    return Math.max(wireVersion, view.getWireVersion());
+  }
+
+  private void noteChange(long nowNanos, boolean isNew) {
+    if (isNew) {
+      firstChangeNanos = Math.min(firstChangeNanos, nowNanos);
+      lastChangeNanos = nowNanos;
+    }
+  }
+
+  /** A leave waits if it would leave the answering members without a majority. */
+  private IntSortedSet selectLeavers(IntSet evictedSlots, int quietCount) {
+    int remainingQuietCount = Math.max(0, quietCount - evictedSlots.size());
+    int maxCount = view.getMemberCount() - evictedSlots.size() - 2 * remainingQuietCount - 1;
+    IntSortedSet leftSlots = new IntRBTreeSet();
+    for (int slot : leavingSlots) {
+      if (leftSlots.size() < maxCount && !evictedSlots.contains(slot)) {
+        leftSlots.add(slot);
+      }
+    }
+    return leftSlots;
+  }
+
+  /**
+   * Selects joins, and adds the predecessors of restarted processes to {@code evictedSlots}. The
+   * continuing members stay a quorum, so joiners that never arrive cannot block the cluster.
+   */
+  private List<JoinRequest> selectJoins(long nowNanos, IntSet evictedSlots, IntSet leftSlots) {
+    List<JoinRequest> requests = new ArrayList<>();
+    List<MemberProfile> profiles = new ArrayList<>(view.getProfiles());
+    int byteCount = 0;
+    for (PendingJoin join : joins.values()) {
+      int slot = view.findSlot(join.request().address());
+      boolean replacesMember =
+          slot >= 0 && !evictedSlots.contains(slot) && !leftSlots.contains(slot);
+      int continuingCount =
+          view.getMemberCount() - evictedSlots.size() - leftSlots.size() - (replacesMember ? 1 : 0);
+      if (nowNanos - join.receivedNanos() <= JOIN_EXPIRY_NANOS
+          && join.request().profile().supportsWireVersion(getNextWireVersion())
+          && requests.size() < continuingCount
+          && byteCount < MAX_ADMISSION_BYTE_COUNT) {
+        requests.add(join.request());
+        byteCount += estimateLength(join.request());
+        if (!profiles.contains(join.request().profile())) {
+          profiles.add(join.request().profile());
+          byteCount += join.request().profile().getEncodedLength();
+        }
+        if (replacesMember) {
+          evictedSlots.add(slot);
+        }
+      }
+    }
+    return requests;
+  }
+
+  private int estimateLength(JoinRequest request) {
+    return isReturning(request) ? RETURNING_ADMISSION_LENGTH : NEW_ADMISSION_LENGTH;
+  }
+
+  /** Returns whether the view remembers the request's address, machine and disk in one slot. */
+  private boolean isReturning(JoinRequest request) {
+    int slot = view.findLastSlot(request.address());
+    return slot >= 0
+        && view.getMachineId(slot) == request.machineId()
+        && view.getMemberId(slot) == request.memberId();
+  }
+
+  /**
+   * Gives a returning address its previous slot, and a new address the lowest unclaimed one.
+   * Appends the missing profiles to {@code profiles}.
+   */
+  private List<Admission> assignSlots(List<JoinRequest> requests, List<MemberProfile> profiles) {
+    IntSet claimedSlots = new IntOpenHashSet();
+    joins.keySet().forEach(address -> claimedSlots.add(view.findLastSlot(address)));
+    List<Admission> admissions = new ArrayList<>();
+    int freeSlot = 0;
+    for (JoinRequest request : requests) {
+      int slot = view.findLastSlot(request.address());
+      while (slot < 0) {
+        slot = view.isOccupied(freeSlot) || claimedSlots.contains(freeSlot) ? -1 : freeSlot;
+        freeSlot++;
+      }
+      if (slot < View.MAX_SLOT_COUNT) {
+        if (!profiles.contains(request.profile())) {
+          profiles.add(request.profile());
+        }
+        int profileIndex = profiles.indexOf(request.profile());
+        admissions.add(
+            isReturning(request)
+                ? new Admission(slot, NodeAddress.NONE, 0, 0, request.joinId(), profileIndex)
+                : new Admission(
+                    slot,
+                    request.address(),
+                    request.machineId(),
+                    request.memberId(),
+                    request.joinId(),
+                    profileIndex));
+      }
+    }
+    return admissions;
+  }
+}

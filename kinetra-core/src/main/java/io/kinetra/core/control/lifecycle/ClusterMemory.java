@@ -1,0 +1,90 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ConsensusMessages.Decision;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.ViewRef;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a process knows about its cluster, across its generations. */
+final class ClusterMemory {
+  private final NodeAddress selfAddress;
+  private final StateStore store;
+  private ObjectList<NodeAddress> seeds = new ObjectArrayList<>();
+  private boolean hasResolvedSeeds;
+  private long clusterId;
+  private int previousGeneration;
+  private int evictionViewNumber;
+  private @Nullable Decision removalDecision;
+
+  ClusterMemory(NodeIdentity identity, StateStore store) {
+    selfAddress = identity.address();
+    this.store = store;
+    clusterId = store.getClusterId();
+    setSeeds(identity.seeds());
+  }
+
+  /** Returns the part that outlives the process. */
+  StateStore getStore() {
+    return store;
+  }
+
+  void setSeeds(List<NodeAddress> addresses) {
+    hasResolvedSeeds = !addresses.isEmpty();
+    seeds = new ObjectArrayList<>(new ObjectLinkedOpenHashSet<>(addresses));
+    seeds.remove(selfAddress);
+  }
+
+  /** Returns the seeds other than this node. */
+  ObjectList<NodeAddress> getSeeds() {
+    return seeds;
+  }
+
+  /** Returns false while the seeds are DNS names without an address. */
+  boolean hasResolvedSeeds() {
+    return hasResolvedSeeds;
+  }
+
+  /** Returns the cluster that this process belongs to, is joining or has on its disk, or 0. */
+  long getClusterId() {
+    return clusterId;
+  }
+
+  void setClusterId(long newClusterId) {
+    clusterId = newClusterId;
+  }
+
+  int getEvictionViewNumber() {
+    return evictionViewNumber;
+  }
+
+  /**
+   * Records the end of {@code generation} in a view whose number is at least {@code lowerBound}.
+   */
+  void recordDeparture(int generation, int lowerBound) {
+    previousGeneration = generation;
+    evictionViewNumber = lowerBound;
+  }
+
+  /** Records that the view {@code viewNumber} removed {@code generation}. */
+  void recordRemoval(int generation, int viewNumber) {
+    if (generation == previousGeneration && generation != 0) {
+      evictionViewNumber = Math.max(evictionViewNumber, viewNumber);
+    }
+  }
+
+  void setRemovalDecision(Decision decision) {
+    removalDecision = decision;
+  }
+
+  /** Returns the decision that last removed this process if it follows {@code parent}, or null. */
+  @Nullable Decision findRemovalDecision(ViewRef parent) {
+    return removalDecision != null && removalDecision.parent().equals(parent)
+        ? removalDecision
+        : null;
+  }
+}

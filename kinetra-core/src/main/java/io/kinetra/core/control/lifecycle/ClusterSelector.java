@@ -1,0 +1,169 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.RecoveryMessages.DiscoveryRequest;
+import io.kinetra.core.control.RecoveryMessages.PeerInfo;
+import io.kinetra.core.model.NodeAddress;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses the cluster of a process that has not been a member yet: the only one with its name among
+ * its seeds. The fastest answer does not decide: it waits for every seed, briefly if most of them
+ * agree, and otherwise for longer than a healthy process pauses. A disk's own cluster is given up
+ * only if it stays silent and every seed denies it.
+ */
+final class ClusterSelector {
+  private static final int MAX_SAMPLE_SIZE = 8;
+  private static final long REQUEST_INTERVAL_NANOS = 200 * Durations.MILLISECOND;
+
+  /** How long the other seeds have once most have answered; they are asked four times. */
+  private static final long MAJORITY_WAIT_NANOS = 200 * Durations.MILLISECOND;
+
+  private static final long CLUSTER_TIMEOUT_NANOS = 10 * Durations.SECOND;
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final Lifecycle lifecycle;
+  private final ObjectLinkedOpenHashSet<NodeAddress> sample = new ObjectLinkedOpenHashSet<>();
+  private final Object2ObjectLinkedOpenHashMap<NodeAddress, PeerInfo> answers =
+      new Object2ObjectLinkedOpenHashMap<>();
+  private long roundEndNanos = Durations.DISTANT_PAST;
+  private long nextRequestNanos;
+  private long clusterHeardNanos;
+  private Blocker blocker = Blocker.NONE;
+
+  ClusterSelector(
+      long nowNanos, ControlContext context, ClusterMemory memory, Lifecycle lifecycle) {
+    this.context = context;
+    this.memory = memory;
+    this.lifecycle = lifecycle;
+    clusterHeardNanos = nowNanos;
+  }
+
+  Blocker getBlocker(long nowNanos) {
+    return isSelecting(nowNanos) ? blocker : Blocker.NONE;
+  }
+
+  /** Treats {@code founder}, which may include this process in a new cluster, as a seed. */
+  void addFounder(NodeAddress founder) {
+    sample.add(founder);
+  }
+
+  void handlePeer(long nowNanos, NodeAddress source, PeerInfo peer) {
+    if (hasOwnName(peer) && peer.clusterId() != 0 && peer.clusterId() == memory.getClusterId()) {
+      clusterHeardNanos = nowNanos;
+    } else if (isSelecting(nowNanos) && sample.contains(source)) {
+      answers.put(source, peer);
+      if (answers.size() == sample.size() || (!isEarly(nowNanos) && isMajorityInCluster())) {
+        selectCluster(nowNanos);
+      }
+    }
+  }
+
+  void poll(long nowNanos) {
+    if (!isSelecting(nowNanos)) {
+      roundEndNanos = Durations.DISTANT_PAST;
+      nextRequestNanos = Durations.NEVER;
+      return;
+    }
+    if (nowNanos >= roundEndNanos) {
+      if (roundEndNanos != Durations.DISTANT_PAST) {
+        selectCluster(nowNanos);
+      }
+      startRound(nowNanos);
+    }
+    if (nowNanos >= nextRequestNanos) {
+      boolean isEarly = isEarly(nowNanos);
+      nextRequestNanos = nowNanos + (isEarly ? MAJORITY_WAIT_NANOS / 4 : REQUEST_INTERVAL_NANOS);
+      if (!isEarly && isMajorityInCluster()) {
+        selectCluster(nowNanos);
+      }
+      for (NodeAddress seed : sample) {
+        if (!answers.containsKey(seed) || (!isEarly && answers.get(seed).clusterId() == 0)) {
+          context.send(seed, new DiscoveryRequest(memory.getStore().createPeerInfo()));
+        }
+      }
+    }
+  }
+
+  long getNextDeadlineNanos() {
+    return nextRequestNanos;
+  }
+
+  private boolean isSelecting(long nowNanos) {
+    return lifecycle.getJoiner() != null
+        && !memory.getStore().hasJoined()
+        && (memory.getClusterId() == 0 || nowNanos - clusterHeardNanos > CLUSTER_TIMEOUT_NANOS);
+  }
+
+  private boolean isEarly(long nowNanos) {
+    return nowNanos < roundEndNanos - StateQuery.TIMEOUT_NANOS + MAJORITY_WAIT_NANOS;
+  }
+
+  private boolean isMajorityInCluster() {
+    return answers.values().stream()
+                .filter(peer -> hasOwnName(peer) && peer.clusterId() != 0)
+                .count()
+            * 2
+        > sample.size();
+  }
+
+  private boolean hasOwnName(PeerInfo peer) {
+    return peer.clusterName().equals(context.identity().clusterName());
+  }
+
+  /** The first seed is always asked: it is usually the founder, and at a cold start a member. */
+  private void startRound(long nowNanos) {
+    ObjectList<NodeAddress> seeds = memory.getSeeds();
+    sample.clear();
+    answers.clear();
+    for (int i = 0; i < Math.min(seeds.size(), MAX_SAMPLE_SIZE); i++) {
+      boolean isRandom = i > 0 && seeds.size() > MAX_SAMPLE_SIZE;
+      sample.add(seeds.get(isRandom ? context.random().nextInt(seeds.size()) : i));
+    }
+    roundEndNanos = nowNanos + StateQuery.TIMEOUT_NANOS;
+    nextRequestNanos = nowNanos;
+  }
+
+  private void selectCluster(long nowNanos) {
+    Long2ObjectLinkedOpenHashMap<NodeAddress> seedsByCluster = new Long2ObjectLinkedOpenHashMap<>();
+    List<NodeAddress> otherNameSeeds = new ArrayList<>();
+    List<NodeAddress> silentSeeds = new ArrayList<>();
+    for (NodeAddress seed : sample) {
+      PeerInfo peer = answers.get(seed);
+      if (peer == null || !hasOwnName(peer)) {
+        (peer == null ? silentSeeds : otherNameSeeds).add(seed);
+      } else if (peer.clusterId() != 0) {
+        seedsByCluster.putIfAbsent(peer.clusterId(), seed);
+      }
+    }
+    boolean hasStoredCluster = memory.getStore().getClusterId() != 0;
+    Joiner joiner = lifecycle.getJoiner();
+    blocker = Blocker.NONE;
+    if (seedsByCluster.size() > 1) {
+      blocker =
+          Blocker.of(Blocker.Reason.SEVERAL_CLUSTERS, new ArrayList<>(seedsByCluster.values()));
+    } else if (seedsByCluster.size() == 1) {
+      if (joiner != null && (silentSeeds.isEmpty() || !hasStoredCluster)) {
+        long clusterId = seedsByCluster.firstLongKey();
+        memory.getStore().forgetCluster();
+        memory.setClusterId(clusterId);
+        clusterHeardNanos = nowNanos;
+        joiner.switchCluster(nowNanos, seedsByCluster.get(clusterId));
+      }
+    } else if (!otherNameSeeds.isEmpty()) {
+      blocker = Blocker.of(Blocker.Reason.OTHER_NAME, otherNameSeeds);
+    } else if (!hasStoredCluster) {
+      boolean isKnown = silentSeeds.isEmpty() && memory.hasResolvedSeeds();
+      blocker =
+          Blocker.of(
+              isKnown ? Blocker.Reason.NO_CLUSTER : Blocker.Reason.SILENT_SEEDS, silentSeeds);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.control.lease.Voter;
+import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodePhase;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewNumbers;
+import io.kinetra.core.transport.Loop;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Connects the parts of this package to the inputs of the control loop. */
+public final class ControlPlane implements Loop {
+  private final Membership membership;
+  private final ClusterMemory memory;
+  private final Lifecycle lifecycle;
+  private final Bootstrap bootstrap;
+  private final ViewRequester requester = new ViewRequester();
+  private final InboundRouter router;
+  private final ProgressMonitor progress;
+
+  public ControlPlane(long nowNanos, ControlContext context, byte[] hint, ControlOutput output) {
+    membership = context.membership();
+    memory = new ClusterMemory(context.identity(), new StateStore(context, hint, output));
+    lifecycle = new Lifecycle(nowNanos, context, memory, output);
+    bootstrap = new Bootstrap(nowNanos, context, memory, lifecycle);
+    router = new InboundRouter(context, memory, lifecycle, bootstrap);
+    progress = new ProgressMonitor(nowNanos, context.config().stuckTimeoutNanos());
+  }
+
+  public void handleCommand(long nowNanos, ControlCommand command) {
+    MemberSession session = lifecycle.getSession();
+    if (command instanceof ControlCommand.ReportProgress) {
+      progress.recordProgress(nowNanos);
+
+    } else if (command instanceof ControlCommand.UpdateSeeds update) {
+      memory.setSeeds(update.seeds());
+    } else if (command instanceof ControlCommand.Drain) {
+      lifecycle.requestStop(nowNanos, Intent.DRAIN);
+    } else if (command instanceof ControlCommand.Leave) {
+      lifecycle.requestStop(nowNanos, Intent.LEAVE);
+    } else if (command instanceof ControlCommand.ConfirmHints confirmation) {
+      memory.getStore().handleSynced(confirmation.count());
+    } else if (command instanceof ControlCommand.Initialize initialize) {
+      bootstrap.initialize(nowNanos, ViewNumbers.toViewFloor(initialize.tokenFloor()));
+    } else if (command instanceof ControlCommand.Recover recover) {
+      bootstrap.recover(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));
+      requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(recover.tokenFloor()));
+    } else if (command instanceof ControlCommand.RaiseTokenFloor raise) {
+      requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(raise.tokenFloor()));
+    } else if (command instanceof ControlCommand.RaiseWireVersion raise) {
+      requester.raiseWireVersion(nowNanos, raise.version());
+    } else if (command instanceof ControlCommand.ProbePeer probe && session != null) {
+      int slot = session.getView().findSlot(probe.address());
+      if (slot >= 0) {
+        membership.probePeer(nowNanos, slot);
+      }
+    } else if (command instanceof ControlCommand.CompleteView completion
+        && session != null
+        && completion.generation() == session.getGeneration()) {
+      session.getVoter().setCompletedViewNumber(nowNanos, completion.viewNumber());
+    }
+  }
+
+  @Override
+  public void handleDatagram(
+      long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
+    router.handleDatagram(nowNanos, source, buffer, offset, length);
+  }
+
+  @Override
+  public void poll(long nowNanos) {
+    lifecycle.setStuck(nowNanos, progress.checkStuck(nowNanos));
+    bootstrap.poll(nowNanos);
+    membership.poll(nowNanos);
+    requester.poll(nowNanos, lifecycle.getSession());
+    lifecycle.poll(nowNanos);
+    memory.getStore().flush();
+  }
+
+  @Override
+  public long getNextDeadlineNanos() {
+    return Math.min(
+        Math.min(membership.getNextDeadlineNanos(), requester.getNextDeadlineNanos()),
+        Math.min(lifecycle.getNextDeadlineNanos(), bootstrap.getNextDeadlineNanos()));
+  }
+
+  public ControlStatus getStatus(long nowNanos) {
+    MemberSession session = lifecycle.getSession();
+    List<ControlStatus.MemberEntry> members = new ArrayList<>();
+    List<NodeAddress> relays = new ArrayList<>();
+    NodeAddress proposer = NodeAddress.NONE;
+    if (session != null) {
+      View view = session.getView();
+      for (int slot = 0; slot < view.getSlotCount(); slot++) {
+        if (view.isOccupied(slot)) {
+          members.add(
+              new ControlStatus.MemberEntry(
+                  view.getMember(slot),
+                  membership.getRefutation(slot),
+                  membership.getStatus(slot)));
+        }
+      }
+      Voter voter = session.getVoter();
+      for (int rank = 0; rank < Math.min(voter.getRankCount(), voter.getRanks().size()); rank++) {
+        relays.add(view.getAddress(voter.getRanks().getSlot(rank)));
+      }
+      proposer = view.getAddress(voter.getRanks().findLeaderSlot(nowNanos));
+    }
+    boolean isRecovering = lifecycle.getJoiner() != null && bootstrap.isSealed(nowNanos);
+    ClusterState state = lifecycle.getState();
+    return new ControlStatus(
+        isRecovering ? NodePhase.RECOVERING : lifecycle.getPhase(),
+        state,
+        state.isLeased(nowNanos),
+        List.copyOf(members),
+        proposer,
+        List.copyOf(relays),
+        router.getRejectedCount(),
+        memory.getStore().getClusterId(),
+        memory.getStore().getHighestViewNumber(),
+        state.isLeased(nowNanos) ? Blocker.NONE : bootstrap.getBlocker(nowNanos));
+  }
+}

@@ -1,0 +1,180 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.RecoveryMessages.DiscoveryReply;
+import io.kinetra.core.control.RecoveryMessages.DiscoveryRequest;
+import io.kinetra.core.control.RecoveryMessages.PeerInfo;
+import io.kinetra.core.model.NodeAddress;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.List;
+
+/**
+ * Lets the processes without a lease find one coordinator, even if all their addresses are new: the
+ * one with the newest stored view, then with the lowest address. Each announces itself to its
+ * coordinator, a seed and a former member, whose replies name their own coordinators. Safety does
+ * not depend on the result.
+ */
+final class CoordinatorElection {
+  private static final long INTERVAL_NANOS = 700 * Durations.MILLISECOND;
+  private static final long PEER_TIMEOUT_NANOS = 3 * Durations.SECOND;
+
+  private record Peer(long memberId, long heardNanos) {}
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+
+  /** In the order of their last message. */
+  private final Object2ObjectLinkedOpenHashMap<NodeAddress, Peer> peers =
+      new Object2ObjectLinkedOpenHashMap<>(0);
+
+  /** The best other process, if it outranks this one. */
+  private NodeAddress coordinator = NodeAddress.NONE;
+
+  private int coordinatorViewNumber;
+  private long leaseHeardNanos = Durations.DISTANT_PAST;
+  private long nextAnnouncementNanos = Durations.NEVER;
+  private boolean mayFollowReferral;
+  private Blocker blocker = Blocker.NONE;
+
+  CoordinatorElection(ControlContext context, ClusterMemory memory) {
+    this.context = context;
+    this.memory = memory;
+  }
+
+  /** Returns this node and the processes that have lately announced themselves, with their ids. */
+  Object2LongLinkedOpenHashMap<NodeAddress> listMemberIds() {
+    Object2LongLinkedOpenHashMap<NodeAddress> memberIds = new Object2LongLinkedOpenHashMap<>();
+    memberIds.put(context.selfAddress(), memory.getStore().getMemberId());
+    peers.forEach((address, peer) -> memberIds.put(address, peer.memberId()));
+    return memberIds;
+  }
+
+  Blocker getBlocker(long nowNanos) {
+    return isClusterServing(nowNanos) ? Blocker.NONE : blocker;
+  }
+
+  DiscoveryReply createReply(boolean isLeased) {
+    return new DiscoveryReply(
+        memory.getStore().createPeerInfo(),
+        isLeased,
+        coordinator,
+        blocker.nodeCount(),
+        blocker.addresses());
+  }
+
+  void handlePeer(long nowNanos, NodeAddress source, PeerInfo peer) {
+    if (!isOwnCluster(peer) || source.equals(context.selfAddress())) {
+      return;
+    }
+    peers.putAndMoveToLast(source, new Peer(peer.memberId(), nowNanos));
+    if (source.equals(coordinator)) {
+      coordinator = NodeAddress.NONE;
+    }
+    if (peer.clusterId() != 0 && outranksCoordinator(source, peer.viewNumber())) {
+      coordinator = source;
+      coordinatorViewNumber = peer.viewNumber();
+    }
+  }
+
+  void handleReply(long nowNanos, NodeAddress source, DiscoveryReply reply) {
+    if (!isOwnCluster(reply.sender())) {
+      return;
+    }
+    if (reply.isLeased()) {
+      leaseHeardNanos = nowNanos;
+      return;
+    }
+    handlePeer(nowNanos, source, reply.sender());
+    if (source.equals(coordinator)) {
+      blocker =
+          createBlocker(coordinatorViewNumber, reply.missingCount(), reply.missingAddresses());
+    }
+    if (mayFollowReferral
+        && !reply.coordinator().isNone()
+        && !reply.coordinator().equals(coordinator)) {
+      mayFollowReferral = false;
+      announce(reply.coordinator());
+    }
+  }
+
+  /** Forgets everything; the next {@link #poll} starts over. */
+  void stop() {
+    if (nextAnnouncementNanos != Durations.NEVER || !peers.isEmpty()) {
+      nextAnnouncementNanos = Durations.NEVER;
+      peers.clear();
+      peers.trim();
+      coordinator = NodeAddress.NONE;
+      blocker = Blocker.NONE;
+    }
+  }
+
+  /** Returns whether this node is the coordinator, and every node that a recovery needs runs. */
+  boolean poll(long nowNanos, RecoveryCondition condition) {
+    if (nextAnnouncementNanos == Durations.NEVER) {
+      // Most processes obtain a lease before their first announcement.
+      nextAnnouncementNanos = nowNanos + INTERVAL_NANOS + context.random().nextLong(INTERVAL_NANOS);
+    }
+    if (nowNanos < nextAnnouncementNanos) {
+      return false;
+    }
+    nextAnnouncementNanos = nowNanos + INTERVAL_NANOS;
+    mayFollowReferral = true;
+    while (!peers.isEmpty()
+        && nowNanos - peers.values().iterator().next().heardNanos() > PEER_TIMEOUT_NANOS) {
+      peers.removeFirst();
+    }
+    coordinator = peers.containsKey(coordinator) ? coordinator : NodeAddress.NONE;
+    announce(coordinator);
+    announce(memory.getStore().drawContact());
+    List<NodeAddress> seeds = memory.getSeeds();
+    announce(
+        seeds.isEmpty() ? NodeAddress.NONE : seeds.get(context.random().nextInt(seeds.size())));
+    if (!coordinator.isNone()
+        || memory.getStore().getClusterId() == 0
+        || isClusterServing(nowNanos)) {
+      return false;
+    }
+    blocker = condition.findBlocker(listMemberIds());
+    blocker.addresses().forEach(this::announce);
+    return blocker.reason() == Blocker.Reason.NONE;
+  }
+
+  long getNextDeadlineNanos() {
+    return nextAnnouncementNanos;
+  }
+
+  private static Blocker createBlocker(
+      int viewNumber, int missingCount, List<NodeAddress> missing) {
+    if (missingCount > 0) {
+      return new Blocker(Blocker.Reason.MISSING_MEMBERS, missingCount, missing);
+    }
+    return viewNumber == 0 ? Blocker.of(Blocker.Reason.UNKNOWN_MEMBERS, List.of()) : Blocker.NONE;
+  }
+
+  private boolean isClusterServing(long nowNanos) {
+    return nowNanos - leaseHeardNanos < 2 * INTERVAL_NANOS;
+  }
+
+  private boolean isOwnCluster(PeerInfo peer) {
+    return peer.clusterName().equals(context.identity().clusterName())
+        && (peer.clusterId() == 0 || peer.clusterId() == memory.getClusterId());
+  }
+
+  private boolean outranksCoordinator(NodeAddress address, int viewNumber) {
+    StateStore store = memory.getStore();
+    if (coordinator.isNone() && store.getClusterId() == 0) {
+      return true;
+    }
+    NodeAddress best = coordinator.isNone() ? context.selfAddress() : coordinator;
+    int bestViewNumber = coordinator.isNone() ? store.getViewNumber() : coordinatorViewNumber;
+    return viewNumber == bestViewNumber ? address.compareTo(best) < 0 : viewNumber > bestViewNumber;
+  }
+
+  private void announce(NodeAddress destination) {
+    if (!destination.isNone() && !destination.equals(context.selfAddress())) {
+      context.send(destination, new DiscoveryRequest(memory.getStore().createPeerInfo()));
+    }
+  }
+}

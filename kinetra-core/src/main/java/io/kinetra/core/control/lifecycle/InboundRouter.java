@@ -1,0 +1,218 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.control.ConsensusMessages.CatchUpRequest;
+import io.kinetra.core.control.ConsensusMessages.Decision;
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.ControlMessage;
+import io.kinetra.core.control.Fragment;
+import io.kinetra.core.control.JoinMessages.JoinRequest;
+import io.kinetra.core.control.JoinMessages.SnapshotPage;
+import io.kinetra.core.control.JoinMessages.SnapshotRequest;
+import io.kinetra.core.control.JoinMessages.ViewNotice;
+import io.kinetra.core.control.JoinMessages.Welcome;
+import io.kinetra.core.control.MessageType;
+import io.kinetra.core.control.Reassembler;
+import io.kinetra.core.control.ViewMessage;
+import io.kinetra.core.control.ViewRequest;
+import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewHistory;
+import io.kinetra.core.transport.DatagramHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the version, cluster and sender of each control datagram, and passes it to its handler.
+ */
+final class InboundRouter {
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final Lifecycle lifecycle;
+  private final Bootstrap bootstrap;
+  private final WireReader reader = new WireReader();
+  private final DatagramHeader header = new DatagramHeader();
+  private final Reassembler reassembler = new Reassembler();
+  private long rejectedCount;
+
+  InboundRouter(
+      ControlContext context, ClusterMemory memory, Lifecycle lifecycle, Bootstrap bootstrap) {
+    this.context = context;
+    this.memory = memory;
+    this.lifecycle = lifecycle;
+    this.bootstrap = bootstrap;
+  }
+
+  long getRejectedCount() {
+    return rejectedCount;
+  }
+
+  void handleDatagram(long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
+    RejectReason reason;
+    try {
+      reader.wrap(buffer, offset, length);
+      reason = header.tryRead(reader) ? route(nowNanos, source) : RejectReason.INCOMPATIBLE_VERSION;
+    } catch (MalformedMessageException e) {
+      reason = RejectReason.MALFORMED;
+    }
+    // The reader must not keep the driver's buffer reachable.
+    reader.wrap(NO_BYTES);
+    if (reason != null) {
+      rejectedCount++;
+      context.events().onDatagramRejected(nowNanos, source, reason);
+    }
+    lifecycle.checkSession(nowNanos);
+  }
+
+  private @Nullable RejectReason route(long nowNanos, NodeAddress source) {
+    int type = reader.readUnsignedByte();
+    if (Membership.isMembershipMessage(type)
+        && (header.getGeneration() == 0 || lifecycle.getSession() == null)) {
+      return routeNonMemberProbe(nowNanos, source, type);
+    }
+    if (header.getGeneration() == 0) {
+      ControlMessage message = readMessage(source, type);
+      return message == null ? null : routeAnonymous(nowNanos, source, message);
+    }
+    MemberSession session = lifecycle.getSession();
+    if (memory.getClusterId() != 0 && header.getClusterId() != memory.getClusterId()) {
+      return RejectReason.FOREIGN_CLUSTER;
+    }
+    if (session == null) {
+      return RejectReason.WRONG_GENERATION;
+    }
+    View view = session.getView();
+    int slot = view.findSlot(source);
+    if (view.getGeneration(slot) != header.getGeneration()
+        || source.equals(context.selfAddress())) {
+      if (Membership.isMembershipMessage(type)) {
+        // The sender's view may contain this node. Without an ack, it would mark a live node dead.
+        RejectReason unused = routeNonMemberProbe(nowNanos, source, type);
+      }
+      session.handleStranger(nowNanos, source, header.getGeneration());
+      return RejectReason.NOT_A_MEMBER;
+    }
+    Membership membership = context.membership();
+    if (Membership.isMembershipMessage(type)) {
+      membership.handleMessage(nowNanos, slot, header.getRefutation(), type, reader);
+    } else if (!membership.noteContact(nowNanos, slot, header.getRefutation())) {
+      rejectedCount++;
+    } else if (readMessage(source, type) instanceof ViewMessage message) {
+      session.handleViewMessage(nowNanos, slot, message);
+    }
+    return null;
+  }
+
+  /** A node that has lost its membership still pings the members of its last view. */
+  private @Nullable RejectReason routeNonMemberProbe(long nowNanos, NodeAddress source, int type) {
+    if (memory.getClusterId() != 0 && header.getClusterId() != memory.getClusterId()) {
+      return RejectReason.FOREIGN_CLUSTER;
+    }
+    Joiner joiner = lifecycle.getJoiner();
+    if (joiner != null && Membership.isPing(type)) {
+      int pingedGeneration =
+          context
+              .membership()
+              .answerPingAsJoiner(
+                  memory.getClusterId(), source, joiner.getAdmittedGeneration(nowNanos), reader);
+      if (header.getGeneration() != 0) {
+        joiner.handlePing(nowNanos, source, pingedGeneration);
+      }
+      return RejectReason.WRONG_GENERATION;
+    }
+    boolean isAccepted =
+        context
+            .membership()
+            .handleNonMemberMessage(
+                nowNanos, source, header.getGeneration(), header.getRefutation(), type, reader);
+    return isAccepted ? null : RejectReason.WRONG_GENERATION;
+  }
+
+  /** Returns the message, or null if it is a fragment of one that is still incomplete. */
+  private @Nullable ControlMessage readMessage(NodeAddress source, int type) {
+    ControlMessage message = MessageType.readMessage(type, reader);
+    if (message instanceof Fragment fragment) {
+      message = reassembler.add(source, header.getGeneration(), fragment);
+    }
+    if (message != null && (message instanceof ViewMessage) == (header.getGeneration() == 0)) {
+      throw new MalformedMessageException(
+          "type=" + message.getType() + " does not fit generation=" + header.getGeneration());
+    }
+    return message;
+  }
+
+  private @Nullable RejectReason routeAnonymous(
+      long nowNanos, NodeAddress source, ControlMessage message) {
+    if (!lifecycle.isActive()) {
+      return RejectReason.WRONG_GENERATION;
+    }
+    if (bootstrap.tryHandle(nowNanos, source, message)) {
+      return null;
+    }
+    if (!isOwnCluster(message)) {
+      return RejectReason.FOREIGN_CLUSTER;
+    }
+    if (!isCompatible(message)) {
+      // The notice lets the joiner report the mismatch too.
+      if (message instanceof JoinRequest && lifecycle.getSession() != null) {
+        lifecycle.getSession().getNotices().send(nowNanos, source, /* isPadded= */ false);
+      }
+      return RejectReason.INCOMPATIBLE_VERSION;
+    }
+    if (lifecycle.getSession() != null) {
+      routeToMember(nowNanos, source, message, lifecycle.getSession());
+    } else if (lifecycle.getJoiner() != null) {
+      routeToJoiner(nowNanos, source, message, lifecycle.getJoiner());
+    }
+    return null;
+  }
+
+  private boolean isCompatible(ControlMessage message) {
+    int fingerprint = context.config().getFingerprint();
+    return message instanceof JoinRequest request
+        ? request.configFingerprint() == fingerprint
+        : !(message instanceof ViewNotice notice) || notice.configFingerprint() == fingerprint;
+  }
+
+  private boolean isOwnCluster(ControlMessage message) {
+    return header.getClusterId() != 0
+        && header.getClusterId() == memory.getClusterId()
+        && (!(message instanceof JoinRequest request)
+            || request.clusterName().equals(context.identity().clusterName()));
+  }
+
+  private static void routeToMember(
+      long nowNanos, NodeAddress source, ControlMessage message, MemberSession session) {
+    if (message instanceof Decision decision) {
+      session.handleDecision(nowNanos, source, decision);
+    } else if (message instanceof ViewNotice notice) {
+      session.handleNotice(nowNanos, source, notice);
+    } else if (message instanceof JoinRequest request) {
+      session.handleJoinRequest(nowNanos, source, request);
+    } else if (message instanceof ViewRequest request) {
+      session.handleViewRequest(nowNanos, request);
+    } else if (message instanceof CatchUpRequest request) {
+      session.getLearner().sendDecision(source, request.view(), /* isRequested= */ true);
+    } else if (message instanceof SnapshotRequest request) {
+      session.getAdmissions().handleSnapshotRequest(nowNanos, source, request);
+    }
+  }
+
+  private void routeToJoiner(
+      long nowNanos, NodeAddress source, ControlMessage message, Joiner joiner) {
+    if (message instanceof ViewNotice notice) {
+      joiner.handleNotice(nowNanos, source, notice);
+    } else if (message instanceof Welcome welcome) {
+      joiner.handleWelcome(nowNanos, source, welcome);
+    } else if (message instanceof SnapshotPage page) {
+      ViewHistory history = joiner.handlePage(nowNanos, page);
+      if (history != null) {
+        lifecycle.becomeMember(nowNanos, history);
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.RecoveryMessages.PeerInfo;
+import io.kinetra.core.control.RecoveryMessages.Purpose;
+import io.kinetra.core.control.RecoveryMessages.StateReport;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Founds a new cluster once every seed has reported that it knows none. A silent seed may be a
+ * member, so the command stays pending until all have answered or a cluster is found.
+ */
+final class Initializer {
+  private static final long RETRY_NANOS = 200 * Durations.MILLISECOND;
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final Lifecycle lifecycle;
+  private final StateResponder responder;
+  private @Nullable StateQuery query;
+  private long nextQueryNanos = Durations.NEVER;
+  private int floorViewNumber;
+  private Blocker blocker = Blocker.NONE;
+
+  Initializer(
+      ControlContext context, ClusterMemory memory, Lifecycle lifecycle, StateResponder responder) {
+    this.context = context;
+    this.memory = memory;
+    this.lifecycle = lifecycle;
+    this.responder = responder;
+  }
+
+  Blocker getBlocker() {
+    return blocker;
+  }
+
+  void initialize(long nowNanos, int floorNumber) {
+    floorViewNumber = Math.max(floorViewNumber, floorNumber);
+    nextQueryNanos = Math.min(nextQueryNanos, nowNanos);
+  }
+
+  void handleReport(NodeAddress source, StateReport report) {
+    if (query != null) {
+      query.handleReport(source, report);
+    }
+  }
+
+  void poll(long nowNanos) {
+    if (memory.getStore().getClusterId() != 0 || !lifecycle.isActive()) {
+      cancel();
+    }
+    if (query == null && nowNanos >= nextQueryNanos) {
+      nextQueryNanos = nowNanos + RETRY_NANOS;
+      if (memory.hasResolvedSeeds()) {
+        query =
+            new StateQuery(
+                nowNanos,
+                context,
+                responder,
+                responder.createRequest(Purpose.INITIALIZE, 0, List.of()),
+                memory.getSeeds());
+      }
+    }
+    StateQuery running = query;
+    if (running != null && running.poll(nowNanos)) {
+      query = null;
+      nextQueryNanos = nowNanos + RETRY_NANOS;
+      finishQuery(nowNanos, running);
+    }
+  }
+
+  long getNextDeadlineNanos() {
+    return query == null ? nextQueryNanos : query.getNextDeadlineNanos();
+  }
+
+  private void finishQuery(long nowNanos, StateQuery ended) {
+    if (ended.getReports().values().stream()
+        .map(StateReport::sender)
+        .anyMatch(this::knowsCluster)) {
+      cancel();
+    } else if (ended.isExpired(nowNanos)) {
+      blocker =
+          ended.isComplete()
+              ? Blocker.NONE
+              : Blocker.of(Blocker.Reason.SILENT_SEEDS, ended.listSilentAddresses());
+    } else if (ended.isContended()
+        || responder.isPromisedToOther(nowNanos, context.selfAddress())) {
+      // Rivals that hold each other's seeds succeed only after their promises have expired.
+      nextQueryNanos =
+          nowNanos + StateResponder.PROMISE_NANOS + context.random().nextLong(Durations.SECOND);
+    } else {
+      int viewNumber = Math.max(floorViewNumber, ended.getHighestViewNumber()) + 1;
+      cancel();
+      if (viewNumber <= View.MAX_NUMBER) {
+        memory.setClusterId(context.random().nextLong() | 1);
+        lifecycle.foundView(
+            nowNanos,
+            ended.selectFounders(viewNumber),
+            ended.getReports(),
+            /* needsFence= */ false);
+      }
+    }
+  }
+
+  private boolean knowsCluster(PeerInfo peer) {
+    return peer.clusterId() != 0 && peer.clusterName().equals(context.identity().clusterName());
+  }
+
+  private void cancel() {
+    query = null;
+    nextQueryNanos = Durations.NEVER;
+    blocker = Blocker.NONE;
+  }
+}

@@ -1,0 +1,313 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ConsensusMessages.Decision;
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.JoinMessages.JoinRequest;
+import io.kinetra.core.control.JoinMessages.SnapshotPage;
+import io.kinetra.core.control.JoinMessages.SnapshotRequest;
+import io.kinetra.core.control.JoinMessages.ViewNotice;
+import io.kinetra.core.control.JoinMessages.Welcome;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.SnapshotAssembler;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewHistory;
+import io.kinetra.core.model.ViewHistory.FencedView;
+import io.kinetra.core.model.ViewRef;
+import it.unimi.dsi.fastutil.objects.ObjectList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to become a member. The process gets a notice from any member, repeats its request
+ * until a view admits it, and then pulls that view from the member that welcomes it.
+ */
+final class Joiner {
+  private static final long REQUEST_INTERVAL_NANOS = 400 * Durations.MILLISECOND;
+  private static final long SLOW_REQUEST_INTERVAL_NANOS = Durations.SECOND;
+  private static final long PREFERENCE_NANOS = 2 * Durations.SECOND;
+
+  /** The first requests after a contact repeat quickly, so that a loss does not miss the batch. */
+  private static final long FAST_REQUEST_INTERVAL_NANOS = 90 * Durations.MILLISECOND;
+
+  private static final int FAST_REQUEST_COUNT = 3;
+  private static final long PAGE_TIMEOUT_NANOS = 80 * Durations.MILLISECOND;
+  private static final long PAGE_GAP_NANOS_PER_JOINER = Durations.MILLISECOND / 4;
+  private static final long MAX_PAGE_GAP_NANOS = 50 * Durations.MILLISECOND;
+  private static final long SPREAD_NANOS_PER_JOINER = Durations.MILLISECOND;
+  private static final long MAX_SPREAD_NANOS = 400 * Durations.MILLISECOND;
+  private static final int PAGE_RETRIES_PER_SOURCE = 5;
+
+  /** After this long without a notice, the cluster may be gone. */
+  private static final long CLUSTER_TIMEOUT_NANOS = 10 * Durations.SECOND;
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final int joinId;
+  private NodeAddress contact = NodeAddress.NONE;
+  private boolean hasContactAnswered;
+  private int requestCount;
+  private int seenViewNumber;
+  private long lastNoticeNanos;
+  private long welcomeNanos = Durations.DISTANT_PAST;
+  private long preferenceEndNanos;
+  private long nextPingResponseNanos;
+  private int fastRequestCount;
+  private long deadlineNanos;
+  private @Nullable Welcome welcome;
+  private @Nullable SnapshotAssembler assembler;
+  private int pageRetryCount;
+
+  Joiner(long nowNanos, ControlContext context, ClusterMemory memory) {
+    this.context = context;
+    this.memory = memory;
+    joinId = (int) context.random().nextLong() | 1;
+    lastNoticeNanos = nowNanos;
+    deadlineNanos = nowNanos;
+  }
+
+  /** Returns whether no member of the expected cluster, nor of a seed's cluster, answers. */
+  boolean isAlone(long nowNanos) {
+    return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS * 3 / 2;
+  }
+
+  /** Returns whether a member has lately welcomed this process, which is about to vote. */
+  boolean isAdmitted(long nowNanos) {
+    return nowNanos - welcomeNanos < CLUSTER_TIMEOUT_NANOS / 2;
+  }
+
+  /** Returns the generation whose view this process is downloading, or 0. */
+  int getAdmittedGeneration(long nowNanos) {
+    return welcome != null && isAdmitted(nowNanos) ? welcome.view().number() : 0;
+  }
+
+  /**
+   * Handles a member's ping of {@code generation} at this address. If that is new to this process,
+   * the member has the admitting view and is reachable, so it replaces a contact that is silent.
+   */
+  void handlePing(long nowNanos, NodeAddress source, int generation) {
+    if (seenViewNumber == 0 || nowNanos < nextPingResponseNanos || isConfinedToContact(nowNanos)) {
+      return;
+    }
+    if (generation == getAdmittedGeneration(nowNanos)) {
+      if (welcome != null && pageRetryCount > 1) {
+        nextPingResponseNanos = nowNanos + PAGE_TIMEOUT_NANOS;
+        contact = source;
+        pageRetryCount = 1;
+        requestPage(nowNanos, welcome.view());
+      }
+    } else if (generation > seenViewNumber) {
+      nextPingResponseNanos = nowNanos + PAGE_TIMEOUT_NANOS;
+      sendRequest(source);
+    }
+  }
+
+  private boolean isClusterUnreachable(long nowNanos) {
+    return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS;
+  }
+
+  int getJoinId() {
+    return joinId;
+  }
+
+  /** Starts over with the cluster that {@code seed} belongs to. */
+  void switchCluster(long nowNanos, NodeAddress seed) {
+    contact = seed;
+    hasContactAnswered = false;
+    seenViewNumber = 0;
+    welcome = null;
+    assembler = null;
+    lastNoticeNanos = nowNanos;
+    deadlineNanos = nowNanos;
+  }
+
+  /** Directs the next request at {@code address}, which is about to found a view. */
+  void suggestContact(NodeAddress address) {
+    contact = address;
+  }
+
+  /**
+   * Asks only {@code informer}, which has reported this node's removal, for two seconds. Under
+   * {@code available}, the rest of the losing side would otherwise admit it again.
+   */
+  void preferContact(long nowNanos, NodeAddress informer) {
+    contact = informer;
+    preferenceEndNanos = nowNanos + PREFERENCE_NANOS;
+  }
+
+  void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
+    // A proposer that had to complete its own eviction may be the only node that knows the result.
+    Decision removal = memory.findRemovalDecision(notice.view());
+    if (removal != null) {
+      context.send(source, removal);
+    }
+    if (isConfinedToContact(nowNanos) && !source.equals(contact)) {
+      return;
+    }
+    lastNoticeNanos = nowNanos;
+    int viewNumber = notice.view().number();
+    boolean isRemoved = notice.removalViewNumber() != 0;
+    // A member that is stranded in an earlier view answers, but can neither admit nor welcome.
+    boolean isStranded = viewNumber < seenViewNumber && !notice.hasQuorum();
+    if (isStranded || (welcome != null && isDownloading())) {
+      return;
+    }
+    int requiredViewNumber =
+        Math.max(1, isRemoved ? notice.removalViewNumber() : notice.subjectGeneration());
+    boolean wasRefused = seenViewNumber < requiredViewNumber;
+    // Only a full-size exchange qualifies, or a node behind a small MTU would join and be evicted.
+    if (notice.isPadded() || seenViewNumber > 0) {
+      seenViewNumber = Math.max(seenViewNumber, viewNumber);
+    }
+    if (wasRefused && (seenViewNumber > 0 || !hasContactAnswered || !source.equals(contact))) {
+      sendRequest(source);
+      deadlineNanos = Math.min(deadlineNanos, nowNanos + FAST_REQUEST_INTERVAL_NANOS);
+    }
+    contact = source;
+    hasContactAnswered = true;
+  }
+
+  void handleWelcome(long nowNanos, NodeAddress source, Welcome received) {
+    if (received.joinId() != joinId
+        || received.view().number() <= memory.getStore().getHighestViewNumber()) {
+      return;
+    }
+    lastNoticeNanos = nowNanos;
+    welcomeNanos = nowNanos;
+    boolean isSameView = welcome != null && received.view().equals(welcome.view());
+    if (welcome == null || !isDownloading() || received.view().number() > welcome.view().number()) {
+      assembler = isSameView ? assembler : null;
+      welcome = received;
+      contact = source;
+      pageRetryCount = 0;
+      // The joiners of one view start at different times, so that their pages do not queue.
+      long spreadNanos =
+          Math.min(received.joinerCount() * SPREAD_NANOS_PER_JOINER, MAX_SPREAD_NANOS);
+      deadlineNanos = nowNanos + context.random().nextLong(spreadNanos + 1);
+    }
+  }
+
+  /**
+   * Stores a page, and returns the history that begins at the admitting view once that is complete.
+   */
+  @Nullable ViewHistory handlePage(long nowNanos, SnapshotPage page) {
+    Welcome accepted = welcome;
+    if (accepted == null || !page.view().equals(accepted.view())) {
+      return null;
+    }
+    if (assembler == null) {
+      assembler = new SnapshotAssembler(page.view(), page.slotCount(), page.wireVersion());
+    }
+    if (page.firstSlot() != assembler.getNextSlot()) {
+      return null;
+    }
+    assembler.append(page.slots());
+    pageRetryCount = 0;
+    if (!assembler.isComplete()) {
+      // The random gap keeps the joiners of one machine from filling its link together.
+      long gapNanos =
+          Math.min(accepted.joinerCount() * PAGE_GAP_NANOS_PER_JOINER, MAX_PAGE_GAP_NANOS);
+      deadlineNanos = nowNanos + context.random().nextLong(gapNanos + 1);
+      return null;
+    }
+    SnapshotAssembler complete = assembler;
+    assembler = null;
+    welcome = null;
+    View view = complete.build();
+    int slot = view.findSlot(context.selfAddress());
+    if (view.getGeneration(slot) != view.getNumber() || view.getJoinId(slot) != joinId) {
+      return null;
+    }
+    memory.recordRemoval(accepted.previousGeneration(), accepted.removalViewNumber());
+    long fenceNanos = nowNanos + context.config().getUpperBound(page.fenceRemainingNanos());
+    return new ViewHistory(
+        new FencedView(view, page.hasFence() ? fenceNanos : ClusterState.NO_FENCE),
+        page.earlierSteps());
+  }
+
+  void poll(long nowNanos) {
+    if (nowNanos < getNextDeadlineNanos()) {
+      return;
+    }
+    if (welcome != null && ++pageRetryCount < PAGE_RETRIES_PER_SOURCE) {
+      requestPage(nowNanos, welcome.view());
+      return;
+    }
+    requestCount++;
+    if (!contact.isNone()) {
+      sendRequest(contact);
+    }
+    // A member may answer and yet be unable to help, so other nodes are always tried in between.
+    if ((!hasContactAnswered || requestCount % 4 == 0) && !isConfinedToContact(nowNanos)) {
+      askOtherNodes();
+    }
+    contact =
+        hasContactAnswered || requestCount % 8 != 0 || isConfinedToContact(nowNanos)
+            ? contact
+            : NodeAddress.NONE;
+    hasContactAnswered = false;
+    long intervalNanos =
+        isClusterUnreachable(nowNanos) ? SLOW_REQUEST_INTERVAL_NANOS : REQUEST_INTERVAL_NANOS;
+    if ((seenViewNumber > 0 || nowNanos < preferenceEndNanos)
+        && fastRequestCount++ < FAST_REQUEST_COUNT) {
+      intervalNanos = FAST_REQUEST_INTERVAL_NANOS;
+    }
+    deadlineNanos = nowNanos + intervalNanos - context.random().nextLong(intervalNanos / 4);
+  }
+
+  long getNextDeadlineNanos() {
+    return memory.getClusterId() == 0 ? Durations.NEVER : deadlineNanos;
+  }
+
+  private boolean isConfinedToContact(long nowNanos) {
+    return nowNanos < preferenceEndNanos && context.config().isAvailable();
+  }
+
+  private boolean isDownloading() {
+    return pageRetryCount < PAGE_RETRIES_PER_SOURCE;
+  }
+
+  private void askOtherNodes() {
+    ObjectList<NodeAddress> seeds = memory.getSeeds();
+    if (!seeds.isEmpty()) {
+      // The first seed is usually the founder, and at a cold start the only member.
+      NodeAddress seed =
+          seeds.get(requestCount % 3 == 1 ? 0 : context.random().nextInt(seeds.size()));
+      sendRequest(seed);
+    }
+    NodeAddress member = memory.getStore().drawContact();
+    if (!member.isNone()) {
+      sendRequest(member);
+    }
+  }
+
+  private void sendRequest(NodeAddress destination) {
+    NodeIdentity identity = context.identity();
+    context
+        .messenger()
+        .sendToCluster(
+            memory.getClusterId(),
+            destination,
+            new JoinRequest(
+                identity.address(),
+                identity.clusterName(),
+                identity.machineId(),
+                memory.getStore().getMemberId(),
+                joinId,
+                context.config().getFingerprint(),
+                seenViewNumber,
+                memory.getStore().getHighestViewNumber(),
+                seenViewNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
+                /* isPadded= */ seenViewNumber == 0));
+  }
+
+  private void requestPage(long nowNanos, ViewRef view) {
+    int firstSlot = assembler == null ? 0 : assembler.getNextSlot();
+    context
+        .messenger()
+        .sendToCluster(memory.getClusterId(), contact, new SnapshotRequest(view, firstSlot));
+    deadlineNanos = nowNanos + PAGE_TIMEOUT_NANOS;
+  }
+}

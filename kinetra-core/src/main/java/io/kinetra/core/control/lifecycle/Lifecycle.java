@@ -1,0 +1,256 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.RecoveryMessages.StateReport;
+import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.NodePhase;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.ViewDelta.Admission;
+import io.kinetra.core.model.ViewHistory;
+import io.kinetra.core.model.ViewHistory.FencedView;
+import io.kinetra.core.model.ViewNumbers;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequence of memberships of one process. Transitions: JOINING to MEMBER on an admission or a
+ * founding; MEMBER to JOINING on a removal or a seal; and any state to LEFT, finally, once a
+ * graceful stop needs no more views. While the data loop is stuck, a member acts as if paused, so
+ * it is evicted only if the others have a quorum, and a non-member does not join.
+ */
+final class Lifecycle {
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final ControlOutput output;
+  private final StatePublisher publisher;
+  private @Nullable Joiner joiner;
+  private @Nullable MemberSession session;
+  private boolean isStopping;
+  private boolean isStuck;
+  private boolean hasLeft;
+
+  Lifecycle(long nowNanos, ControlContext context, ClusterMemory memory, ControlOutput output) {
+    this.context = context;
+    this.memory = memory;
+    this.output = output;
+    publisher = new StatePublisher(context, memory, output);
+    joiner = new Joiner(nowNanos, context, memory);
+  }
+
+  @Nullable Joiner getJoiner() {
+    return joiner;
+  }
+
+  @Nullable MemberSession getSession() {
+    return session;
+  }
+
+  ClusterState getState() {
+    return publisher.getState();
+  }
+
+  NodePhase getPhase() {
+    if (hasLeft || isStuck) {
+      return hasLeft ? NodePhase.LEFT : NodePhase.STUCK;
+    }
+    if (session == null) {
+      return NodePhase.JOINING;
+    }
+    return isStopping ? NodePhase.DRAINING : NodePhase.MEMBER;
+  }
+
+  /** Returns whether this process takes part in the protocol: it is a member or is joining. */
+  boolean isActive() {
+    return session != null || joiner != null;
+  }
+
+  void becomeMember(long nowNanos, ViewHistory history) {
+    if (joiner == null || getPhase() != NodePhase.JOINING) {
+      throw new IllegalStateException(
+          "phase transition: phase="
+              + getPhase()
+              + " cannot become a member of view="
+              + history.getView().getRef());
+    }
+    joiner = null;
+    session = new MemberSession(nowNanos, context, memory, publisher, history);
+  }
+
+  /**
+   * Installs the first view of a new or recovered cluster. The other founders join it as usual.
+   *
+   * @param founders this node, then others that {@code reports} describe
+   * @param needsFence whether members of earlier views may still hold leases
+   */
+  void foundView(
+      long nowNanos,
+      List<MemberRecord> founders,
+      Map<NodeAddress, StateReport> reports,
+      boolean needsFence) {
+    List<Admission> admissions = new ArrayList<>();
+    List<MemberProfile> profiles = new ArrayList<>();
+    for (MemberRecord founder : founders) {
+      StateReport report = Objects.requireNonNull(reports.get(founder.address()));
+      profiles.add(report.profile());
+      admissions.add(
+          new Admission(
+              admissions.size(),
+              founder.address(),
+              report.machineId(),
+              founder.memberId(),
+              report.joinId(),
+              profiles.size()));
+    }
+    installFirstView(nowNanos, founders.get(0).viewNumber(), admissions, profiles, needsFence);
+  }
+
+  private void installFirstView(
+      long nowNanos,
+      int viewNumber,
+      List<Admission> admissions,
+      List<MemberProfile> profiles,
+      boolean needsFence) {
+    IntList none = IntList.of();
+    View view =
+        new ViewDelta(
+                viewNumber,
+                none,
+                none,
+                none,
+                admissions,
+                profiles,
+                memory.getStore().getWireVersion())
+            .applyTo(new View(0, context.random().nextLong(), 0, List.of()));
+    long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
+    becomeMember(
+        nowNanos,
+        new ViewHistory(
+            new FencedView(view, needsFence ? fenceNanos : ClusterState.NO_FENCE), new byte[0]));
+  }
+
+  /** Under {@code available}, a process that reaches no member starts a side of its own. */
+  private void foundOwnSide(long nowNanos, int joinId) {
+    StateStore store = memory.getStore();
+    NodeIdentity identity = context.identity();
+    int viewNumber = ViewNumbers.jumpForRecovery(store.getHighestViewNumber(), context.random());
+    if (viewNumber <= View.MAX_NUMBER) {
+      Admission admission =
+          new Admission(
+              0, identity.address(), identity.machineId(), store.getMemberId(), joinId, 1);
+      installFirstView(
+          nowNanos,
+          viewNumber,
+          List.of(admission),
+          List.of(identity.profile()),
+          /* needsFence= */ true);
+    }
+  }
+
+  /** Ends the present generation or join attempt for good, and begins a new attempt. */
+  void restartJoining(long nowNanos) {
+    deactivate(nowNanos);
+    if (!hasLeft && !isStuck) {
+      joiner = new Joiner(nowNanos, context, memory);
+    }
+  }
+
+  void setStuck(long nowNanos, boolean isDataLoopStuck) {
+    if (isDataLoopStuck != isStuck) {
+      isStuck = isDataLoopStuck;
+      if (session == null || isStopping) {
+        restartJoining(nowNanos);
+      }
+    }
+  }
+
+  /** Ends the present generation or join attempt, and stays silent. */
+  private void deactivate(long nowNanos) {
+    joiner = null;
+    if (session != null) {
+      endSession(nowNanos, session);
+    }
+    if (isStopping && !hasLeft) {
+      hasLeft = true;
+      output.onLeft();
+    }
+  }
+
+  /** Asks for a view that marks this node as draining, or that removes it. */
+  void requestStop(long nowNanos, Intent intent) {
+    isStopping = true;
+    if (session == null) {
+      deactivate(nowNanos);
+    } else if (session.getVoter().getIntent() != Intent.LEAVE) {
+      session.getVoter().setIntent(nowNanos, intent);
+    }
+  }
+
+  /** Starts to rejoin if the session has learned of its removal. */
+  void checkSession(long nowNanos) {
+    if (session != null && session.hasEnded()) {
+      NodeAddress informer = session.getInformer();
+      restartJoining(nowNanos);
+      if (joiner != null && !informer.isNone()) {
+        joiner.preferContact(nowNanos, informer);
+      }
+    }
+  }
+
+  void poll(long nowNanos) {
+    if (session != null) {
+      session.poll(nowNanos, isStuck);
+      checkSession(nowNanos);
+    }
+    if (joiner != null
+        && context.config().isAvailable()
+        && memory.getStore().getClusterId() != 0
+        && joiner.isAlone(nowNanos)) {
+      foundOwnSide(nowNanos, joiner.getJoinId());
+    }
+    if (joiner != null) {
+      joiner.poll(nowNanos);
+    }
+  }
+
+  long getNextDeadlineNanos() {
+    if (session != null) {
+      return session.getNextDeadlineNanos();
+    }
+    return joiner == null ? Durations.NEVER : joiner.getNextDeadlineNanos();
+  }
+
+  private void endSession(long nowNanos, MemberSession ended) {
+    session = null;
+    View view = ended.getView();
+    // Under `available`, this node's own view numbers say nothing about the side that it rejoins.
+    int lowerBound = Math.max(view.getNumber() + 1, ended.getRemovalViewNumber());
+    memory.recordDeparture(ended.getGeneration(), context.config().isAvailable() ? 0 : lowerBound);
+    ObjectSet<NodeAddress> leftAddresses = new ObjectOpenHashSet<>();
+    if (ended.getVoter().getIntent() == Intent.LEAVE) {
+      leftAddresses.add(context.selfAddress());
+    }
+    context
+        .membership()
+        .applyView(
+            nowNanos,
+            memory.getClusterId(),
+            view.withoutMember(view.findSlot(context.selfAddress())),
+            -1,
+            leftAddresses);
+    context.messenger().setIdentity(memory.getClusterId(), 0);
+    publisher.publishNonMember();
+  }
+}

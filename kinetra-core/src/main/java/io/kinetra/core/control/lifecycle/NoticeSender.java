@@ -1,0 +1,121 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.JoinMessages.ViewNotice;
+import io.kinetra.core.control.lease.Lease;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewHistory;
+import it.unimi.dsi.fastutil.objects.ObjectList;
+
+/** Describes this member's view to nodes outside it, and keeps looking for lost ones. */
+final class NoticeSender {
+  private static final long INVITATION_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
+  private static final long SWEEP_INTERVAL_NANOS = 2 * Durations.SECOND;
+  private static final long SWEEP_RETRY_NANOS = 50 * Durations.MILLISECOND;
+  private static final int SWEEP_COUNT = 3;
+
+  /** Each invitation brings a full-size request, so a slice every 8 ms draws 3 MB/s. */
+  private static final int SWEEP_SLICE_SIZE = 16;
+
+  private static final long SWEEP_SLICE_NANOS = 8 * Durations.MILLISECOND;
+
+  private final ControlContext context;
+  private final ViewHistory history;
+  private final Lease lease;
+  private final ClusterMemory memory;
+  private long nextInvitationNanos;
+  private long nextSweepNanos;
+  private long quorumWithheldUntilNanos;
+  private int remainingSliceCount;
+  private long sliceNanos;
+  private int lostCursor;
+  private int seedCursor;
+
+  NoticeSender(ControlContext context, ViewHistory history, Lease lease, ClusterMemory memory) {
+    this.context = context;
+    this.history = history;
+    this.lease = lease;
+    this.memory = memory;
+  }
+
+  void send(long nowNanos, NodeAddress address, boolean isPadded) {
+    context.send(address, createNotice(nowNanos, address, 0, 0, isPadded));
+  }
+
+  /** Sends a notice that challenges {@code address}, answers its challenge, or both. */
+  void sendChallenge(long nowNanos, NodeAddress address, long challengeNanos, long echoNanos) {
+    context.send(
+        address, createNotice(nowNanos, address, challengeNanos, echoNanos, /* isPadded= */ false));
+  }
+
+  /** Claims no quorum in notices before {@code endNanos}, so no other side yields to this one. */
+  void withholdQuorumUntil(long endNanos) {
+    quorumWithheldUntilNanos = endNanos;
+  }
+
+  /** Sends a notice to the next evicted address and the next absent seed, twice a second. */
+  void inviteLostNodes(long nowNanos) {
+    if (nowNanos < nextInvitationNanos) {
+      return;
+    }
+    boolean isSweep = remainingSliceCount > 0;
+    remainingSliceCount -= isSweep ? 1 : 0;
+    nextInvitationNanos = nowNanos + (isSweep ? sliceNanos : INVITATION_INTERVAL_NANOS);
+    inviteEvictedAddresses(nowNanos, isSweep ? SWEEP_SLICE_SIZE : 1);
+    ObjectList<NodeAddress> seeds = memory.getSeeds();
+    for (int i = 0; i < seeds.size(); i++) {
+      seedCursor = (seedCursor + 1) % seeds.size();
+      if (history.getView().findSlot(seeds.get(seedCursor)) < 0) {
+        send(nowNanos, seeds.get(seedCursor), /* isPadded= */ false);
+        return;
+      }
+    }
+  }
+
+  /** When one evicted node returns, a split has probably healed: invites all of them. */
+  void sweepIfReturning(long nowNanos, NodeAddress address) {
+    View view = history.getView();
+    int slot = view.findLastSlot(address);
+    if (nowNanos >= nextSweepNanos && slot >= 0 && view.getEvictedAddress(slot).equals(address)) {
+      nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
+      int vacantCount = view.getSlotCount() - view.getMemberCount();
+      int sliceCount = (vacantCount + SWEEP_SLICE_SIZE - 1) / SWEEP_SLICE_SIZE;
+      remainingSliceCount = SWEEP_COUNT * sliceCount;
+      sliceNanos = Math.max(SWEEP_SLICE_NANOS, SWEEP_RETRY_NANOS / sliceCount);
+      nextInvitationNanos = nowNanos;
+    }
+  }
+
+  private void inviteEvictedAddresses(long nowNanos, int maxCount) {
+    View view = history.getView();
+    int remainingCount = Math.min(maxCount, view.getSlotCount() - view.getMemberCount());
+    for (int i = 0; i < view.getSlotCount() && remainingCount > 0; i++) {
+      lostCursor = (lostCursor + 1) % view.getSlotCount();
+      if (!view.getEvictedAddress(lostCursor).isNone()) {
+        send(nowNanos, view.getEvictedAddress(lostCursor), /* isPadded= */ false);
+        remainingCount--;
+      }
+    }
+  }
+
+  private ViewNotice createNotice(
+      long nowNanos, NodeAddress address, long challengeNanos, long echoNanos, boolean isPadded) {
+    View view = history.getView();
+    int slot = view.findLastSlot(address);
+    int oldestSlot = view.getOldestSlot();
+    return new ViewNotice(
+        view.getRef(),
+        view.getMemberCount(),
+        view.getGeneration(oldestSlot),
+        view.getAddress(oldestSlot),
+        nowNanos >= quorumWithheldUntilNanos && lease.hasFreshQuorum(nowNanos),
+        challengeNanos,
+        echoNanos,
+        context.config().getFingerprint(),
+        slot < 0 ? 0 : view.getLastGeneration(slot),
+        slot < 0 ? 0 : view.getRemovalViewNumber(slot),
+        isPadded);
+  }
+}

@@ -1,0 +1,65 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.NodeAddress;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides whether a set of processes includes everyone who can be a member, so that sealing them
+ * ends every earlier view. It holds for the process with the newest stored view among them, once it
+ * has added their candidates. {@code models/recovery.pml} checks the rule.
+ *
+ * @param isSeedListComplete whether the seeds are all addresses that may ever be members
+ */
+record RecoveryCondition(ClusterMemory memory, boolean isSeedListComplete) {
+  /** Returns what is missing among the processes with the given addresses and member ids. */
+  Blocker findBlocker(Object2LongMap<NodeAddress> memberIds) {
+    List<NodeAddress> silentSeeds = new ArrayList<>(memory.getSeeds());
+    silentSeeds.removeAll(memberIds.keySet());
+    StateStore store = memory.getStore();
+    if (isSeedListComplete && silentSeeds.isEmpty()) {
+      return Blocker.NONE;
+    }
+    if (store.getViewNumber() == 0) {
+      return isSeedListComplete
+          ? Blocker.of(Blocker.Reason.MISSING_MEMBERS, silentSeeds)
+          : Blocker.of(Blocker.Reason.UNKNOWN_MEMBERS, List.of());
+    }
+    List<MemberRecord> members = store.listMembers();
+    List<NodeAddress> missing = findMissing(members, store.listCandidates(), memberIds);
+    // One stale disk can show a view of one, as after a shutdown, while the cluster runs elsewhere.
+    if (members.size() == 1) {
+      if (!memory.hasResolvedSeeds()) {
+        return Blocker.of(Blocker.Reason.SILENT_SEEDS, List.of());
+      }
+      missing.addAll(silentSeeds);
+    }
+    return missing.isEmpty()
+        ? Blocker.NONE
+        : Blocker.of(Blocker.Reason.MISSING_MEMBERS, missing.stream().distinct().toList());
+  }
+
+  /** Members whose disks are copies share an id, and each of them needs a process of its own. */
+  private static List<NodeAddress> findMissing(
+      List<MemberRecord> members,
+      List<MemberRecord> candidates,
+      Object2LongMap<NodeAddress> memberIds) {
+    Long2IntOpenHashMap processCounts = new Long2IntOpenHashMap();
+    memberIds.values().forEach((long memberId) -> processCounts.addTo(memberId, 1));
+    List<NodeAddress> missing = new ArrayList<>();
+    for (MemberRecord candidate : candidates) {
+      if (processCounts.get(candidate.memberId()) == 0) {
+        missing.add(candidate.address());
+      }
+    }
+    for (MemberRecord member : members) {
+      if (processCounts.addTo(member.memberId(), -1) <= 0) {
+        missing.add(member.address());
+      }
+    }
+    return missing;
+  }
+}

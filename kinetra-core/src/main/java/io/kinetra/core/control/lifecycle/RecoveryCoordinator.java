@@ -1,0 +1,235 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.RecoveryMessages.Purpose;
+import io.kinetra.core.control.RecoveryMessages.StateReport;
+import io.kinetra.core.control.RecoveryMessages.StateRequest;
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.Quorums;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewNumbers;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Continues a cluster that has lost its quorum. Each of its two steps queries until two rounds have
+ * equal reports, which then describe one instant between them. The inspection shows that no quorum
+ * exists. The seal shows that no responder is a member, and that all have synced the founders of
+ * the next view. If the responders satisfy the {@link RecoveryCondition}, or an operator vouches
+ * for the others, no earlier view can continue.
+ */
+final class RecoveryCoordinator {
+  private static final int MAX_ROUND_COUNT = 4;
+
+  /** How long an operator's command is retried. */
+  private static final long COMMAND_TIMEOUT_NANOS = 15 * Durations.SECOND;
+
+  private static final long RETRY_NANOS = 500 * Durations.MILLISECOND;
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final Lifecycle lifecycle;
+  private final StateResponder responder;
+  private final CoordinatorElection election;
+  private final RecoveryCondition condition;
+  private @Nullable StateQuery query;
+  private @Nullable StateQuery previousQuery;
+  private int roundCount;
+  private boolean isForced;
+  private long commandEndNanos = Durations.DISTANT_PAST;
+  private long retryNanos = Durations.NEVER;
+  private int floorViewNumber;
+
+  /** The number of a seal that founded no view. A retry reuses it, so numbers are not used up. */
+  private int unusedSealNumber;
+
+  RecoveryCoordinator(
+      ControlContext context,
+      ClusterMemory memory,
+      Lifecycle lifecycle,
+      StateResponder responder,
+      CoordinatorElection election) {
+    this.context = context;
+    this.memory = memory;
+    this.lifecycle = lifecycle;
+    this.responder = responder;
+    this.election = election;
+    condition = new RecoveryCondition(memory, context.identity().isSeedListComplete());
+  }
+
+  /** Starts a recovery that treats every node that does not answer as down for good. */
+  void recover(long nowNanos, int floorNumber) {
+    floorViewNumber = Math.max(floorViewNumber, floorNumber);
+    commandEndNanos = nowNanos + COMMAND_TIMEOUT_NANOS;
+    retryNanos = nowNanos;
+  }
+
+  void handleReport(NodeAddress source, StateReport report) {
+    if (query != null) {
+      query.handleReport(source, report);
+    }
+  }
+
+  void poll(long nowNanos) {
+    boolean isIdle = !lifecycle.isActive() || lifecycle.getState().isLeased(nowNanos);
+    if (isIdle || memory.getClusterId() == 0) {
+      election.stop();
+    }
+    boolean isElected = !isIdle && memory.getClusterId() != 0 && election.poll(nowNanos, condition);
+    if (isIdle || responder.isPromisedToOther(nowNanos, context.selfAddress())) {
+      query = null;
+      previousQuery = null;
+      retryNanos = Durations.NEVER;
+      return;
+    }
+    if (query == null && (isElected || nowNanos >= retryNanos)) {
+      isForced = retryNanos != Durations.NEVER && nowNanos < commandEndNanos;
+      retryNanos = isForced ? nowNanos + RETRY_NANOS : Durations.NEVER;
+      if (isElected || (isForced && memory.getClusterId() != 0)) {
+        startStep(
+            nowNanos, responder.createRequest(Purpose.INSPECT, 0, List.of()), listAddresses());
+      }
+    }
+    while (query != null && query.poll(nowNanos)) {
+      StateQuery ended = query;
+      query = null;
+      retryNanos = retryNanos == Durations.NEVER ? retryNanos : nowNanos + RETRY_NANOS;
+      finishRound(nowNanos, ended);
+    }
+  }
+
+  long getNextDeadlineNanos() {
+    return Math.min(
+        election.getNextDeadlineNanos(), query == null ? retryNanos : query.getNextDeadlineNanos());
+  }
+
+  private List<NodeAddress> listAddresses() {
+    List<NodeAddress> addresses = new ArrayList<>(election.listMemberIds().keySet());
+    if (isForced) {
+      addresses.addAll(memory.getSeeds());
+      memory.getStore().listMembers().forEach(member -> addresses.add(member.address()));
+      memory.getStore().listCandidates().forEach(candidate -> addresses.add(candidate.address()));
+    }
+    return addresses;
+  }
+
+  private void startStep(long nowNanos, StateRequest request, Collection<NodeAddress> addresses) {
+    roundCount = 1;
+    previousQuery = null;
+    query = new StateQuery(nowNanos, context, responder, request, addresses);
+  }
+
+  private void finishRound(long nowNanos, StateQuery ended) {
+    Map<NodeAddress, StateReport> reports = ended.getReports();
+    StateRequest request = ended.getRequest();
+    if (reports.values().stream().anyMatch(StateReport::isLeased)) {
+      retryNanos = Durations.NEVER;
+      return;
+    }
+    boolean isSeal = ended.hasPurpose(Purpose.SEAL);
+    // A responder that has restarted since it synced the number refuses it from then on.
+    unusedSealNumber = isSeal && ended.isContended() ? 0 : unusedSealNumber;
+    if (ended.isContended()
+        || (isSeal ? !ended.isComplete() : isQuorumPossible(reports.values()))
+        || !(isForced || includesEveryMember(reports))) {
+      return;
+    }
+    if (previousQuery != null && hasSameMemberships(previousQuery.getReports(), reports)) {
+      if (isSeal) {
+        foundView(nowNanos, ended);
+      } else {
+        startSeal(nowNanos, ended);
+      }
+    } else if (roundCount++ < MAX_ROUND_COUNT) {
+      previousQuery = ended;
+      query =
+          new StateQuery(
+              nowNanos,
+              context,
+              responder,
+              responder.createRequest(request.purpose(), request.sealNumber(), request.founders()),
+              reports.keySet());
+    }
+  }
+
+  private void startSeal(long nowNanos, StateQuery inspection) {
+    int highestNumber = Math.max(floorViewNumber, inspection.getHighestViewNumber());
+    if (highestNumber != unusedSealNumber || highestNumber == 0) {
+      unusedSealNumber = ViewNumbers.jumpForRecovery(highestNumber, context.random());
+    }
+    List<MemberRecord> founders = inspection.selectFounders(unusedSealNumber + 1);
+    if (unusedSealNumber < View.MAX_NUMBER
+        && !founders.isEmpty()
+        && founders.get(0).address().equals(context.selfAddress())) {
+      startStep(
+          nowNanos,
+          responder.createRequest(Purpose.SEAL, unusedSealNumber, founders),
+          inspection.getReports().keySet());
+    }
+  }
+
+  private void foundView(long nowNanos, StateQuery seal) {
+    StateRequest request = seal.getRequest();
+    // A process with another disk may have taken a founder's address since the inspection.
+    boolean hasSameFounders =
+        request.founders().stream()
+            .allMatch(
+                founder -> {
+                  StateReport report = seal.getReports().get(founder.address());
+                  return report != null && report.sender().memberId() == founder.memberId();
+                });
+    if (hasSameFounders && responder.isSealedBy(context.selfAddress(), request.sealNumber())) {
+      retryNanos = Durations.NEVER;
+      previousQuery = null;
+      lifecycle.foundView(nowNanos, request.founders(), seal.getReports(), /* needsFence= */ true);
+    }
+  }
+
+  private boolean includesEveryMember(Map<NodeAddress, StateReport> reports) {
+    StateStore store = memory.getStore();
+    Object2LongOpenHashMap<NodeAddress> memberIds = new Object2LongOpenHashMap<>();
+    for (Map.Entry<NodeAddress, StateReport> entry : reports.entrySet()) {
+      NodeAddress address = entry.getKey();
+      memberIds.put(address, entry.getValue().sender().memberId());
+      store.addCandidates(entry.getValue().candidates());
+    }
+    return reports.values().stream()
+            .allMatch(report -> report.sender().viewNumber() <= store.getViewNumber())
+        && condition.findBlocker(memberIds).reason() == Blocker.Reason.NONE;
+  }
+
+  /** Returns whether each responder is in the same view, or the same join attempt, in both. */
+  private static boolean hasSameMemberships(
+      Map<NodeAddress, StateReport> earlier, Map<NodeAddress, StateReport> later) {
+    return earlier.entrySet().stream()
+        .allMatch(
+            entry -> {
+              StateReport report = later.get(entry.getKey());
+              return report != null
+                  && report.memberViewNumber() == entry.getValue().memberViewNumber()
+                  && report.joinId() == entry.getValue().joinId();
+            });
+  }
+
+  /** Returns whether the responders that are members can still decide views by themselves. */
+  private static boolean isQuorumPossible(Collection<StateReport> reports) {
+    List<StateReport> members =
+        reports.stream().filter(report -> report.memberViewNumber() > 0).toList();
+    return members.stream()
+        .max(Comparator.comparingInt(StateReport::memberViewNumber))
+        .filter(
+            newest ->
+                Quorums.isQuorum(
+                    members.size(),
+                    members.stream().anyMatch(StateReport::isOldest),
+                    newest.memberCount()))
+        .isPresent();
+  }
+}

@@ -1,0 +1,104 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.lease.Lease;
+import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewHistory;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.IntSets;
+
+/** Turns the control loop's state into snapshots for the data loop. */
+final class StatePublisher {
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final ControlOutput output;
+  private ClusterState state = ClusterState.INITIAL;
+  private long observedExpiryNanos;
+  private int leaseViewNumber;
+
+  StatePublisher(ControlContext context, ClusterMemory memory, ControlOutput output) {
+    this.context = context;
+    this.memory = memory;
+    this.output = output;
+  }
+
+  ClusterState getState() {
+    return state;
+  }
+
+  /** Reports a view before the first snapshot that contains it, and stores it. */
+  void announceView(long nowNanos, View view) {
+    context.events().onView(nowNanos, state.view(), view);
+    memory.getStore().recordView(memory.getClusterId(), view);
+  }
+
+  /** Publishes a member's state if it has changed. */
+  @SuppressWarnings("ReferenceEquality") // The instances are replaced exactly when they change.
+  void publishChanges(long nowNanos, ViewHistory history, int selfSlot, Lease lease) {
+    Membership membership = context.membership();
+    View view = history.getView();
+    boolean extendsLease = isExtensionDue(nowNanos, lease);
+    if (!extendsLease
+        && view == state.view()
+        && lease.getSettledViewNumber() == state.settledViewNumber()
+        && membership.getOwnRefutation() == state.refutation()
+        && membership.getDeadRefutations() == state.deadRefutations()
+        && membership.getDeadSlots() == state.deadSlots()) {
+      return;
+    }
+    if (extendsLease) {
+      leaseViewNumber = lease.getViewNumber();
+      context.events().onLease(nowNanos, leaseViewNumber, lease.getExpiryNanos());
+    }
+    publish(
+        new ClusterState(
+            memory.getClusterId(),
+            view,
+            selfSlot,
+            view.getGeneration(selfSlot),
+            membership.getOwnRefutation(),
+            extendsLease ? lease.getExpiryNanos() : state.leaseExpiryNanos(),
+            lease.getSettledViewNumber(),
+            history.getFenceNanos(),
+            memory.getEvictionViewNumber(),
+            membership.getDeadRefutations(),
+            membership.getDeadSlots()));
+  }
+
+  void publishNonMember() {
+    publish(
+        new ClusterState(
+            memory.getClusterId(),
+            state.view(),
+            -1,
+            0,
+            0,
+            0,
+            0,
+            state.fenceNanos(),
+            memory.getEvictionViewNumber(),
+            Int2IntMaps.EMPTY_MAP,
+            IntSets.EMPTY_SET));
+  }
+
+  /**
+   * Every second renewal is withheld while three quarters of the lease remain, which halves the
+   * snapshots and events. It is published if the next one is late.
+   */
+  private boolean isExtensionDue(long nowNanos, Lease lease) {
+    long expiryNanos = lease.getExpiryNanos();
+    boolean isNew = expiryNanos != observedExpiryNanos;
+    observedExpiryNanos = expiryNanos;
+    long thresholdNanos = context.config().leaseNanos() * (isNew ? 75 : 62) / 100;
+    return expiryNanos > Math.max(nowNanos, state.leaseExpiryNanos())
+        && (state.leaseExpiryNanos() - nowNanos < thresholdNanos
+            || lease.getViewNumber() != leaseViewNumber);
+  }
+
+  private void publish(ClusterState newState) {
+    state = newState;
+    output.publish(newState);
+  }
+}

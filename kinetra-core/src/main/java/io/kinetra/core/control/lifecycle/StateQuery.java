@@ -1,0 +1,123 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.Broadcast;
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.RecoveryMessages.Purpose;
+import io.kinetra.core.control.RecoveryMessages.StateReport;
+import io.kinetra.core.control.RecoveryMessages.StateRequest;
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.NodeAddress;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/** One request to this process and a set of others, repeated until all report or it times out. */
+final class StateQuery {
+  /** Above the longest pause of a healthy process. */
+  static final long TIMEOUT_NANOS = 2_500 * Durations.MILLISECOND;
+
+  /** A first view of several members survives the loss, rollback or copy of one disk. */
+  private static final int MAX_FOUNDER_COUNT = 7;
+
+  private final NodeAddress selfAddress;
+  private final StateResponder responder;
+  private final StateRequest request;
+  private final ObjectLinkedOpenHashSet<NodeAddress> pending;
+  private final Object2ObjectLinkedOpenHashMap<NodeAddress, StateReport> reports =
+      new Object2ObjectLinkedOpenHashMap<>();
+  private final Broadcast broadcast;
+  private final long deadlineNanos;
+  private boolean isContended;
+
+  StateQuery(
+      long nowNanos,
+      ControlContext context,
+      StateResponder responder,
+      StateRequest request,
+      Collection<NodeAddress> addresses) {
+    selfAddress = context.selfAddress();
+    this.responder = responder;
+    this.request = request;
+    pending = new ObjectLinkedOpenHashSet<>(addresses);
+    pending.remove(selfAddress);
+    broadcast = new Broadcast(context.messenger());
+    broadcast.start(request, pending, Broadcast.UNLIMITED);
+    pending.add(selfAddress);
+    deadlineNanos = nowNanos + TIMEOUT_NANOS;
+  }
+
+  StateRequest getRequest() {
+    return request;
+  }
+
+  boolean hasPurpose(Purpose purpose) {
+    return request.purpose() == purpose;
+  }
+
+  /** Returns the reports so far, this node's first. */
+  Map<NodeAddress, StateReport> getReports() {
+    return reports;
+  }
+
+  List<NodeAddress> listSilentAddresses() {
+    return List.copyOf(pending);
+  }
+
+  boolean isComplete() {
+    return pending.isEmpty();
+  }
+
+  boolean isContended() {
+    return isContended;
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos >= deadlineNanos;
+  }
+
+  int getHighestViewNumber() {
+    return reports.values().stream().mapToInt(StateReport::highestViewNumber).max().orElse(0);
+  }
+
+  /** Returns this node and the first compatible responders, as members of {@code viewNumber}. */
+  List<MemberRecord> selectFounders(int viewNumber) {
+    return getReports().entrySet().stream()
+        .filter(entry -> entry.getValue().isCompatible())
+        .limit(MAX_FOUNDER_COUNT)
+        .map(
+            entry ->
+                new MemberRecord(entry.getValue().sender().memberId(), entry.getKey(), viewNumber))
+        .toList();
+  }
+
+  void handleReport(NodeAddress source, StateReport report) {
+    if (report.nonce() == request.nonce() && pending.remove(source)) {
+      broadcast.acknowledge(source);
+      reports.put(source, report);
+      isContended |= report.isContending();
+    }
+  }
+
+  /** Repeats the request, and returns whether the query has ended. */
+  boolean poll(long nowNanos) {
+    if (pending.contains(selfAddress)) {
+      StateReport report = responder.answer(nowNanos, selfAddress, request);
+      if (report != null) {
+        handleReport(selfAddress, report);
+        reports.putAndMoveToFirst(selfAddress, report);
+      }
+    }
+    boolean hasEnded = isComplete() || isContended || isExpired(nowNanos);
+    if (!hasEnded) {
+      broadcast.poll(nowNanos);
+    }
+    return hasEnded;
+  }
+
+  long getNextDeadlineNanos() {
+    return Math.min(deadlineNanos, broadcast.getNextDeadlineNanos());
+  }
+}

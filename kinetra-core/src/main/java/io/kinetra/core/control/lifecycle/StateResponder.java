@@ -1,0 +1,158 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.RecoveryMessages.Purpose;
+import io.kinetra.core.control.RecoveryMessages.StateReport;
+import io.kinetra.core.control.RecoveryMessages.StateRequest;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.NodeAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The acceptor of foundings and recoveries: it binds this process to one founder at a time. */
+final class StateResponder {
+  /** Outlasts the query of the founder that this process is bound to. */
+  static final long PROMISE_NANOS = StateQuery.TIMEOUT_NANOS * 6 / 5;
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final Lifecycle lifecycle;
+  private NodeAddress founder = NodeAddress.NONE;
+  private long promiseEndNanos = Durations.DISTANT_PAST;
+  private int sealNumber;
+
+  /** The join attempt that the seal began; the seal holds for as long as it lasts. */
+  private int sealedJoinId;
+
+  StateResponder(ControlContext context, ClusterMemory memory, Lifecycle lifecycle) {
+    this.context = context;
+    this.memory = memory;
+    this.lifecycle = lifecycle;
+  }
+
+  /** Returns whether another process has lately asked this one to take part in its first view. */
+  boolean isPromisedToOther(long nowNanos, NodeAddress address) {
+    return nowNanos < promiseEndNanos && !founder.equals(address);
+  }
+
+  /** Returns whether a recovery has lately sealed this process, and it has not joined since. */
+  boolean isSealed(long nowNanos) {
+    return nowNanos < promiseEndNanos && isSealedBy(founder, sealNumber);
+  }
+
+  boolean isSealedBy(NodeAddress address, int number) {
+    return number == sealNumber
+        && address.equals(founder)
+        && sealedJoinId != 0
+        && sealedJoinId == getJoinId();
+  }
+
+  StateRequest createRequest(Purpose purpose, int number, List<MemberRecord> founders) {
+    return new StateRequest(
+        context.random().nextLong(),
+        purpose,
+        context.identity().clusterName(),
+        memory.getClusterId(),
+        context.config().getFingerprint(),
+        memory.getStore().getWireVersion(),
+        number,
+        founders);
+  }
+
+  /** Returns null if the request is for another cluster, or must be repeated after a sync. */
+  @Nullable StateReport answer(long nowNanos, NodeAddress source, StateRequest request) {
+    StateStore store = memory.getStore();
+    boolean hasOwnName = request.clusterName().equals(context.identity().clusterName());
+    if (request.purpose() == Purpose.INITIALIZE) {
+      return createReport(nowNanos, request, hasOwnName && !tryPromise(nowNanos, source));
+    }
+    if (!hasOwnName
+        || request.clusterId() == 0
+        || (store.getClusterId() != 0 && store.getClusterId() != request.clusterId())) {
+      return null;
+    }
+    if (request.purpose() == Purpose.INSPECT) {
+      // A joiner that is about to vote may restore the quorum, so the recovery waits.
+      Joiner joiner = lifecycle.getJoiner();
+      boolean isAdmitted = joiner != null && joiner.isAdmitted(nowNanos);
+      return createReport(
+          nowNanos, request, isAdmitted || (isSealed(nowNanos) && !founder.equals(source)));
+    }
+    if (!trySeal(nowNanos, source, request)) {
+      return createReport(nowNanos, request, /* isContending= */ true);
+    }
+    return store.trySync(request.clusterId(), sealNumber, request.founders())
+        ? createReport(nowNanos, request, /* isContending= */ false)
+        : null;
+  }
+
+  /**
+   * Of two nodes that are told to found a cluster at once, the one with the higher address yields.
+   */
+  private boolean tryPromise(long nowNanos, NodeAddress source) {
+    if (memory.getStore().getClusterId() != 0) {
+      return true;
+    }
+    boolean yields = founder.equals(context.selfAddress()) && source.compareTo(founder) < 0;
+    if (isPromisedToOther(nowNanos, source) && !yields) {
+      return false;
+    }
+    founder = source;
+    promiseEndNanos = nowNanos + PROMISE_NANOS;
+    return true;
+  }
+
+  /** Ends this process's membership, unless it knows a number as high as the seal's. */
+  private boolean trySeal(long nowNanos, NodeAddress source, StateRequest seal) {
+    if (!isSealedBy(source, seal.sealNumber())) {
+      if (seal.sealNumber() <= memory.getStore().getHighestViewNumber()) {
+        return false;
+      }
+      memory.setClusterId(seal.clusterId());
+      lifecycle.restartJoining(nowNanos);
+      founder = source;
+      sealNumber = seal.sealNumber();
+      sealedJoinId = getJoinId();
+    }
+    promiseEndNanos = nowNanos + PROMISE_NANOS;
+    Joiner joiner = lifecycle.getJoiner();
+    if (joiner != null && !source.equals(context.selfAddress())) {
+      joiner.suggestContact(source);
+    }
+    return joiner != null;
+  }
+
+  private int getJoinId() {
+    Joiner joiner = lifecycle.getJoiner();
+    return joiner == null ? 0 : joiner.getJoinId();
+  }
+
+  private StateReport createReport(long nowNanos, StateRequest request, boolean isContending) {
+    StateStore store = memory.getStore();
+    ClusterState state = lifecycle.getState();
+    MemberProfile profile = context.identity().profile();
+    boolean mayBeFounder =
+        request.purpose() == Purpose.INITIALIZE
+            || request.founders().stream()
+                .anyMatch(record -> record.address().equals(context.selfAddress()));
+    return new StateReport(
+        request.nonce(),
+        store.createPeerInfo(),
+        store.getHighestViewNumber(),
+        store.listCandidates(),
+        state.isMember() ? state.view().getNumber() : 0,
+        state.view().getMemberCount(),
+        state.isMember() && state.selfSlot() == state.view().getOldestSlot(),
+        state.isLeased(nowNanos),
+        isContending,
+        request.clusterName().equals(context.identity().clusterName())
+            && request.configFingerprint() == context.config().getFingerprint()
+            && profile.supportsWireVersion(request.wireVersion()),
+        context.identity().machineId(),
+        getJoinId(),
+        mayBeFounder ? profile : MemberProfile.EMPTY);
+  }
+}

@@ -1,0 +1,194 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.RecoveryMessages.PeerInfo;
+import io.kinetra.core.control.consensus.ProposalLog;
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.ViewNumbers;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Maintains the {@link StoredState}. An installed view is written in the background. A proposal
+ * that brings in another disk, and a seal, count only once they are synced. So whoever may be a
+ * member is listed on the disks of a quorum of an earlier view, and no eviction waits for a disk.
+ */
+final class StateStore implements ProposalLog {
+  private final ControlContext context;
+  private final ControlOutput output;
+  private final ObjectLinkedOpenHashSet<MemberRecord> candidates;
+
+  /** The state at the start, whose view counts until this process installs one. */
+  private StoredState initial;
+
+  private View view = View.EMPTY;
+  private long memberId;
+  private long clusterId;
+  private int highestViewNumber;
+  private boolean isDirty;
+  private long writeCount;
+  private long syncedWriteCount;
+  private long awaitedWriteCount;
+
+  StateStore(ControlContext context, byte[] hint, ControlOutput output) {
+    this.context = context;
+    this.output = output;
+    initial = StoredState.decode(hint);
+    candidates = new ObjectLinkedOpenHashSet<>(initial.candidates());
+    memberId = initial.memberId();
+    clusterId = initial.clusterId();
+    highestViewNumber = initial.highestViewNumber();
+    if (memberId == 0) {
+      drawMemberId();
+    }
+  }
+
+  long getMemberId() {
+    return memberId;
+  }
+
+  /** Returns the cluster that this disk has been part of, or 0. */
+  long getClusterId() {
+    return clusterId;
+  }
+
+  int getHighestViewNumber() {
+    return highestViewNumber;
+  }
+
+  /** Returns whether this process has been a member, after which its cluster never changes. */
+  boolean hasJoined() {
+    return view.getNumber() > 0;
+  }
+
+  int getViewNumber() {
+    return hasJoined() ? view.getNumber() : initial.viewNumber();
+  }
+
+  /** Returns the active wire version of the last view, or the lowest that this process supports. */
+  int getWireVersion() {
+    return Math.max(
+        context.identity().profile().getMinWireVersion(),
+        hasJoined() ? view.getWireVersion() : initial.wireVersion());
+  }
+
+  /** Returns the join id of an earlier process that has provably ended, or 0. */
+  int getEndedJoinId() {
+    long lockId = context.identity().lockId();
+    return lockId != 0 && lockId == initial.lockId() ? initial.joinId() : 0;
+  }
+
+  List<MemberRecord> listMembers() {
+    return hasJoined() ? MemberRecord.listMembers(view) : initial.members();
+  }
+
+  List<MemberRecord> listCandidates() {
+    return new ArrayList<>(candidates);
+  }
+
+  /** Returns a random member of the last view, or {@code NONE} if the draw yields no other node. */
+  NodeAddress drawContact() {
+    int count = hasJoined() ? view.getSlotCount() : initial.members().size();
+    if (count == 0) {
+      return NodeAddress.NONE;
+    }
+    int index = context.random().nextInt(count);
+    NodeAddress address =
+        hasJoined() ? view.getAddress(index) : initial.members().get(index).address();
+    return address.equals(context.selfAddress()) ? NodeAddress.NONE : address;
+  }
+
+  PeerInfo createPeerInfo() {
+    return new PeerInfo(context.identity().clusterName(), clusterId, memberId, getViewNumber());
+  }
+
+  void recordView(long viewClusterId, View installed) {
+    if (installed.getNumber() <= getViewNumber()) {
+      throw new IllegalStateException(
+          "view succession: view="
+              + installed.getRef()
+              + " is installed after viewNumber="
+              + getViewNumber());
+    }
+    view = installed;
+    clusterId = viewClusterId;
+    highestViewNumber = Math.max(highestViewNumber, installed.getNumber());
+    candidates.clear();
+    candidates.trim();
+    isDirty = true;
+  }
+
+  /**
+   * Leaves the stored cluster. The disk gets another id, because it no longer knows what it has
+   * accepted there. It keeps its highest number, so that tokens keep rising.
+   */
+  void forgetCluster() {
+    if (clusterId != 0) {
+      initial = StoredState.EMPTY;
+      clusterId = 0;
+      candidates.clear();
+      drawMemberId();
+    }
+  }
+
+  /** Adds the candidates that another disk lists, as far as they follow the last view. */
+  void addCandidates(List<MemberRecord> records) {
+    records.stream()
+        .filter(record -> record.viewNumber() > getViewNumber())
+        .forEach(candidates::add);
+  }
+
+  @Override
+  public boolean trySync(View parent, ViewDelta proposal) {
+    List<MemberRecord> admitted = proposal.listNewMembers(parent);
+    return (admitted.isEmpty() && ViewNumbers.isInSameBlock(parent.getNumber(), proposal.number()))
+        || trySync(clusterId, proposal.number(), admitted);
+  }
+
+  /** Stores that {@code viewNumber} and {@code records} may follow; true once that is synced. */
+  boolean trySync(long viewClusterId, int viewNumber, List<MemberRecord> records) {
+    if (candidates.addAll(records) || viewNumber > highestViewNumber) {
+      clusterId = viewClusterId;
+      highestViewNumber = Math.max(highestViewNumber, viewNumber);
+      isDirty = true;
+      awaitedWriteCount = writeCount + 1;
+    }
+    return syncedWriteCount >= awaitedWriteCount;
+  }
+
+  void handleSynced(long count) {
+    syncedWriteCount = Math.max(syncedWriteCount, count);
+  }
+
+  /** Writes the changes since the last call. */
+  void flush() {
+    if (!isDirty) {
+      return;
+    }
+    isDirty = false;
+    writeCount++;
+    output.storeHint(
+        new StoredState(
+                clusterId,
+                highestViewNumber,
+                memberId,
+                hasJoined() ? context.identity().lockId() : initial.lockId(),
+                hasJoined()
+                    ? view.getJoinId(view.findSlot(context.selfAddress()))
+                    : initial.joinId(),
+                getViewNumber(),
+                getWireVersion(),
+                listMembers(),
+                listCandidates())
+            .encode());
+  }
+
+  private void drawMemberId() {
+    memberId = context.random().nextLong() | 1;
+    isDirty = true;
+  }
+}

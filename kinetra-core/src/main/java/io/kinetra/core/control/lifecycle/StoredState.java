@@ -1,0 +1,95 @@
+package io.kinetra.core.control.lifecycle;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.ViewRef;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the control loop keeps on disk. Layout: the format version (uint8), the components in their
+ * order, and a hash of all that (int64). Format 1 ends after {@code highestViewNumber} with some
+ * addresses, which become members without an id.
+ *
+ * @param clusterId the cluster that this disk has been part of, or 0
+ * @param highestViewNumber the highest number that it has installed, accepted or been sealed at
+ * @param memberId a random number that identifies this disk on any address, or 0 if it has none yet
+ * @param lockId the {@link NodeIdentity#lockId} of the process that installed the last view
+ * @param joinId the join id of that process in that view
+ * @param viewNumber the last installed view, or 0
+ * @param candidates the nodes that later views may have admitted
+ */
+public record StoredState(
+    long clusterId,
+    int highestViewNumber,
+    long memberId,
+    long lockId,
+    int joinId,
+    int viewNumber,
+    int wireVersion,
+    List<MemberRecord> members,
+    List<MemberRecord> candidates) {
+  public static final StoredState EMPTY =
+      new StoredState(0, 0, 0, 0, 0, 0, 0, List.of(), List.of());
+
+  private static final int FORMAT_VERSION = 2;
+
+  /** Reverses {@link #encode}; any other content counts as {@link #EMPTY}. */
+  public static StoredState decode(byte[] bytes) {
+    WireReader reader = new WireReader().wrap(bytes);
+    try {
+      int version = reader.readUnsignedByte();
+      StoredState state = version == 1 ? readFormat1(reader) : read(reader);
+      boolean isIntact = computeHash(bytes, reader.getPosition()) == reader.readLong();
+      return isIntact && version <= FORMAT_VERSION ? state : EMPTY;
+    } catch (MalformedMessageException e) {
+      return EMPTY;
+    }
+  }
+
+  /** Returns this state for a disk that is known to have missed writes, and so proves nothing. */
+  public StoredState withoutIdentity() {
+    return new StoredState(
+        clusterId, highestViewNumber, 0, 0, 0, viewNumber, wireVersion, members, candidates);
+  }
+
+  public byte[] encode() {
+    WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
+    writer.writeLong(clusterId).writeVarLong(highestViewNumber).writeLong(memberId);
+    writer.writeLong(lockId).writeInt(joinId).writeVarLong(viewNumber).writeByte(wireVersion);
+    MemberRecord.writeList(members, writer);
+    MemberRecord.writeList(candidates, writer);
+    return writer.writeLong(computeHash(writer.getBuffer(), writer.getLength())).toByteArray();
+  }
+
+  private static StoredState read(WireReader reader) {
+    return new StoredState(
+        reader.readLong(),
+        ViewRef.readNumber(reader),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readInt(),
+        ViewRef.readNumber(reader),
+        reader.readUnsignedByte(),
+        MemberRecord.readList(reader),
+        MemberRecord.readList(reader));
+  }
+
+  private static StoredState readFormat1(WireReader reader) {
+    long clusterId = reader.readLong();
+    int highestViewNumber = ViewRef.readNumber(reader);
+    List<MemberRecord> contacts = new ArrayList<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      contacts.add(new MemberRecord(0, NodeAddress.read(reader), 0));
+    }
+    return new StoredState(clusterId, highestViewNumber, 0, 0, 0, 0, 0, contacts, List.of());
+  }
+
+  private static long computeHash(byte[] bytes, int length) {
+    return Hashing.komihash5_0().hashBytesToLong(bytes, 0, length);
+  }
+}

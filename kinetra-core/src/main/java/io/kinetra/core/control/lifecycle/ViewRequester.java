@@ -1,0 +1,52 @@
+package io.kinetra.core.control.lifecycle;
+
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.ViewRequest;
+import io.kinetra.core.model.View;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the leader for a higher view number or wire version, until a view has it. */
+final class ViewRequester {
+  private static final long INTERVAL_NANOS = 200 * Durations.MILLISECOND;
+
+  /** A refused version must not become active much later, when the last old member leaves. */
+  private static final long WIRE_VERSION_TIMEOUT_NANOS = 10 * Durations.SECOND;
+
+  private int floorViewNumber;
+  private int wireVersion;
+  private long wireVersionEndNanos;
+  private long deadlineNanos = Durations.NEVER;
+
+  void raiseFloor(long nowNanos, int viewNumber) {
+    if (viewNumber > floorViewNumber) {
+      floorViewNumber = viewNumber;
+      deadlineNanos = deadlineNanos == Durations.NEVER ? nowNanos : deadlineNanos;
+    }
+  }
+
+  void raiseWireVersion(long nowNanos, int version) {
+    wireVersion = version;
+    wireVersionEndNanos = nowNanos + WIRE_VERSION_TIMEOUT_NANOS;
+    deadlineNanos = nowNanos;
+  }
+
+  void poll(long nowNanos, @Nullable MemberSession session) {
+    if (nowNanos < deadlineNanos) {
+      return;
+    }
+    deadlineNanos = nowNanos + INTERVAL_NANOS;
+    wireVersion = nowNanos < wireVersionEndNanos ? wireVersion : 0;
+    if (session != null) {
+      View view = session.getView();
+      if (view.getNumber() > floorViewNumber && view.getWireVersion() >= wireVersion) {
+        deadlineNanos = Durations.NEVER;
+      } else {
+        session.sendViewRequest(nowNanos, new ViewRequest(floorViewNumber, wireVersion));
+      }
+    }
+  }
+
+  long getNextDeadlineNanos() {
+    return deadlineNanos;
+  }
+}

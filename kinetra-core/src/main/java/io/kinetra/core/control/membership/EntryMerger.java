@@ -1,0 +1,126 @@
+package io.kinetra.core.control.membership;
+
+import io.kinetra.core.control.membership.Probe.Trigger;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+
+/**
+ * Merges what other nodes say into the table. Entries are ordered by refutation, then alive before
+ * accused, and the table keeps the maximum, so the delivery order does not matter. Only an entry
+ * that changes the table is relayed.
+ */
+final class EntryMerger {
+  private final MemberTable table;
+  private final Prober prober;
+  private final GossipQueue gossipQueue;
+  private final PathMonitor pathMonitor;
+
+  EntryMerger(MemberTable table, Prober prober, GossipQueue gossipQueue, PathMonitor pathMonitor) {
+    this.table = table;
+    this.prober = prober;
+    this.gossipQueue = gossipQueue;
+    this.pathMonitor = pathMonitor;
+  }
+
+  /**
+   * Merges {@code entry} from {@code senderSlot}.
+   *
+   * @param isNews whether the entry is being gossiped, as opposed to being sent as a repair
+   */
+  void merge(long nowNanos, Entry entry, int senderSlot, boolean isNews) {
+    if (!table.contains(entry) || entry.refutation() < table.getRefutation(entry.slot())) {
+      return;
+    }
+    if (entry.slot() == table.getSelfSlot()) {
+      refute(nowNanos, entry, senderSlot);
+    } else if (entry.isAccused()) {
+      mergeAccusation(nowNanos, entry, senderSlot);
+    } else if (entry.refutation() > table.getRefutation(entry.slot())) {
+      markAlive(nowNanos, entry.slot(), entry.refutation(), MemberCause.GOSSIP, senderSlot);
+      if (isNews) {
+        gossipQueue.addRefutation(entry.slot());
+      }
+    }
+  }
+
+  /**
+   * Merges an entry of gossip or anti-entropy. Such an entry may be older than a crash, so for a
+   * member that is dead it only starts a probe, whose ack then shows the refutation.
+   */
+  void mergeReport(long nowNanos, Entry entry, int senderSlot, boolean isNews) {
+    if (!table.contains(entry)) {
+      return;
+    }
+    int slot = entry.slot();
+    if (!table.isDead(slot)) {
+      Probe probe = prober.findProbe(slot);
+      merge(nowNanos, entry, senderSlot, isNews);
+      if (probe != null && probe.isTimedOut) {
+        // A refutation cancels the probe, but this node's own evidence is newer.
+        prober.startProbe(slot, Trigger.REPORT);
+      }
+    } else if (entry.refutation() > table.getRefutation(slot)) {
+      prober.scheduleRecontact(slot);
+    }
+  }
+
+  /** Moves {@code slot} to {@code refutation}, which must be higher than the known one. */
+  void markAlive(long nowNanos, int slot, int refutation, MemberCause cause, int reporterSlot) {
+    MemberStatus previousStatus = table.getStatus(slot);
+    table.update(nowNanos, slot, refutation, MemberStatus.ALIVE, cause, reporterSlot);
+    if (previousStatus != MemberStatus.ALIVE) {
+      prober.cancelProbe(slot);
+      gossipQueue.addRefutation(slot);
+    }
+    if (previousStatus == MemberStatus.DEAD) {
+      prober.recheckVerdicts();
+    }
+  }
+
+  private void refute(long nowNanos, Entry entry, int senderSlot) {
+    if (entry.isAccused()
+        && entry.refutation() < Entry.MAX_REFUTATION
+        && !pathMonitor.isImpaired()) {
+      table.update(
+          nowNanos,
+          entry.slot(),
+          entry.refutation() + 1,
+          MemberStatus.ALIVE,
+          MemberCause.REFUTATION,
+          senderSlot);
+      gossipQueue.addRefutation(entry.slot());
+    }
+  }
+
+  private void mergeAccusation(long nowNanos, Entry entry, int senderSlot) {
+    int slot = entry.slot();
+    boolean isNewIncarnation = entry.refutation() > table.getRefutation(slot);
+    if (!isNewIncarnation && table.isDead(slot)) {
+      return;
+    }
+    if (isNewIncarnation && !table.isAlive(slot)) {
+      prober.cancelProbe(slot);
+    }
+    Probe probe = prober.startProbe(slot, Trigger.REPORT);
+    if (isNewIncarnation || table.isAlive(slot)) {
+      int reporterSlot = entry.firstReporter() >= 0 ? entry.firstReporter() : senderSlot;
+      table.update(
+          nowNanos,
+          slot,
+          entry.refutation(),
+          MemberStatus.SUSPECT,
+          MemberCause.GOSSIP,
+          reporterSlot);
+      gossipQueue.remove(slot);
+      probe.isGossipPending = true;
+    }
+    probe.isGossipPending |= confirm(probe, entry.firstReporter());
+    probe.isGossipPending |= confirm(probe, entry.secondReporter());
+  }
+
+  private boolean confirm(Probe probe, int reporterSlot) {
+    return table.isPeer(reporterSlot)
+        && reporterSlot != probe.slot
+        && probe.addReporter(reporterSlot);
+  }
+}

@@ -1,0 +1,308 @@
+package io.kinetra.core.control.membership;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.membership.Probe.Trigger;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.View;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.Transport;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.ObjectSet;
+import java.util.Map;
+
+/**
+ * The failure detector for the members of the current view, as a part of the control loop.
+ *
+ * <p>Views decide who is a member; this class decides which members are alive, suspect or dead. It
+ * marks a member dead only after it has itself pinged that member, directly and through others, for
+ * longer than the longest tolerated pause. Gossip therefore determines how soon a crash is known,
+ * never whether a verdict is right. A verdict is final for its incarnation, and a member that hears
+ * one continues under a higher refutation.
+ */
+public final class Membership {
+  private static final long RANDOM_STREAM_LABEL = 0x5357494D;
+
+  /**
+   * In a large cluster, about this many of the nodes whose links to one peer stall go on to probe
+   * it.
+   */
+  private static final int LINK_PROBER_COUNT = 8;
+
+  /** About this many of them tell the peer, which costs one small datagram each. */
+  private static final int STALL_REPORTER_COUNT = 32;
+
+  private final SeededRandom random;
+  private final MemberTable table;
+  private final MessageSender sender;
+  private final PingPacer pacer;
+  private final LocalHealth health;
+  private final GossipQueue gossipQueue;
+  private final Prober prober;
+  private final Gossiper gossiper;
+  private final RoundSchedule schedule;
+  private final PathMonitor pathMonitor;
+  private final MessageHandler handler;
+  private final NonMemberProbing nonMemberProbing;
+  private final long latenessThresholdNanos;
+  private long deadlineNanos = Long.MAX_VALUE;
+  private boolean isLinkProbeAllowed = true;
+
+  /** Creates a detector that stays inactive until a view contains this node. */
+  public Membership(NodeIdentity identity, Config config, Transport transport, EventSink events) {
+    random = new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
+    table = new MemberTable(events);
+    sender = new MessageSender(table, transport);
+    pacer = new PingPacer(config, table, sender);
+    health = new LocalHealth(config);
+    gossipQueue = new GossipQueue(config);
+    prober = new Prober(config, table, sender, pacer, gossipQueue, health, events, random);
+    EntryExporter exporter = new EntryExporter(table, prober, health);
+    gossiper = new Gossiper(config, table, sender, gossipQueue, exporter, random);
+    schedule = new RoundSchedule(config);
+    pathMonitor = new PathMonitor(config, table, sender, health, random);
+    EntryMerger merger = new EntryMerger(table, prober, gossipQueue, pathMonitor);
+    nonMemberProbing = new NonMemberProbing(table, sender, prober, merger);
+    handler =
+        new MessageHandler(
+            table,
+            sender,
+            pacer,
+            prober,
+            merger,
+            schedule,
+            new AntiEntropy(config, table, sender, exporter, random),
+            pathMonitor,
+            events);
+    latenessThresholdNanos = config.get(MembershipConfig.RETRY_INTERVAL);
+  }
+
+  /** Returns whether {@code type}, the first byte after the datagram header, is for this class. */
+  public static boolean isMembershipMessage(int type) {
+    return type >= 1 && type <= MessageType.MAX_CODE;
+  }
+
+  public static boolean isPing(int type) {
+    return type == MessageType.PING.getCode();
+  }
+
+  /** Decodes the rest of a datagram for a trace; throws {@code MalformedMessageException}. */
+  public static void describeMessage(int type, WireReader body, Map<String, Object> fields) {
+    MessageDescriber.describe(MessageType.fromCode(type), body, fields);
+  }
+
+  /**
+   * Installs {@code view}, which need not be the successor of the previous one.
+   *
+   * @param selfSlot this node's slot, or -1 if it is no longer a member
+   * @param leftAddresses the removed members that are marked left; the others are marked dead
+   */
+  public void applyView(
+      long nowNanos,
+      long clusterId,
+      View view,
+      int selfSlot,
+      ObjectSet<NodeAddress> leftAddresses) {
+    int previousSelfSlot = table.getSelfSlot();
+    sender.setClusterId(clusterId);
+    IntList changedSlots = table.applyView(nowNanos, view, selfSlot, leftAddresses);
+    for (int slot : changedSlots) {
+      prober.cancelProbe(slot);
+      gossipQueue.remove(slot);
+      if (table.getStatus(slot) == MemberStatus.DEAD) {
+        prober.scheduleRecontact(slot);
+      }
+    }
+    if (selfSlot != previousSelfSlot || changedSlots.contains(selfSlot)) {
+      prober.restart();
+      gossipQueue.clear();
+      schedule.start(nowNanos, random);
+      pathMonitor.start(nowNanos);
+      health.recordReceive(nowNanos);
+      nonMemberProbing.start();
+      deadlineNanos = nowNanos;
+    }
+  }
+
+  /**
+   * Handles a message whose cluster id, source address and generation the caller has matched to
+   * {@code senderSlot}. Throws {@code MalformedMessageException} if {@code body} cannot be decoded.
+   */
+  public void handleMessage(
+      long nowNanos, int senderSlot, int senderRefutation, int type, WireReader body) {
+    MessageType messageType = MessageType.fromCode(type);
+    if (table.hasSelf() && table.isPeer(senderSlot)) {
+      health.recordReceive(nowNanos);
+      handler.handle(nowNanos, senderSlot, senderRefutation, messageType, body);
+    }
+  }
+
+  /**
+   * Handles a message of this cluster of which either the sender or this node is not a member.
+   * Throws {@code MalformedMessageException} if {@code body} cannot be decoded.
+   *
+   * @return false if the caller must reject the datagram
+   */
+  public boolean handleNonMemberMessage(
+      long nowNanos,
+      NodeAddress source,
+      int senderGeneration,
+      int senderRefutation,
+      int type,
+      WireReader body) {
+    MessageType messageType = MessageType.fromCode(type);
+    return table.hasSelf()
+        ? messageType == MessageType.PING && nonMemberProbing.answerPing(source, body)
+        : messageType == MessageType.ACK
+            && nonMemberProbing.handleAck(
+                nowNanos, source, senderGeneration, senderRefutation, body);
+  }
+
+  /**
+   * Answers a ping of {@code admittedGeneration}, whose view this node has yet to install, so that
+   * the download does not count as silence. Returns the generation that the ping names.
+   *
+   * @param admittedGeneration 0 if this node knows of no admission
+   */
+  public int answerPingAsJoiner(
+      long clusterId, NodeAddress source, int admittedGeneration, WireReader body) {
+    Ping ping = Ping.read(body);
+    if (admittedGeneration != 0 && ping.target().generation() == admittedGeneration) {
+      sender.sendAckAsJoiner(clusterId, admittedGeneration, source, ping.envelope());
+    }
+    return ping.target().generation();
+  }
+
+  /**
+   * Records another control datagram from {@code slot}. It ends no probe, since a member that can
+   * send may still receive nothing.
+   *
+   * @return false if the incarnation is dead; the rejection is reported and the sender is told
+   */
+  public boolean noteContact(long nowNanos, int slot, int refutation) {
+    if (!table.hasSelf() || !table.isPeer(slot)) {
+      return true;
+    }
+    health.recordReceive(nowNanos);
+    return handler.admit(nowNanos, slot, refutation, false);
+  }
+
+  /**
+   * Probes {@code slot} because a link to it has stalled, and has both ends check their paths. A
+   * node accepts one such call per round, and in a large cluster only a sample of them, so that a
+   * paused peer is not flooded by all its callers.
+   */
+  public void probePeer(long nowNanos, int slot) {
+    pathMonitor.requestCheck();
+    if (table.hasSelf()
+        && isLinkProbeAllowed
+        && !isImpaired()
+        && table.isPeer(slot)
+        && table.isAlive(slot)
+        && random.nextInt(table.getMemberCount()) < STALL_REPORTER_COUNT) {
+      isLinkProbeAllowed = false;
+      sender.begin(MessageType.STALL_REPORT);
+      sender.send(slot);
+      if (table.getMemberCount() <= STALL_REPORTER_COUNT
+          || random.nextInt(STALL_REPORTER_COUNT) < LINK_PROBER_COUNT) {
+        prober.startProbe(slot, Trigger.REPORT);
+      }
+    }
+  }
+
+  /** Fires due timers. The caller first delivers the datagrams that wait in the socket. */
+  public void poll(long nowNanos) {
+    if (nowNanos - deadlineNanos > latenessThresholdNanos) {
+      prober.recordLateTimer();
+    }
+    if (schedule.tryAdvance(nowNanos)) {
+      if (!table.hasSelf()) {
+        nonMemberProbing.runRound();
+      } else if (table.getMemberCount() > 1) {
+        runRound(nowNanos);
+      }
+    }
+    prober.poll(nowNanos);
+    pacer.poll(nowNanos);
+    gossiper.poll(nowNanos);
+    deadlineNanos =
+        Math.min(
+            Math.min(schedule.getDeadlineNanos(), pacer.getDeadlineNanos()),
+            Math.min(prober.getDeadlineNanos(), gossiper.getDeadlineNanos()));
+  }
+
+  /** Returns when {@link #poll} is next needed, or {@code Long.MAX_VALUE}; valid after a poll. */
+  public long getNextDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  /** Returns the status of {@code slot}, or LEFT if it is vacant. */
+  public MemberStatus getStatus(int slot) {
+    return table.getStatus(slot);
+  }
+
+  public int getRefutation(int slot) {
+    return table.getRefutation(slot);
+  }
+
+  public int getOwnRefutation() {
+    return table.getRefutation(table.getSelfSlot());
+  }
+
+  /**
+   * Returns the highest dead refutation of each slot that has one, also if the member is alive
+   * under a higher one. The map is immutable, and the same instance while nothing changes.
+   */
+  public Int2IntMap getDeadRefutations() {
+    return table.getDeadRefutations();
+  }
+
+  /**
+   * Returns whether this node has stopped answering because its full-size datagrams are dropped.
+   */
+  public boolean isImpaired() {
+    return pathMonitor.isImpaired();
+  }
+
+  /**
+   * Returns the slots that are dead now: immutable, and the same instance while nothing changes.
+   */
+  public IntSet getDeadSlots() {
+    return table.getDeadSlots();
+  }
+
+  public int getSuspectCount() {
+    return table.countMembers(MemberStatus.SUSPECT);
+  }
+
+  public int getDeadCount() {
+    return table.countMembers(MemberStatus.DEAD);
+  }
+
+  /** Returns the local health score: 0 if healthy, and up to 12 after late timers and late acks. */
+  public int getHealthScore() {
+    return health.getScore();
+  }
+
+  private void runRound(long nowNanos) {
+    isLinkProbeAllowed = true;
+    health.recordRound();
+    pathMonitor.runRound(nowNanos);
+    if (pathMonitor.isImpaired()) {
+      return; // Peers will reject this node's pings, which would make all of them look silent.
+    }
+    int slot = table.getSlotAfterSelf(schedule.getDistance(table.getMemberCount()));
+    if (table.isDead(slot)) {
+      // This ping discovers a heal, however long the split lasts.
+      prober.sendSinglePing(nowNanos, slot);
+    }
+    for (int target : table.isAlive(slot) ? IntList.of(slot) : table.selectAlivePeers(random, 1)) {
+      prober.startProbe(target, Trigger.SCHEDULE).round = schedule.getRound();
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.kinetra.core.control.membership;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.model.NodeAddress;
+
+/**
+ * Keeps the table of a node that has lost its membership up to date until it is admitted again,
+ * which can take indefinitely long while a recovery is pending.
+ *
+ * <p>Members accept neither gossip nor probe requests from such a node, so it pings every member of
+ * its last view itself, under generation 0. A member answers these pings and learns nothing from
+ * them.
+ */
+final class NonMemberProbing {
+  /** Most nodes have rejoined by then. */
+  private static final int START_DELAY_ROUNDS = 2;
+
+  private static final int ROUNDS_PER_PASS = 8;
+
+  private final MemberTable table;
+  private final MessageSender sender;
+  private final Prober prober;
+  private final EntryMerger merger;
+  private int roundIndex;
+
+  NonMemberProbing(MemberTable table, MessageSender sender, Prober prober, EntryMerger merger) {
+    this.table = table;
+    this.sender = sender;
+    this.prober = prober;
+    this.merger = merger;
+  }
+
+  void start() {
+    roundIndex = -START_DELAY_ROUNDS;
+  }
+
+  void runRound() {
+    int slotCount = roundIndex < 0 ? 0 : table.getView().getSlotCount();
+    for (int slot = Math.max(0, roundIndex); slot < slotCount; slot += ROUNDS_PER_PASS) {
+      if (table.isPeer(slot) && !table.isDead(slot)) {
+        prober.startProbe(slot, Probe.Trigger.REPORT);
+      }
+    }
+    roundIndex = (roundIndex + 1) % ROUNDS_PER_PASS;
+  }
+
+  /** On a member: answers a ping that names its generation, and returns whether it did. */
+  boolean answerPing(NodeAddress source, WireReader reader) {
+    Ping ping = Ping.read(reader);
+    // The slot is not compared: it can differ in a view of another history.
+    if (ping.target().generation() != table.getView().getGeneration(table.getSelfSlot())) {
+      return false;
+    }
+    sender.sendAckToAddress(source, ping.envelope().withOrigin(-1));
+    return true;
+  }
+
+  /** On a non-member: handles an ack, and returns whether it came from a live incarnation. */
+  boolean handleAck(
+      long nowNanos, NodeAddress source, int generation, int refutation, WireReader reader) {
+    Envelope envelope = Envelope.read(reader);
+    int slot = table.getView().findSlot(source);
+    if (!table.contains(new Entry(slot, generation, refutation, false))
+        || refutation > Entry.MAX_REFUTATION
+        || table.isDeadIncarnation(slot, refutation)) {
+      return false;
+    }
+    if (refutation > table.getRefutation(slot)) {
+      merger.markAlive(nowNanos, slot, refutation, MemberCause.DIRECT_CONTACT, slot);
+    }
+    prober.handleAck(nowNanos, slot, envelope.nonce(), -1);
+    return true;
+  }
+}

@@ -1,0 +1,64 @@
+package io.kinetra.core.control.membership;
+
+/** One continuous period during which a member has answered none of this node's pings. */
+final class Probe {
+  /** The number of confirmations that shortens the verdict timeout to its minimum. */
+  static final int MAX_CONFIRMATION_COUNT = 2;
+
+  /** Why a probe was started. */
+  enum Trigger {
+    /** The round schedule selected the member. */
+    SCHEDULE,
+    /** A sweep selected the member. */
+    SWEEP,
+    /**
+     * Another member or a stalled link reported silence, or an earlier verdict must be checked
+     * again.
+     */
+    REPORT
+  }
+
+  final int slot;
+  Trigger trigger;
+
+  /** The number of ticks since the first ping. Ticks do not advance while the process is paused. */
+  int age;
+
+  /** The tick of the first ping; an ack of an earlier ping says nothing about this period. */
+  long firstTick = Long.MAX_VALUE;
+
+  long startNanos;
+
+  /** The round number that the first ping carries, or 0. */
+  long round;
+
+  int sweepPass;
+  int deferralCount;
+  boolean isOverdue;
+  boolean isTimedOut;
+  boolean isGossipPending;
+  int firstReporter = -1;
+  int secondReporter = -1;
+
+  Probe(int slot, Trigger trigger) {
+    this.slot = slot;
+    this.trigger = trigger;
+  }
+
+  /** Records another member that found the subject silent; returns whether that was new. */
+  boolean addReporter(int reporterSlot) {
+    if (secondReporter >= 0 || reporterSlot == firstReporter) {
+      return false;
+    }
+    if (firstReporter < 0) {
+      firstReporter = reporterSlot;
+    } else {
+      secondReporter = reporterSlot;
+    }
+    return true;
+  }
+
+  int getConfirmationCount() {
+    return (firstReporter < 0 ? 0 : 1) + (secondReporter < 0 ? 0 : 1);
+  }
+}

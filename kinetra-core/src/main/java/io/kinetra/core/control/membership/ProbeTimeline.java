@@ -1,0 +1,80 @@
+package io.kinetra.core.control.membership;
+
+import io.kinetra.core.config.Config;
+
+/**
+ * The ages, in ticks, at which a probe acts. With the defaults (125 ms per tick):
+ *
+ * <pre>
+ * direct pings    0 1 2 7 12 17 18 19, then every fifth
+ * indirect pings    1 2      17 18 19
+ * overdue         4
+ * suspect         18
+ * dead            21 with two confirmations, 24 with one, 28 with none
+ * </pre>
+ *
+ * <p>The attempts around the timeout follow the longest tolerated pause, so they suffice even if
+ * the member's receive buffer overflowed during that pause.
+ */
+final class ProbeTimeline {
+  private static final int INITIAL_ATTEMPT_COUNT = 3;
+  private static final int SPARSE_ATTEMPT_INTERVAL = 5;
+  private static final int OVERDUE_AGE = 4;
+
+  /** The ticks from the timeout to the earliest verdict: one more attempt, and time for its ack. */
+  private static final int MIN_SUSPICION_TICKS = 3;
+
+  private final int timeoutAge;
+  private final int minVerdictAge;
+  private final int maxVerdictAge;
+
+  ProbeTimeline(Config config) {
+    timeoutAge = MembershipConfig.getTickCount(config, MembershipConfig.PROBE_TIMEOUT);
+    minVerdictAge =
+        Math.max(
+            timeoutAge + MIN_SUSPICION_TICKS,
+            MembershipConfig.getTickCount(config, MembershipConfig.MIN_VERDICT_TIMEOUT));
+    maxVerdictAge =
+        Math.max(
+            minVerdictAge,
+            MembershipConfig.getTickCount(config, MembershipConfig.MAX_VERDICT_TIMEOUT));
+  }
+
+  boolean isDirectAttemptDue(int age) {
+    return age == 0
+        || isIndirectAttemptDue(age)
+        || age % SPARSE_ATTEMPT_INTERVAL == INITIAL_ATTEMPT_COUNT - 1;
+  }
+
+  boolean isIndirectAttemptDue(int age) {
+    return age > 0 && (age < INITIAL_ATTEMPT_COUNT || Math.abs(age - timeoutAge) <= 1);
+  }
+
+  /** Returns whether an ack at {@code age} answered one of the first two attempts in time. */
+  boolean isPrompt(int age) {
+    return age < INITIAL_ATTEMPT_COUNT;
+  }
+
+  /** Returns whether a round trip is short enough for a probe: 1.25 s with the defaults. */
+  boolean isTimely(long roundTripTicks) {
+    return roundTripTicks <= timeoutAge / 2 + 1;
+  }
+
+  int getOverdueAge(int healthScore) {
+    return Math.min(timeoutAge, OVERDUE_AGE + healthScore);
+  }
+
+  int getTimeoutAge() {
+    return timeoutAge;
+  }
+
+  /**
+   * Returns the verdict age, which falls linearly as {@code requiredCount} confirmations arrive.
+   */
+  int getVerdictAge(int confirmationCount, int requiredCount, int healthScore) {
+    int missingCount = Math.max(0, requiredCount - confirmationCount);
+    return minVerdictAge
+        + (maxVerdictAge - minVerdictAge) * missingCount / Probe.MAX_CONFIRMATION_COUNT
+        + healthScore;
+  }
+}

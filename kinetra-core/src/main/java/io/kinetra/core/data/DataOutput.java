@@ -1,0 +1,15 @@
+package io.kinetra.core.data;
+
+import io.kinetra.core.model.ControlCommand;
+
+/** The effects of the data loop other than datagrams and events. */
+public interface DataOutput {
+  /** Queues {@code command} for the control loop. */
+  void sendCommand(ControlCommand command);
+
+  /**
+   * Starts an effect off the loop. The driver runs {@code ApplicationCatalog.executeEffect} and
+   * passes the result to {@code DataLoop.handleEffectResult} with the same {@code effectId}.
+   */
+  void startEffect(long effectId, String effectName, byte[] input);
+}

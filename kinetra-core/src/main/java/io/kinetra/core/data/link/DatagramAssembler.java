@@ -1,0 +1,205 @@
+package io.kinetra.core.data.link;
+
+import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
+/**
+ * Packs the due ack, retransmissions and new segments of a link into as few datagrams as it can.
+ */
+final class DatagramAssembler {
+  /** The datagrams that one link sends before the other links take their turns. */
+  private static final int TURN_DATAGRAM_COUNT = 40;
+
+  /** Gives the datagrams of a burst one length, so that a socket can send them as one message. */
+  private static final byte[] PADDING = new byte[Records.MAX_BODY_LENGTH / 3];
+
+  private final LinkTable table;
+  private final OutgoingStreams outgoing;
+  private final PathRouter router;
+  private final StreamHeader header = new StreamHeader();
+
+  /** The indexes of the segments chosen for the current datagram. */
+  private final int[] segmentIndexes =
+      new int[Records.MAX_BODY_LENGTH / Records.SEGMENT_HEADER_LENGTH];
+
+  private int segmentCount;
+  private int freeLength;
+
+  DatagramAssembler(LinkTable table, OutgoingStreams outgoing, PathRouter router) {
+    this.table = table;
+    this.outgoing = outgoing;
+    this.router = router;
+  }
+
+  /** Sends what is due on {@code link} and sets its timer, or schedules another turn. */
+  void flush(long nowNanos, Link link) {
+    boolean isAckDue = nowNanos >= Math.min(link.ackDeadlineNanos, link.gapReportDeadlineNanos);
+    int datagramCount = 0;
+    if (link.queue != null && nowNanos >= outgoing.getProbeDeadlineNanos(link)) {
+      if (link.queue.isAckHurried) {
+        // The ack is not overdue, so this is no timeout and costs no token of the retry budget.
+        OutgoingStreams.restartTimer(nowNanos, link.queue);
+        sendOldestSegments(nowNanos, link, link.queue);
+        datagramCount++;
+      } else {
+        outgoing.handleTimeout(nowNanos, link, link.queue);
+      }
+    }
+    if (link.queue != null && getGrantNanos(nowNanos, link) == nowNanos) {
+      sendProbe(nowNanos, link, link.queue);
+      datagramCount++;
+    }
+    while (hasSendableSegment(link) || (isAckDue && datagramCount == 0)) {
+      if (datagramCount == TURN_DATAGRAM_COUNT) {
+        table.scheduleFlush(link);
+        return;
+      }
+      sendData(nowNanos, link, /* canReportGap= */ datagramCount++ == 0);
+    }
+    outgoing.updateWindowLimited(link);
+    long ackDeadlineNanos = Math.min(link.ackDeadlineNanos, link.gapReportDeadlineNanos);
+    long probeDeadlineNanos =
+        Math.min(outgoing.getProbeDeadlineNanos(link), getGrantNanos(nowNanos, link));
+    table.setDeadline(nowNanos, link, Math.min(ackDeadlineNanos, probeDeadlineNanos));
+  }
+
+  private static long getGrantNanos(long nowNanos, Link link) {
+    return link.isProbePending ? link.budget.getGrantNanos(nowNanos, link) : Link.NEVER;
+  }
+
+  private boolean hasSendableSegment(Link link) {
+    SendQueue queue = link.queue;
+    return queue != null && (queue.hasLostSegment() || outgoing.canSendNewSegment(link, queue));
+  }
+
+  private void sendProbe(long nowNanos, Link link, SendQueue queue) {
+    boolean hasRelayCopy = link.budget.spendProbe(nowNanos, link.isStalled);
+    table.setProbePending(link, false);
+    sendOldestSegments(nowNanos, link, queue);
+    if (hasRelayCopy) {
+      router.sendCopyThroughRelay(link, queue);
+    }
+  }
+
+  /** Sends the oldest segments again; the answer reveals any other loss. */
+  private void sendOldestSegments(long nowNanos, Link link, SendQueue queue) {
+    beginDatagram(link, /* canReportGap= */ true);
+    if (!tryAddSegment(queue, 0)) {
+      sendDatagram(nowNanos, link, AckMode.LAZY);
+      beginDatagram(link, /* canReportGap= */ false);
+      tryAddSegment(queue, 0);
+    }
+    int index = 1;
+    while (index < queue.getSegmentCount() && tryAddSegment(queue, index)) {
+      index++;
+    }
+    table.counters.retransmittedDatagramCount++;
+    if (link.isStalled) {
+      link.detour = null;
+    }
+    sendDatagram(nowNanos, link, AckMode.PROBE);
+  }
+
+  private void sendData(long nowNanos, Link link, boolean canReportGap) {
+    beginDatagram(link, canReportGap);
+    SendQueue queue = link.queue;
+    if (queue == null) {
+      sendDatagram(nowNanos, link, AckMode.LAZY);
+      return;
+    }
+    if (queue.getSegmentCount() == 0) {
+      OutgoingStreams.restartTimer(nowNanos, queue);
+      link.path.expireEstimate(StreamHeader.toTicks(nowNanos), table.averagePath);
+    }
+    boolean isRetransmission = addLostSegments(queue);
+    if (outgoing.canSendNewSegment(link, queue)
+        && queue.tryCutSegment(freeLength - Records.SEGMENT_HEADER_LENGTH)) {
+      tryAddSegment(queue, queue.getSegmentCount() - 1);
+    }
+    AckMode ackMode =
+        segmentCount == 0 ? AckMode.LAZY : chooseAckMode(link, queue, isRetransmission);
+    if (ackMode != AckMode.LAZY) {
+      OutgoingStreams.markUrgent(nowNanos, queue);
+    }
+    queue.isFenced &= queue.getUnsentBytes() > 0;
+    sendDatagram(nowNanos, link, ackMode);
+  }
+
+  private AckMode chooseAckMode(Link link, SendQueue queue, boolean isRetransmission) {
+    if (queue.isFenced
+        || queue.getFlightBytes() >= outgoing.getWindowBytes(link) / 2
+        || queue.getSegmentCount() >= StreamHeader.MAX_WINDOW_SEGMENT_COUNT / 2) {
+      return AckMode.IMMEDIATE;
+    }
+    return link.isUrgentAckPending && !isRetransmission ? AckMode.LAZY : AckMode.DELAYED;
+  }
+
+  private boolean addLostSegments(SendQueue queue) {
+    if (!queue.hasLostSegment()) {
+      return false;
+    }
+    for (int index = 0; index < queue.getSegmentCount(); index++) {
+      if (queue.isLost(index) && !tryAddSegment(queue, index)) {
+        break;
+      }
+    }
+    table.counters.retransmittedDatagramCount += Math.min(segmentCount, 1);
+    return true;
+  }
+
+  private boolean tryAddSegment(SendQueue queue, int index) {
+    int length = Records.SEGMENT_HEADER_LENGTH + queue.getSegmentLength(index);
+    if (length > freeLength) {
+      return false;
+    }
+    freeLength -= length;
+    segmentIndexes[segmentCount++] = index;
+    return true;
+  }
+
+  /**
+   * Starts a datagram. A gap report may leave no room for a full segment, so a turn has only one.
+   */
+  private void beginDatagram(Link link, boolean canReportGap) {
+    header.isGapReport = canReportGap && link.hasGap();
+    header.bitmapLength = 0;
+    Int2ObjectOpenHashMap<byte[]> bufferedSegments = link.bufferedSegments;
+    if (header.isGapReport && bufferedSegments != null) {
+      for (int index = 0; index < link.peerEndSequence - link.nextReceiveSequence; index++) {
+        if (bufferedSegments.containsKey(link.nextReceiveSequence + index)) {
+          header.markBuffered(index);
+        }
+      }
+    }
+    segmentCount = 0;
+    freeLength = Records.MAX_BODY_LENGTH - header.getLength();
+  }
+
+  private void sendDatagram(long nowNanos, Link link, AckMode ackMode) {
+    header.ackMode = link.needsRepeat ? AckMode.PROBE : ackMode;
+    link.needsRepeat = false;
+    header.ackSequence = link.nextReceiveSequence;
+    header.endSequence = link.getEndSequence();
+    header.timestamp = StreamHeader.toTicks(nowNanos);
+    header.echo = header.timestamp + link.echoOffsetTicks;
+    WireWriter writer = router.beginStream(link);
+    int fullLength = writer.getLength() + Records.MAX_BODY_LENGTH;
+    header.write(writer);
+    SendQueue queue = link.queue;
+    for (int i = 0; queue != null && i < segmentCount; i++) {
+      int index = segmentIndexes[i];
+      queue.writeSegment(index, link.firstUnackedSequence + index, header.timestamp, writer);
+    }
+    if (segmentCount == 0) {
+      table.counters.ackOnlyDatagramCount++;
+    } else if (fullLength - writer.getLength() <= PADDING.length && hasSendableSegment(link)) {
+      writer.writeRawBytes(PADDING, 0, fullLength - writer.getLength());
+    }
+    link.ackDeadlineNanos = Link.NEVER;
+    link.isUrgentAckPending = false;
+    if (nowNanos >= link.gapReportDeadlineNanos) {
+      link.gapReportDeadlineNanos = Link.NEVER;
+    }
+    router.sendStream(nowNanos, link);
+  }
+}

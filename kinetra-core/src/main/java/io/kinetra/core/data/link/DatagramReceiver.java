@@ -1,0 +1,163 @@
+package io.kinetra.core.data.link;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.transport.Transport;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import org.jspecify.annotations.Nullable;
+
+/** Admits or rejects each datagram as a whole, and passes an admitted one to its handler. */
+final class DatagramReceiver {
+  private static final int NO_RELAY = -1;
+
+  private final LinkTable table;
+  private final IncomingStreams incoming;
+  private final OutgoingStreams outgoing;
+  private final PathRouter router;
+  private final WireReader reader = new WireReader();
+  private final DatagramHeader datagramHeader = new DatagramHeader();
+  private final StreamHeader streamHeader = new StreamHeader();
+
+  /** The nodes that sent to this one while it was no member, and the generation that each named. */
+  private final Object2IntLinkedOpenHashMap<NodeAddress> earlySenders =
+      new Object2IntLinkedOpenHashMap<>(0);
+
+  DatagramReceiver(
+      LinkTable table, IncomingStreams incoming, OutgoingStreams outgoing, PathRouter router) {
+    this.table = table;
+    this.incoming = incoming;
+    this.outgoing = outgoing;
+    this.router = router;
+  }
+
+  /** Returns why the datagram is rejected, or null if it was handled. */
+  @Nullable RejectReason receive(
+      long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
+    if (length > Transport.MAX_DATAGRAM_LENGTH) {
+      return RejectReason.MALFORMED;
+    }
+    reader.wrap(buffer, offset, length);
+    try {
+      return receiveFrom(nowNanos, source, NO_RELAY);
+    } catch (MalformedMessageException e) {
+      return RejectReason.MALFORMED;
+    }
+  }
+
+  /**
+   * Asks the members that learned of this node's admission before it did to repeat their data.
+   * Their own probes would come late, because the rejected ones have used up their retry budgets.
+   */
+  void handleAdmission(long nowNanos) {
+    ClusterState state = table.getState();
+    for (Object2IntMap.Entry<NodeAddress> sender : earlySenders.object2IntEntrySet()) {
+      int slot = state.view().findSlot(sender.getKey());
+      if (slot >= 0 && slot != state.selfSlot() && sender.getIntValue() == state.generation()) {
+        table.getOrCreateLink(slot).needsRepeat = true;
+        scheduleAckForNextLease(nowNanos, slot);
+      }
+    }
+    earlySenders.clear();
+    earlySenders.trim();
+  }
+
+  private @Nullable RejectReason receiveFrom(long nowNanos, NodeAddress sender, int relaySlot) {
+    int slot = table.getState().view().findSlot(sender);
+    RejectReason reason = checkEnvelope(sender, slot);
+    if (reason != null) {
+      return reason;
+    }
+    DatagramKind kind = reader.readChoice(DatagramKind.ALL);
+    if (!table.getState().isLeased(nowNanos)) {
+      if (kind == DatagramKind.STREAM) {
+        scheduleAckForNextLease(nowNanos, slot);
+      }
+      return RejectReason.NOT_LEASED;
+    }
+    if (kind == DatagramKind.STREAM) {
+      handleStream(nowNanos, table.getOrCreateLink(slot), relaySlot);
+      return null;
+    }
+    return relaySlot == NO_RELAY
+        ? handleRouting(nowNanos, sender, slot, kind)
+        : RejectReason.MALFORMED;
+  }
+
+  private @Nullable RejectReason checkEnvelope(NodeAddress sender, int slot) {
+    ClusterState state = table.getState();
+    if (!datagramHeader.tryRead(reader)) {
+      return RejectReason.INCOMPATIBLE_VERSION;
+    }
+    int receiverGeneration = reader.readVarInt();
+    if (state.clusterId() != 0 && datagramHeader.getClusterId() != state.clusterId()) {
+      return RejectReason.FOREIGN_CLUSTER;
+    }
+    if (!state.isMember() || receiverGeneration != state.generation()) {
+      if (!state.isMember() && earlySenders.size() < View.MAX_SLOT_COUNT) {
+        earlySenders.put(sender, receiverGeneration);
+      }
+      return RejectReason.WRONG_GENERATION;
+    }
+    if (slot < 0
+        || slot == state.selfSlot()
+        || state.view().getGeneration(slot) != datagramHeader.getGeneration()) {
+      return RejectReason.NOT_A_MEMBER;
+    }
+    return state.isDead(slot, datagramHeader.getRefutation())
+        ? RejectReason.DEAD_INCARNATION
+        : null;
+  }
+
+  /** Ends the sender's backoff as soon as this node is leased again. */
+  private void scheduleAckForNextLease(long nowNanos, int slot) {
+    Link link = table.getOrCreateLink(slot);
+    link.ackDeadlineNanos = nowNanos;
+    table.scheduleFlush(link);
+  }
+
+  private void handleStream(long nowNanos, Link link, int relaySlot) {
+    streamHeader.read(reader);
+    incoming.validate(link, streamHeader, reader);
+    link.peerRefutation = datagramHeader.getRefutation();
+    if (relaySlot != NO_RELAY && (link.isStalled || streamHeader.ackMode == AckMode.PROBE)) {
+      router.adoptRelay(link, relaySlot);
+    }
+    outgoing.handleAck(nowNanos, link, streamHeader);
+    table.scheduleFlush(link);
+    incoming.handleSegments(nowNanos, link, streamHeader, reader);
+  }
+
+  private @Nullable RejectReason handleRouting(
+      long nowNanos, NodeAddress sender, int slot, DatagramKind kind) {
+    switch (kind) {
+      case FORWARDED -> {
+        return receiveFrom(nowNanos, NodeAddress.read(reader), slot);
+      }
+      case FORWARD -> {
+        return forward(sender);
+      }
+      case PATH_PROBE -> router.sendPadded(slot, DatagramKind.PATH_CONFIRM);
+      default -> table.getOrCreateLink(slot).detour = null;
+    }
+    return null;
+  }
+
+  private @Nullable RejectReason forward(NodeAddress origin) {
+    int destinationSlot = table.getState().view().findSlot(NodeAddress.read(reader));
+    if (reader.getRemaining() > Transport.MAX_DATAGRAM_LENGTH - DatagramKind.MAX_RELAY_OVERHEAD
+        || destinationSlot == table.getState().selfSlot()) {
+      return RejectReason.MALFORMED;
+    }
+    if (destinationSlot < 0) {
+      return RejectReason.NOT_A_MEMBER;
+    }
+    router.forward(origin, destinationSlot, reader);
+    return null;
+  }
+}

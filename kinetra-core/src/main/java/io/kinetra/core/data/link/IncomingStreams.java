@@ -1,0 +1,223 @@
+package io.kinetra.core.data.link;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
+/**
+ * Orders, deduplicates and reassembles the segments of all links, and schedules their acks.
+ *
+ * <p>Buffered data is delivered only while an admitted datagram of the same link is handled, so the
+ * admission checks cover it. A segment that would exceed a memory limit stays unacknowledged.
+ */
+final class IncomingStreams {
+  /** The estimated memory of a buffered segment beyond its bytes. */
+  private static final int SEGMENT_OVERHEAD_BYTES = 32;
+
+  /** A segment with fewer messages than this has too few cache misses to overlap. */
+  static final int MIN_PREVIEW_COUNT = 4;
+
+  private final LinkTable table;
+  private final LinkConfig config;
+  private final LinkListener listener;
+  private final WireReader segmentReader = new WireReader();
+  private final WireReader messageReader = new WireReader();
+  private long bufferedBytes;
+  private long partialMessageBytes;
+
+  IncomingStreams(LinkTable table, LinkConfig config, LinkListener listener) {
+    this.table = table;
+    this.config = config;
+    this.listener = listener;
+  }
+
+  /**
+   * Throws unless {@code header} and the rest of {@code reader} are well formed for {@code link}.
+   */
+  void validate(Link link, StreamHeader header, WireReader reader) {
+    if (header.ackSequence - link.getEndSequence() > 0
+        || header.endSequence - link.nextReceiveSequence > StreamHeader.MAX_WINDOW_SEGMENT_COUNT) {
+      throw new MalformedMessageException(
+          "ackSequence="
+              + header.ackSequence
+              + " or endSequence="
+              + header.endSequence
+              + " is outside the window");
+    }
+    segmentReader.wrap(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
+    for (int length = Records.readSegmentLength(segmentReader);
+        length > 0;
+        length = Records.readSegmentLength(segmentReader)) {
+      int age = header.endSequence - segmentReader.readInt();
+      if (age < 1 || age > StreamHeader.MAX_WINDOW_SEGMENT_COUNT) {
+        throw new MalformedMessageException("segment age=" + age + " is outside the window");
+      }
+
+      Records.validate(reader.getBuffer(), segmentReader.skip(length), length);
+    }
+  }
+
+  /** Handles the validated segments in {@code reader}. */
+  void handleSegments(long nowNanos, Link link, StreamHeader header, WireReader reader) {
+    boolean hasSegments = reader.getRemaining() > 0;
+    boolean isEndAdvanced = header.endSequence - link.peerEndSequence > 0;
+    if (isEndAdvanced) {
+      link.peerEndSequence = header.endSequence;
+    }
+    link.echoOffsetTicks = header.timestamp - StreamHeader.toTicks(nowNanos);
+    int previousSequence = link.nextReceiveSequence;
+    for (int length = Records.readSegmentLength(reader);
+        length > 0;
+        length = Records.readSegmentLength(reader)) {
+      int sequence = reader.readInt();
+      handleSegment(link, sequence, reader.getBuffer(), reader.skip(length), length);
+    }
+    if (hasSegments) {
+      link.ackDeadlineNanos =
+          Math.min(link.ackDeadlineNanos, nowNanos + getAckDelayNanos(header.ackMode));
+      link.isUrgentAckPending |=
+          header.ackMode != AckMode.LAZY && link.nextReceiveSequence != previousSequence;
+    }
+    if (!link.hasGap()) {
+      link.gapReportDeadlineNanos = Link.NEVER;
+    } else if (hasSegments || isEndAdvanced) {
+      link.gapReportDeadlineNanos =
+          nowNanos + StreamHeader.toNanos(link.path.getReorderTicks() * 3 / 2);
+    }
+  }
+
+  /** Releases everything that {@code link} has received but not delivered. */
+  void discardBuffers(Link link) {
+    if (link.bufferedSegments != null) {
+      for (byte[] segment : link.bufferedSegments.values()) {
+        bufferedBytes -= segment.length + SEGMENT_OVERHEAD_BYTES;
+      }
+      link.bufferedSegments = null;
+    }
+    discardPartialMessage(link);
+  }
+
+  private long getAckDelayNanos(AckMode ackMode) {
+    if (ackMode == AckMode.LAZY) {
+      return config.lazyAckDelayNanos();
+    }
+    return ackMode == AckMode.DELAYED ? config.ackDelayNanos() : 0;
+  }
+
+  private void handleSegment(Link link, int sequence, byte[] buffer, int offset, int length) {
+    int distance = sequence - link.nextReceiveSequence;
+    if (distance == 0
+        && (link.bufferedSegments == null || !link.bufferedSegments.containsKey(sequence))) {
+      tryDeliverSegment(link, buffer, offset, length);
+    } else if (distance > 0 && distance < StreamHeader.MAX_WINDOW_SEGMENT_COUNT) {
+      bufferSegment(link, sequence, buffer, offset, length);
+    }
+    if (link.bufferedSegments != null) {
+      deliverBufferedSegments(link, link.bufferedSegments);
+    }
+  }
+
+  private void bufferSegment(Link link, int sequence, byte[] buffer, int offset, int length) {
+    if (bufferedBytes + length + SEGMENT_OVERHEAD_BYTES > config.receiveBufferBytes()) {
+      return;
+    }
+    if (link.bufferedSegments == null) {
+      link.bufferedSegments = new Int2ObjectOpenHashMap<>(2);
+    }
+    if (!link.bufferedSegments.containsKey(sequence)) {
+      link.bufferedSegments.put(
+          sequence, segmentReader.wrap(buffer, offset, length).readRawBytes(length));
+      bufferedBytes += length + SEGMENT_OVERHEAD_BYTES;
+    }
+  }
+
+  private void deliverBufferedSegments(Link link, Int2ObjectOpenHashMap<byte[]> segments) {
+    byte[] segment = segments.get(link.nextReceiveSequence);
+    while (segment != null && tryDeliverSegment(link, segment, 0, segment.length)) {
+      segments.remove(link.nextReceiveSequence - 1);
+      bufferedBytes -= segment.length + SEGMENT_OVERHEAD_BYTES;
+      segment = segments.get(link.nextReceiveSequence);
+    }
+    if (segments.isEmpty()) {
+      link.bufferedSegments = null;
+    }
+  }
+
+  private boolean tryDeliverSegment(Link link, byte[] buffer, int offset, int length) {
+    if (Records.getType(buffer, offset) == Records.START
+        && !hasReassemblyCapacity(Records.getAnnouncedLength(buffer, offset))) {
+      return false;
+    }
+    if (Records.getPayloadLength(buffer, offset) < length / MIN_PREVIEW_COUNT) {
+      previewMessages(buffer, offset, length);
+    }
+    int position = offset;
+    while (position < offset + length) {
+      int payloadOffset = position + Records.HEADER_LENGTH;
+      int payloadLength = Records.getPayloadLength(buffer, position);
+      switch (Records.getType(buffer, position)) {
+        case Records.WHOLE -> deliverMessage(link, buffer, payloadOffset, payloadLength);
+        case Records.START -> startMessage(link, buffer, position);
+        default -> addFragment(link, buffer, payloadOffset, payloadLength);
+      }
+      position = payloadOffset + payloadLength;
+    }
+    link.nextReceiveSequence++;
+    return true;
+  }
+
+  private void previewMessages(byte[] buffer, int offset, int length) {
+    int position = offset;
+    while (position < offset + length) {
+      int payloadOffset = position + Records.HEADER_LENGTH;
+      int payloadLength = Records.getPayloadLength(buffer, position);
+      if (Records.getType(buffer, position) == Records.WHOLE) {
+        listener.previewMessage(messageReader.wrap(buffer, payloadOffset, payloadLength));
+      }
+      position = payloadOffset + payloadLength;
+    }
+    listener.prefetchPreviewed();
+  }
+
+  /** One message is always admitted, so that a limit below its length cannot block it for ever. */
+  private boolean hasReassemblyCapacity(int messageLength) {
+    return partialMessageBytes == 0
+        || partialMessageBytes + messageLength <= config.receiveBufferBytes();
+  }
+
+  private void startMessage(Link link, byte[] buffer, int recordOffset) {
+    discardPartialMessage(link);
+    int length = Records.getAnnouncedLength(buffer, recordOffset);
+    link.partialMessage = new Link.PartialMessage(table.pool.acquire(length), length);
+    partialMessageBytes += length;
+    addFragment(
+        link, buffer, recordOffset + Records.START_HEADER_LENGTH, Records.START_DATA_LENGTH);
+  }
+
+  private void addFragment(Link link, byte[] buffer, int offset, int length) {
+    Link.PartialMessage message = link.partialMessage;
+    if (message == null || length > message.length - message.receivedLength) {
+      discardPartialMessage(link); // No conforming sender produces this; the stream continues.
+      return;
+    }
+    System.arraycopy(buffer, offset, message.buffer, message.receivedLength, length);
+    message.receivedLength += length;
+    if (message.receivedLength == message.length) {
+      deliverMessage(link, message.buffer, 0, message.length);
+      discardPartialMessage(link);
+    }
+  }
+
+  private void discardPartialMessage(Link link) {
+    if (link.partialMessage != null) {
+      partialMessageBytes -= link.partialMessage.length;
+      table.pool.release(link.partialMessage.buffer);
+      link.partialMessage = null;
+    }
+  }
+
+  private void deliverMessage(Link link, byte[] buffer, int offset, int length) {
+    table.counters.receivedMessageCount++;
+    listener.onMessage(link.slot, link.peerRefutation, messageReader.wrap(buffer, offset, length));
+  }
+}

@@ -1,0 +1,103 @@
+package io.kinetra.core.data.link;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state shared with one generation of one peer. While it is idle, all buffers are null. */
+final class Link {
+  static final long NEVER = Long.MAX_VALUE;
+
+  final int slot;
+  final PathEstimator path;
+
+  /** Shared by all links to the peer's machine. */
+  final RetryBudget budget;
+
+  /** The peer's refutation number in its last accepted datagram. */
+  int peerRefutation;
+
+  boolean isDropped;
+  boolean isFlushScheduled;
+  boolean hasNearTimer;
+  long farTimerNanos = NEVER;
+
+  // The outgoing stream.
+  @Nullable SendQueue queue;
+  int firstUnackedSequence;
+  long ackedBytes;
+  boolean isStalled;
+
+  /** Whether a probe is due and waits for the {@link #budget}. */
+  boolean isProbePending;
+
+  /** Whether unsent records wait for the window while the peer is answering. */
+  boolean isWindowLimited;
+
+  @Nullable Detour detour;
+
+  // The incoming stream.
+  int nextReceiveSequence;
+
+  /** The first segment that the peer is not known to have sent. */
+  int peerEndSequence;
+
+  /** The peer's last timestamp less the local time of its arrival. */
+  int echoOffsetTicks;
+
+  long ackDeadlineNanos = NEVER;
+  long gapReportDeadlineNanos = NEVER;
+
+  /** Whether the peer's retransmission timer runs for data that no datagram has acknowledged. */
+  boolean isUrgentAckPending;
+
+  /**
+   * Whether the next datagram asks the peer to repeat what it sent before this node's admission.
+   */
+  boolean needsRepeat;
+
+  /** The segments that cannot be delivered yet, by sequence number. */
+  @Nullable Int2ObjectOpenHashMap<byte[]> bufferedSegments;
+
+  @Nullable PartialMessage partialMessage;
+
+  Link(int slot, PathEstimator path, RetryBudget budget) {
+    this.budget = budget;
+    this.slot = slot;
+    this.path = path;
+  }
+
+  /** Reads the first, a middle and the last field; see {@link LinkPrefetcher}. */
+  int prefetchFields() {
+    return slot + echoOffsetTicks + (partialMessage == null ? 0 : 1);
+  }
+
+  int getQueuedBytes() {
+    return queue == null ? 0 : queue.getQueuedBytes();
+  }
+
+  int getEndSequence() {
+    return firstUnackedSequence + (queue == null ? 0 : queue.getSegmentCount());
+  }
+
+  boolean hasGap() {
+    return peerEndSequence - nextReceiveSequence > 0;
+  }
+
+  /** The path through a third member that a link uses in place of the direct one. */
+  static final class Detour {
+    int relaySlot;
+    long nextPathProbeNanos;
+  }
+
+  /** A fragmented message of which the first {@code receivedLength} bytes have arrived. */
+  static final class PartialMessage {
+    final byte[] buffer;
+    final int length;
+    int receivedLength;
+
+    PartialMessage(byte[] buffer, int length) {
+      this.buffer = buffer;
+      this.length = length;
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.kinetra.core.data.link;
+
+/** The mutable form of {@link LinkStatus}. */
+final class LinkCounters {
+  int linkCount;
+  int stalledLinkCount;
+  long queuedBytes;
+  long sentMessageCount;
+  long receivedMessageCount;
+  long sentDatagramCount;
+  long receivedDatagramCount;
+  long retransmittedDatagramCount;
+  long ackOnlyDatagramCount;
+  long forwardedDatagramCount;
+  long rejectedDatagramCount;
+
+  LinkStatus toStatus() {
+    return new LinkStatus(
+        linkCount,
+        stalledLinkCount,
+        queuedBytes,
+        sentMessageCount,
+        receivedMessageCount,
+        sentDatagramCount,
+        receivedDatagramCount,
+        retransmittedDatagramCount,
+        ackOnlyDatagramCount,
+        forwardedDatagramCount,
+        rejectedDatagramCount);
+  }
+}

@@ -1,0 +1,233 @@
+package io.kinetra.core.data.link;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.View;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.Transport;
+
+/**
+ * One reliable FIFO stream of messages per pair of generations; peers are named by view slot.
+ *
+ * <p>A link is never reset while both generations are in the view. While the node is unleased, the
+ * layer acts as if paused: it accepts, sends and delivers nothing, and its queues stay intact.
+ */
+public final class LinkLayer implements Loop {
+  /** The limit on the length of one message. */
+  public static final int MAX_MESSAGE_LENGTH = (16 << 20) + 1_024;
+
+  /** A link with at most this many queued bytes counts as empty: lazy acks leave some behind. */
+  private static final int EMPTY_QUEUE_BYTES = 16 << 10;
+
+  private static final int PEER_BACKLOG_FACTOR = 8;
+  private static final int TOTAL_BACKLOG_FACTOR = 4;
+  private static final long RANDOM_STREAM_LABEL = 0x6C696E6BL;
+
+  private final LinkTable table = new LinkTable();
+  private final LinkConfig config;
+  private final EventSink events;
+  private final Loopback loopback;
+  private final OutgoingStreams outgoing;
+  private final IncomingStreams incoming;
+  private final DatagramAssembler assembler;
+  private final DatagramReceiver receiver;
+  private long lastInputNanos;
+
+  public LinkLayer(
+      NodeIdentity identity,
+      Config config,
+      Transport transport,
+      LinkListener listener,
+      EventSink events) {
+    this.config = LinkConfig.from(config);
+    this.events = events;
+    SeededRandom random =
+        new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
+    PathRouter router = new PathRouter(table, transport, random, this.config.isRelayEnabled());
+    loopback = new Loopback(listener);
+    outgoing = new OutgoingStreams(table, this.config, listener);
+    incoming = new IncomingStreams(table, this.config, listener);
+    assembler = new DatagramAssembler(table, outgoing, router);
+    receiver = new DatagramReceiver(table, incoming, outgoing, router);
+  }
+
+  /** Drops the links of removed generations, and all links when the own generation changes. */
+  public void applyClusterState(long nowNanos, ClusterState state) {
+    lastInputNanos = nowNanos;
+    ClusterState previous = table.getState();
+    table.setState(state);
+    boolean isNewGeneration =
+        state.generation() != previous.generation() || state.clusterId() != previous.clusterId();
+    if (isNewGeneration) {
+      loopback.discardMessages();
+    }
+    if (isNewGeneration
+        || state.view().getId() != previous.view().getId()
+        || state.view().getNumber() != previous.view().getNumber()) {
+      dropLinks(previous.view(), isNewGeneration ? View.EMPTY : state.view());
+      table.updateBudgets();
+    }
+    if (isNewGeneration && state.isMember()) {
+      receiver.handleAdmission(nowNanos);
+    }
+    if (state.refutation() != previous.refutation()) {
+      outgoing.suspendBackoffs(); // Peers have been rejecting the previous incarnation.
+    }
+  }
+
+  @Override
+  public void handleDatagram(
+      long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
+    lastInputNanos = nowNanos;
+    table.counters.receivedDatagramCount++;
+    RejectReason reason = receiver.receive(nowNanos, source, buffer, offset, length);
+    if (reason != null) {
+      table.counters.rejectedDatagramCount++;
+      events.onDatagramRejected(nowNanos, source, reason);
+    }
+  }
+
+  /**
+   * Copies a message into the queue for {@code slot}, whatever that holds. A message to the own
+   * slot is delivered during a poll. One to a vacant slot, or from a non-member, is discarded.
+   */
+  public void send(int slot, byte[] buffer, int offset, int length) {
+    if (length > MAX_MESSAGE_LENGTH) {
+      throw new IllegalArgumentException("length=" + length + " must be <= " + MAX_MESSAGE_LENGTH);
+    }
+    ClusterState state = table.getState();
+    if (!state.isMember() || !state.view().isOccupied(slot)) {
+      return;
+    }
+    table.counters.sentMessageCount++;
+    if (slot == state.selfSlot()) {
+      loopback.enqueue(buffer, offset, length);
+    } else {
+      outgoing.enqueue(table.getOrCreateLink(slot), buffer, offset, length);
+    }
+  }
+
+  /**
+   * Returns whether a new request of {@code length} bytes should be admitted. An empty link admits
+   * any length, except a large message while the whole node is backlogged.
+   */
+  public boolean hasCapacity(int slot, int length) {
+    long queuedBytes = getQueuedBytes(slot);
+    if (queuedBytes <= EMPTY_QUEUE_BYTES) {
+      return length <= EMPTY_QUEUE_BYTES || !isNodeBacklogged();
+    }
+    return queuedBytes + length <= config.peerQueueBytes()
+        && table.counters.queuedBytes + length <= config.totalQueueBytes();
+  }
+
+  /**
+   * Applies {@link #hasCapacity} and a limit on the queueing delay to a new request. The limit is
+   * lower for a {@code flow}, such as one actor's messages, that makes up most of the link's
+   * requests.
+   */
+  public boolean tryAdmitRequest(int slot, int length, long flow) {
+    Link link = table.findLink(slot);
+    SendQueue queue = link == null ? null : link.queue;
+    if (link != null && queue != null && link.isProbePending && queue.probeCount > 1) {
+      return false; // The peer's machine has used up its retry budget.
+    }
+    if (link != null && queue != null && queue.getQueuedBytes() > EMPTY_QUEUE_BYTES) {
+      if (queue.pressure == null) {
+        queue.pressure = new QueuePressure();
+      }
+      if (!queue.pressure.tryAdmit(lastInputNanos, link, flow)) {
+        return false;
+      }
+    }
+    return hasCapacity(slot, length)
+        && (link == null || link.budget.shedder.tryAdmit(lastInputNanos));
+  }
+
+  /** Returns whether the queue is so long that even replies and updates should be dropped. */
+  public boolean isBacklogged(int slot) {
+    long queuedBytes = getQueuedBytes(slot);
+    return queuedBytes > EMPTY_QUEUE_BYTES
+        && (queuedBytes > PEER_BACKLOG_FACTOR * config.peerQueueBytes() || isNodeBacklogged());
+  }
+
+  /** Returns whether sent data has had no ack for {@code link.stall_timeout} and three probes. */
+  public boolean isStalled(int slot) {
+    Link link = table.counters.stalledLinkCount == 0 ? null : table.findLink(slot);
+    return link != null && link.isStalled;
+  }
+
+  /** Returns a fence after everything sent so far, and asks for its acks without delay. */
+  public AckFence createFence() {
+    SnapshotFence fence = new SnapshotFence(loopback);
+    outgoing.addLinksTo(fence);
+    return fence;
+  }
+
+  @Override
+  public void poll(long nowNanos) {
+    lastInputNanos = nowNanos;
+    if (!table.getState().isLeased(nowNanos)) {
+      return;
+    }
+    loopback.deliverMessages(table.getState(), table.counters);
+    table.scheduleDueFlushes(nowNanos);
+    while (table.hasScheduledFlush()) {
+      Link link = table.removeScheduledLink();
+      if (!link.isDropped) {
+        assembler.flush(nowNanos, link);
+      }
+    }
+  }
+
+  /** Returns the time of the last input if a send has queued work since the last poll. */
+  @Override
+  public long getNextDeadlineNanos() {
+    if (!table.getState().isLeased(lastInputNanos)) {
+      return Link.NEVER;
+    }
+    boolean hasWork = table.hasScheduledFlush() || loopback.getQueuedBytes() > 0;
+    return hasWork ? lastInputNanos : table.getFirstDeadlineNanos();
+  }
+
+  public LinkStatus getStatus() {
+    return table.counters.toStatus();
+  }
+
+  OutgoingStreams getOutgoing() {
+    return outgoing;
+  }
+
+  LinkTable getTable() {
+    return table;
+  }
+
+  private long getQueuedBytes(int slot) {
+    Link link = table.findLink(slot);
+    if (link != null) {
+      return link.getQueuedBytes();
+    }
+    return slot == table.getState().selfSlot() ? loopback.getQueuedBytes() : 0;
+  }
+
+  private boolean isNodeBacklogged() {
+    return table.counters.queuedBytes > TOTAL_BACKLOG_FACTOR * config.totalQueueBytes();
+  }
+
+  private void dropLinks(View previousView, View view) {
+    for (int slot = 0; slot < table.getSlotCount(); slot++) {
+      Link link = table.findLink(slot);
+      if (link != null
+          && (view.getGeneration(slot) != previousView.getGeneration(slot)
+              || !view.getAddress(slot).equals(previousView.getAddress(slot)))) {
+        outgoing.discardQueue(link);
+        incoming.discardBuffers(link);
+        table.removeLink(link);
+      }
+    }
+  }
+}

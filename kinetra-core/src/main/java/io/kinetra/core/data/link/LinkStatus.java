@@ -1,0 +1,21 @@
+package io.kinetra.core.data.link;
+
+/**
+ * The counters of a {@link LinkLayer}: three current values, then totals since the process started.
+ *
+ * @param queuedBytes the outgoing bytes that are not yet acknowledged
+ * @param ackOnlyDatagramCount sent datagrams that carried no stream bytes
+ * @param forwardedDatagramCount datagrams passed on between two other members
+ */
+public record LinkStatus(
+    int linkCount,
+    int stalledLinkCount,
+    long queuedBytes,
+    long sentMessageCount,
+    long receivedMessageCount,
+    long sentDatagramCount,
+    long receivedDatagramCount,
+    long retransmittedDatagramCount,
+    long ackOnlyDatagramCount,
+    long forwardedDatagramCount,
+    long rejectedDatagramCount) {}

@@ -1,0 +1,179 @@
+package io.kinetra.core.data.link;
+
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The links of one node by slot, the cluster state that they belong to, and their pending work. */
+final class LinkTable {
+  /** Separates retransmission timers and prompt acks from lazy acks and backed-off probes. */
+  private static final long NEAR_HORIZON_NANOS = 64_000_000;
+
+  final LinkCounters counters = new LinkCounters();
+
+  final BufferPool pool = new BufferPool();
+
+  /** The round-trip time over all links, which a new link starts from. */
+  final PathEstimator averagePath = new PathEstimator();
+
+  private final LinkTimers nearTimers = new LinkTimers();
+
+  /** Nearly every datagram postpones a far deadline, so these fire early instead of being moved. */
+  private final LinkTimers farTimers = new LinkTimers();
+
+  private final ArrayDeque<Link> flushQueue = new ArrayDeque<>();
+  private @Nullable Link[] links = new Link[0];
+  private final Int2ObjectOpenHashMap<RetryBudget> budgetsByMachine = new Int2ObjectOpenHashMap<>();
+  private ClusterState state = ClusterState.INITIAL;
+
+  ClusterState getState() {
+    return state;
+  }
+
+  void setState(ClusterState newState) {
+    state = newState;
+    int slotCount = newState.view().getSlotCount();
+    if (links.length < slotCount) {
+      links = Arrays.copyOf(links, slotCount);
+      nearTimers.ensureSlotCount(slotCount);
+      farTimers.ensureSlotCount(slotCount);
+    }
+  }
+
+  /** Sizes the retry budgets for the current view, and forgets machines without members. */
+  void updateBudgets() {
+    View view = state.view();
+    budgetsByMachine.values().forEach(budget -> budget.nodeCount = 0);
+    for (int slot = 0; slot < view.getSlotCount(); slot++) {
+      RetryBudget budget = budgetsByMachine.get(view.getMachineId(slot));
+      if (budget != null && view.isOccupied(slot)) {
+        budget.nodeCount++;
+      }
+    }
+    budgetsByMachine.values().removeIf(budget -> budget.nodeCount == 0);
+    budgetsByMachine.values().forEach(budget -> budget.updateRate(view.getMemberCount()));
+  }
+
+  private RetryBudget getBudget(int slot) {
+    View view = state.view();
+    int machineId = view.getMachineId(slot);
+    RetryBudget budget = budgetsByMachine.get(machineId);
+    if (budget == null) {
+      budget = new RetryBudget();
+      for (int other = 0; other < view.getSlotCount(); other++) {
+        budget.nodeCount += view.isOccupied(other) && view.getMachineId(other) == machineId ? 1 : 0;
+      }
+      budget.updateRate(view.getMemberCount());
+      budgetsByMachine.put(machineId, budget);
+    }
+    return budget;
+  }
+
+  /** Makes {@code link} wait for its retry budget, or ends the wait and wakes the next link. */
+  void setProbePending(Link link, boolean isPending) {
+    if (link.isProbePending != isPending) {
+      link.isProbePending = isPending;
+      if (isPending) {
+        link.budget.addWaitingLink(link);
+      } else {
+        link.budget.removeWaitingLink(link);
+        scheduleFirstWaitingLink(link.budget);
+      }
+    }
+  }
+
+  void scheduleFirstWaitingLink(RetryBudget budget) {
+    Link first = budget.findFirstWaitingLink();
+    if (first != null) {
+      scheduleFlush(first);
+    }
+  }
+
+  int getSlotCount() {
+    return links.length;
+  }
+
+  @Nullable Link findLink(int slot) {
+    return slot >= 0 && slot < links.length ? links[slot] : null;
+  }
+
+  /** Returns the link to the member in {@code slot}, which must be occupied. */
+  Link getOrCreateLink(int slot) {
+    Link link = links[slot];
+    if (link == null) {
+      link = new Link(slot, new PathEstimator(averagePath), getBudget(slot));
+      links[slot] = link;
+      counters.linkCount++;
+    }
+    return link;
+  }
+
+  void removeLink(Link link) {
+    link.isDropped = true;
+    links[link.slot] = null;
+    setDeadline(0, link, Link.NEVER);
+    counters.linkCount--;
+  }
+
+  /** Ensures that {@code link} is flushed at {@code deadlineNanos}, and possibly earlier. */
+  void setDeadline(long nowNanos, Link link, long deadlineNanos) {
+    boolean isNear = deadlineNanos - nowNanos <= NEAR_HORIZON_NANOS;
+    if (isNear || link.hasNearTimer) {
+      link.hasNearTimer = isNear;
+      nearTimers.setDeadline(link.slot, isNear ? deadlineNanos : Link.NEVER);
+    }
+    boolean isCancellation = deadlineNanos == Link.NEVER && link.farTimerNanos != Link.NEVER;
+    if (isCancellation || (!isNear && deadlineNanos < link.farTimerNanos)) {
+      link.farTimerNanos = deadlineNanos;
+      farTimers.setDeadline(link.slot, deadlineNanos);
+    }
+  }
+
+  long getFirstDeadlineNanos() {
+    return Math.min(nearTimers.getFirstDeadlineNanos(), farTimers.getFirstDeadlineNanos());
+  }
+
+  /** Returns the slot of a link whose timer is due at {@code timeNanos}, or -1. */
+  int findDueSlot(long timeNanos) {
+    LinkTimers timers = nearTimers.getFirstDeadlineNanos() <= timeNanos ? nearTimers : farTimers;
+    return timers.getFirstDeadlineNanos() <= timeNanos ? timers.getFirstSlot() : -1;
+  }
+
+  int prefetchTimers(int slot) {
+    return nearTimers.getIndex(slot) + farTimers.getIndex(slot);
+  }
+
+  void scheduleDueFlushes(long nowNanos) {
+    while (nearTimers.getFirstDeadlineNanos() <= nowNanos) {
+      Link link = getOrCreateLink(nearTimers.removeFirstSlot());
+      link.hasNearTimer = false;
+      scheduleFlush(link);
+    }
+    while (farTimers.getFirstDeadlineNanos() <= nowNanos) {
+      Link link = getOrCreateLink(farTimers.removeFirstSlot());
+      link.farTimerNanos = Link.NEVER;
+      scheduleFlush(link);
+    }
+  }
+
+  /** Makes the next poll send what is due on {@code link} and recompute its deadline. */
+  void scheduleFlush(Link link) {
+    if (!link.isFlushScheduled) {
+      link.isFlushScheduled = true;
+      flushQueue.add(link);
+    }
+  }
+
+  boolean hasScheduledFlush() {
+    return !flushQueue.isEmpty();
+  }
+
+  Link removeScheduledLink() {
+    Link link = flushQueue.remove();
+    link.isFlushScheduled = false;
+    return link;
+  }
+}

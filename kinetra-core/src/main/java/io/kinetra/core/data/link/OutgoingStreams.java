@@ -1,0 +1,260 @@
+package io.kinetra.core.data.link;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Queues the messages of all links, applies acks, detects losses and runs retransmission timers.
+ */
+final class OutgoingStreams {
+  /** The number of unanswered probes after which a link sends nothing but probes. */
+  private static final int SILENT_PROBE_COUNT = 3;
+
+  private static final long MAX_PROBE_INTERVAL_NANOS = 1_000_000_000L;
+  private static final long STALL_REPORT_INTERVAL_NANOS = 1_000_000_000L;
+  private static final int MAX_SPARE_QUEUE_COUNT = 64;
+
+  /** The bytes in flight that all window-limited links share equally. */
+  private static final int SHARED_WINDOW_BYTES = 2 << 20;
+
+  private final LinkTable table;
+  private final LinkConfig config;
+  private final LinkListener listener;
+  private final ArrayDeque<SendQueue> spareQueues = new ArrayDeque<>();
+  private final BitSet queuedSlots = new BitSet();
+  private int windowLimitedLinkCount;
+
+  OutgoingStreams(LinkTable table, LinkConfig config, LinkListener listener) {
+    this.table = table;
+    this.config = config;
+    this.listener = listener;
+  }
+
+  void enqueue(Link link, byte[] buffer, int offset, int length) {
+    SendQueue queue = link.queue;
+    if (queue == null) {
+      queue = spareQueues.isEmpty() ? new SendQueue(table.pool) : spareQueues.pop();
+      link.queue = queue;
+      queuedSlots.set(link.slot);
+    }
+    table.counters.queuedBytes += queue.append(buffer, offset, length);
+    table.scheduleFlush(link);
+  }
+
+  /** Returns the queue that the next link without one will get, unless it has to be created. */
+  @Nullable SendQueue findSpareQueue() {
+    return spareQueues.peek();
+  }
+
+  /** Adds every link that holds data to {@code fence}, and asks for its acks without delay. */
+  void addLinksTo(SnapshotFence fence) {
+    updateQueues(
+        (link, queue) -> {
+          fence.addLink(link);
+          // The timer keeps its start, so a lazy segment that is older than one timeout is probed
+          // now.
+          queue.isAckHurried |= queue.urgentSegmentCount == 0 && queue.getSegmentCount() > 0;
+          queue.urgentSegmentCount = queue.getSegmentCount();
+          queue.isFenced = queue.getUnsentBytes() > 0;
+        });
+  }
+
+  /** Makes the next probe of every link follow its last one after a single timeout. */
+  void suspendBackoffs() {
+    updateQueues((link, queue) -> queue.isBackoffSuspended = true);
+  }
+
+  private void updateQueues(BiConsumer<Link, SendQueue> update) {
+    for (int slot = queuedSlots.nextSetBit(0); slot >= 0; slot = queuedSlots.nextSetBit(slot + 1)) {
+      Link link = table.getOrCreateLink(slot);
+      update.accept(link, Objects.requireNonNull(link.queue));
+      table.scheduleFlush(link);
+    }
+  }
+
+  /** Applies the acknowledgement in a validated header. */
+  void handleAck(long nowNanos, Link link, StreamHeader header) {
+    SendQueue queue = link.queue;
+    int ackedCount = header.ackSequence - link.firstUnackedSequence;
+    if (queue == null || ackedCount < 0) {
+      return;
+    }
+    if (ackedCount > 0) {
+      int nowTicks = StreamHeader.toTicks(nowNanos);
+      if (queue.getQueuedBytes() <= LoadShedder.MAX_SPARSE_BYTES) {
+        link.budget.shedder.addRttSample(nowNanos, nowTicks - header.echo);
+      }
+      removeAckedSegments(nowNanos, link, queue, ackedCount);
+      link.path.addRttSample(nowTicks, nowTicks - header.echo);
+      table.averagePath.addRttSample(nowTicks, nowTicks - header.echo);
+    }
+    queue.isBackoffSuspended = true;
+    int lostCount = detectLosses(nowNanos, link, queue, header);
+    link.path.addOutcomes(ackedCount, lostCount, link.isWindowLimited);
+    if (queue.getQueuedBytes() == 0) {
+      discardQueue(link);
+    }
+  }
+
+  /** Releases the queue of {@code link} with whatever it holds. */
+  void discardQueue(Link link) {
+    SendQueue queue = link.queue;
+    if (queue != null) {
+      table.counters.queuedBytes -= queue.getQueuedBytes();
+      link.queue = null;
+      queuedSlots.clear(link.slot);
+      queue.reset();
+      if (spareQueues.size() < MAX_SPARE_QUEUE_COUNT) {
+        spareQueues.push(queue);
+      }
+    }
+    setStalled(link, false);
+    setWindowLimited(link, false);
+    table.setProbePending(link, false);
+  }
+
+  /** Starts the short retransmission timer for all segments in flight, unless it is running. */
+  static void markUrgent(long nowNanos, SendQueue queue) {
+    if (queue.urgentSegmentCount == 0) {
+      restartTimer(nowNanos, queue);
+    }
+    queue.urgentSegmentCount = queue.getSegmentCount();
+  }
+
+  static void restartTimer(long nowNanos, SendQueue queue) {
+    queue.isAckHurried = false;
+    queue.waitStartNanos = nowNanos;
+    queue.timerStartNanos = nowNanos;
+  }
+
+  long getProbeDeadlineNanos(Link link) {
+    SendQueue queue = link.queue;
+    if (queue == null || queue.getSegmentCount() == 0) {
+      return Link.NEVER;
+    }
+    if (queue.urgentSegmentCount == 0) {
+      return queue.timerStartNanos + config.lazyAckDelayNanos() + getTimeoutNanos(link);
+    }
+    long deadlineNanos = queue.timerStartNanos + getProbeIntervalNanos(link, queue);
+    if (isSilent(queue) && !link.isStalled) {
+      long earliestNanos = queue.timerStartNanos + getTimeoutNanos(link);
+      return Math.min(
+          deadlineNanos,
+          Math.max(earliestNanos, queue.waitStartNanos + config.stallTimeoutNanos()));
+    }
+    return deadlineNanos;
+  }
+
+  /** Records an expiry of the retransmission timer, and reports a stall to the listener. */
+  void handleTimeout(long nowNanos, Link link, SendQueue queue) {
+    markUrgent(nowNanos, queue);
+    boolean isStalled =
+        isSilent(queue) && nowNanos - queue.waitStartNanos >= config.stallTimeoutNanos();
+    queue.timerStartNanos = nowNanos;
+    queue.isBackoffSuspended = false;
+    queue.probeCount++;
+    table.setProbePending(link, true);
+    if (isSilent(queue)) {
+      link.path.resetWindow();
+    }
+    if (isStalled && (!link.isStalled || nowNanos >= queue.nextStallReportNanos)) {
+      setStalled(link, true);
+      queue.nextStallReportNanos = nowNanos + STALL_REPORT_INTERVAL_NANOS;
+      listener.onStalled(link.slot);
+    }
+  }
+
+  /** Returns the smaller of the link's congestion window and its fair share. */
+  int getWindowBytes(Link link) {
+    int shareBytes = SHARED_WINDOW_BYTES / Math.max(1, windowLimitedLinkCount);
+    return Math.min(link.path.getWindowBytes(), Math.max(shareBytes, Records.MAX_SEGMENT_LENGTH));
+  }
+
+  /** Returns whether unsent records exist and the window admits another segment. */
+  boolean canSendNewSegment(Link link, SendQueue queue) {
+    return queue.getUnsentBytes() > 0
+        && !isSilent(queue)
+        && !link.isProbePending
+        && queue.getSegmentCount() < StreamHeader.MAX_WINDOW_SEGMENT_COUNT
+        && queue.getFlightBytes() < getWindowBytes(link);
+  }
+
+  void updateWindowLimited(Link link) {
+    SendQueue queue = link.queue;
+    setWindowLimited(link, queue != null && queue.getUnsentBytes() > 0 && !isSilent(queue));
+  }
+
+  private long getTimeoutNanos(Link link) {
+    return link.path.getRetransmissionTimeoutNanos(config.ackDelayNanos());
+  }
+
+  private void removeAckedSegments(long nowNanos, Link link, SendQueue queue, int ackedCount) {
+    int ackedBytes = queue.removeSegments(ackedCount);
+    link.firstUnackedSequence += ackedCount;
+    link.ackedBytes += ackedBytes;
+    table.counters.queuedBytes -= ackedBytes;
+    link.budget.addAckedSegments(ackedCount);
+    if (link.isStalled) {
+      link.budget.addRecovery(nowNanos, /* isDirect= */ link.detour == null);
+    }
+    table.setProbePending(link, false);
+    table.scheduleFirstWaitingLink(link.budget);
+    queue.probeCount = 0;
+    restartTimer(nowNanos, queue);
+    setStalled(link, false);
+  }
+
+  /**
+   * Marks as lost the segments that should have arrived before the peer sent a gap report or a
+   * probe, and returns how many a gap report revealed.
+   */
+  private static int detectLosses(long nowNanos, Link link, SendQueue queue, StreamHeader header) {
+    if ((!header.isGapReport && header.ackMode != AckMode.PROBE) || queue.getSegmentCount() == 0) {
+      return 0;
+    }
+    // A probe's echo may be stale or unset, because its sender has received nothing recently.
+    int reportTicks =
+        header.isGapReport
+            ? header.echo
+            : StreamHeader.toTicks(nowNanos) - link.path.getSmoothedRttTicks();
+    int lostBeforeTicks = reportTicks - link.path.getReorderTicks();
+    int lostCount = 0;
+    for (int index = 0; index < queue.getSegmentCount(); index++) {
+      if (header.isBuffered(index)) {
+        queue.markBuffered(index);
+      } else if (queue.tryMarkLost(index, lostBeforeTicks)) {
+        lostCount++;
+      }
+    }
+    markUrgent(nowNanos, queue);
+    return header.isGapReport ? lostCount : 0;
+  }
+
+  /** The first two probes follow one timeout each; then the interval doubles. */
+  private long getProbeIntervalNanos(Link link, SendQueue queue) {
+    long timeoutNanos = getTimeoutNanos(link);
+    int shift = queue.isBackoffSuspended ? 0 : Math.min(Math.max(queue.probeCount - 1, 0), 16);
+    return Math.max(timeoutNanos, Math.min(timeoutNanos << shift, MAX_PROBE_INTERVAL_NANOS));
+  }
+
+  private static boolean isSilent(SendQueue queue) {
+    return queue.probeCount >= SILENT_PROBE_COUNT;
+  }
+
+  private void setStalled(Link link, boolean isStalled) {
+    if (link.isStalled != isStalled) {
+      link.isStalled = isStalled;
+      table.counters.stalledLinkCount += isStalled ? 1 : -1;
+    }
+  }
+
+  private void setWindowLimited(Link link, boolean isWindowLimited) {
+    if (link.isWindowLimited != isWindowLimited) {
+      link.isWindowLimited = isWindowLimited;
+      windowLimitedLinkCount += isWindowLimited ? 1 : -1;
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.kinetra.core.data.link;
+
+/**
+ * The round-trip time and congestion window of one link.
+ *
+ * <p>Loss alone does not shrink the window, since a few percent of it may be random. A round of
+ * segments counts as congested if its loss rate is high, or if any loss comes with a queueing
+ * delay.
+ */
+final class PathEstimator {
+  static final int MIN_WINDOW_BYTES = 4 * Records.MAX_SEGMENT_LENGTH;
+  private static final int INITIAL_WINDOW_BYTES = 16 * Records.MAX_SEGMENT_LENGTH;
+  private static final int MAX_WINDOW_BYTES =
+      StreamHeader.MAX_WINDOW_SEGMENT_COUNT * Records.MAX_SEGMENT_LENGTH;
+  private static final int MIN_ROUND_SEGMENT_COUNT = 16;
+  private static final int MAX_RTT_TICKS = StreamHeader.toTicks(2_000_000_000L);
+  private static final int MIN_REORDER_TICKS = StreamHeader.toTicks(400_000);
+  private static final int QUEUEING_DELAY_TICKS = StreamHeader.toTicks(2_000_000);
+  private static final int OUTLIER_MARGIN_TICKS = StreamHeader.toTicks(10_000_000);
+
+  private static final int STALE_SAMPLE_TICKS = StreamHeader.toTicks(1_000_000_000);
+
+  /** Leaves time for several retransmissions within a request's timeout, whatever was measured. */
+  private static final long MAX_TIMEOUT_NANOS = 350_000_000;
+
+  private int lastSampleTicks;
+  private int smoothedRttTicks;
+  private int rttDeviationTicks;
+  private int minRttTicks = MAX_RTT_TICKS;
+  private int windowBytes = INITIAL_WINDOW_BYTES;
+  private int slowStartLimitBytes = MAX_WINDOW_BYTES;
+  private short roundAckedCount;
+  private short roundLostCount;
+
+  /** Creates the estimator of a node that has measured nothing. */
+  PathEstimator() {
+    smoothedRttTicks = StreamHeader.toTicks(1_000_000);
+    rttDeviationTicks = smoothedRttTicks / 4;
+  }
+
+  /** Creates the estimator of a new link from the average over the node's other links. */
+  PathEstimator(PathEstimator average) {
+    smoothedRttTicks = average.smoothedRttTicks;
+    rttDeviationTicks = average.rttDeviationTicks;
+  }
+
+  /** Reads the first and the last field; see {@link LinkPrefetcher}. */
+  int prefetchFields() {
+    return lastSampleTicks + roundLostCount;
+  }
+
+  int getSmoothedRttTicks() {
+    return smoothedRttTicks;
+  }
+
+  /** Returns by how much a datagram may be overtaken without counting as lost. */
+  int getReorderTicks() {
+    return MIN_REORDER_TICKS + rttDeviationTicks;
+  }
+
+  long getRetransmissionTimeoutNanos(long ackDelayNanos) {
+    long marginNanos = Math.max(4 * StreamHeader.toNanos(rttDeviationTicks), ackDelayNanos);
+    return Math.min(StreamHeader.toNanos(smoothedRttTicks) + marginNanos, MAX_TIMEOUT_NANOS)
+        + ackDelayNanos;
+  }
+
+  int getWindowBytes() {
+    return windowBytes;
+  }
+
+  /** Adds a sample. It is capped, so that one pause of either node does not slow later recovery. */
+  void addRttSample(int nowTicks, int sampleTicks) {
+    lastSampleTicks = nowTicks;
+    int limitTicks = 2 * smoothedRttTicks + 4 * rttDeviationTicks + OUTLIER_MARGIN_TICKS;
+    int ticks = Math.max(0, Math.min(sampleTicks, Math.min(limitTicks, MAX_RTT_TICKS)));
+    rttDeviationTicks += (Math.abs(ticks - smoothedRttTicks) - rttDeviationTicks) / 4;
+    smoothedRttTicks += (ticks - smoothedRttTicks) / 8;
+    minRttTicks = Math.min(minRttTicks, ticks);
+  }
+
+  /** Lowers an old estimate to the node's average, since a rarely used link corrects it slowly. */
+  void expireEstimate(int nowTicks, PathEstimator average) {
+    if (Integer.compareUnsigned(nowTicks - lastSampleTicks, STALE_SAMPLE_TICKS) > 0) {
+      smoothedRttTicks = Math.min(smoothedRttTicks, average.smoothedRttTicks);
+      rttDeviationTicks = Math.min(rttDeviationTicks, average.rttDeviationTicks);
+    }
+  }
+
+  /** Counts the outcomes that one ack reported, and adjusts the window at the end of a round. */
+  void addOutcomes(int ackedCount, int lostCount, boolean isWindowLimited) {
+    roundAckedCount += (short) ackedCount;
+    roundLostCount += (short) lostCount;
+    int outcomeCount = roundAckedCount + roundLostCount;
+    if (outcomeCount
+        < Math.max(MIN_ROUND_SEGMENT_COUNT, windowBytes / Records.MAX_SEGMENT_LENGTH)) {
+      return;
+    }
+    boolean isLossHigh = roundLostCount > 2 + outcomeCount / 8;
+    boolean isQueueing = smoothedRttTicks > minRttTicks + minRttTicks / 4 + QUEUEING_DELAY_TICKS;
+    if (isLossHigh || (isQueueing && roundLostCount > 0)) {
+      windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 3 * 2);
+      slowStartLimitBytes = windowBytes;
+      if (windowBytes == MIN_WINDOW_BYTES) {
+        minRttTicks = smoothedRttTicks; // This link does not cause the delay; the path has changed.
+      }
+    } else if (isWindowLimited) {
+      int growthBytes =
+          windowBytes < slowStartLimitBytes
+              ? windowBytes
+              : windowBytes / 16 + Records.MAX_SEGMENT_LENGTH;
+      windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + growthBytes);
+    }
+    roundAckedCount = 0;
+    roundLostCount = 0;
+  }
+
+  /** Restarts slow start after repeated timeouts. */
+  void resetWindow() {
+    windowBytes = Math.min(windowBytes, INITIAL_WINDOW_BYTES);
+  }
+}

@@ -1,0 +1,159 @@
+package io.kinetra.core.data.link;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.transport.Transport;
+
+/**
+ * Writes envelopes and chooses between the direct path and a path through a third member.
+ *
+ * <p>A stalled link sends each probe both directly and through a relay: the one that last delivered
+ * for any link, and then each member in turn. Both ends adopt a relay that delivers, and each
+ * returns to the direct path when that carries a full-size datagram in both directions. Relays keep
+ * no state, and the ends apply every admission check to each other.
+ */
+final class PathRouter {
+  private static final long PATH_PROBE_INTERVAL_NANOS = 1_000_000_000L;
+  private static final int MAX_RELAY_CANDIDATE_COUNT = 32;
+
+  /**
+   * A prime above any slot count, so the search visits every slot and does not stay on one machine.
+   */
+  private static final int RELAY_STRIDE = 1_000_003;
+
+  private final LinkTable table;
+  private final Transport transport;
+  private final SeededRandom random;
+  private final boolean isRelayEnabled;
+  private final WireWriter streamWriter = new WireWriter(Transport.MAX_DATAGRAM_LENGTH);
+  private final WireWriter routingWriter = new WireWriter(0);
+  private int lastAdoptedRelaySlot = -1;
+
+  PathRouter(LinkTable table, Transport transport, SeededRandom random, boolean isRelayEnabled) {
+    this.table = table;
+    this.transport = transport;
+    this.random = random;
+    this.isRelayEnabled = isRelayEnabled;
+  }
+
+  /** Returns the writer, after the envelope, whose content {@link #sendStream} sends. */
+  WireWriter beginStream(Link link) {
+    return writeEnvelope(streamWriter, link.slot, DatagramKind.STREAM);
+  }
+
+  /** Sends the last stream datagram again, through the next relay to try. */
+  void sendCopyThroughRelay(Link link, SendQueue queue) {
+    int relaySlot = chooseRelay(link, queue);
+    if (relaySlot >= 0) {
+      sendStreamThrough(relaySlot, link);
+    }
+  }
+
+  void sendStream(long nowNanos, Link link) {
+    Link.Detour detour = link.detour;
+    if (detour == null || !table.getState().view().isOccupied(detour.relaySlot)) {
+      transmit(link.slot, streamWriter);
+      return;
+    }
+    sendStreamThrough(detour.relaySlot, link);
+    if (detour.nextPathProbeNanos == 0) {
+      // After a heal, thousands of links adopt a relay at once.
+      detour.nextPathProbeNanos = nowNanos + 1 + random.nextLong(PATH_PROBE_INTERVAL_NANOS);
+    } else if (nowNanos >= detour.nextPathProbeNanos) {
+      detour.nextPathProbeNanos = nowNanos + PATH_PROBE_INTERVAL_NANOS;
+      sendPadded(link.slot, DatagramKind.PATH_PROBE);
+    }
+  }
+
+  /** Makes {@code link} send through the member in {@code relaySlot}. */
+  void adoptRelay(Link link, int relaySlot) {
+    lastAdoptedRelaySlot = relaySlot;
+    if (link.detour == null) {
+      link.detour = new Link.Detour();
+    }
+    link.detour.relaySlot = relaySlot;
+  }
+
+  /**
+   * Passes the rest of {@code reader} from the member at {@code origin} to {@code destinationSlot}.
+   */
+  void forward(NodeAddress origin, int destinationSlot, WireReader reader) {
+    origin.write(writeEnvelope(routingWriter, destinationSlot, DatagramKind.FORWARDED));
+    routingWriter.writeRawBytes(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
+    table.counters.forwardedDatagramCount++;
+    transmit(destinationSlot, routingWriter);
+  }
+
+  /** Sends a datagram of the maximum length, since a path may lose only large ones. */
+  void sendPadded(int slot, DatagramKind kind) {
+    writeEnvelope(routingWriter, slot, kind);
+    while (routingWriter.getLength() < Transport.MAX_DATAGRAM_LENGTH) {
+      routingWriter.writeByte(0);
+    }
+    transmit(slot, routingWriter);
+  }
+
+  private void sendStreamThrough(int relaySlot, Link link) {
+    writeEnvelope(routingWriter, relaySlot, DatagramKind.FORWARD);
+    table.getState().view().getAddress(link.slot).write(routingWriter);
+    routingWriter.writeRawBytes(streamWriter.getBuffer(), 0, streamWriter.getLength());
+    transmit(relaySlot, routingWriter);
+  }
+
+  /** Returns the slot of a member that is directly reachable as far as known, or -1. */
+  private int chooseRelay(Link link, SendQueue queue) {
+    ClusterState state = table.getState();
+    // The failure detector has already tried indirect paths to a peer that it marks dead.
+    if (!isRelayEnabled || state.isDead(link.slot, link.peerRefutation)) {
+      return -1;
+    }
+    if (queue.triedRelaySlot != lastAdoptedRelaySlot && isRelayCandidate(lastAdoptedRelaySlot)) {
+      queue.triedRelaySlot = lastAdoptedRelaySlot;
+      return lastAdoptedRelaySlot;
+    }
+    int slotCount = state.view().getSlotCount();
+    if (queue.nextRelaySlot < 0) {
+      queue.nextRelaySlot = random.nextInt(slotCount);
+    }
+    for (int i = 0; i < Math.min(slotCount, MAX_RELAY_CANDIDATE_COUNT); i++) {
+      int slot = queue.nextRelaySlot % slotCount;
+      queue.nextRelaySlot = (slot + RELAY_STRIDE) % slotCount;
+      if (isRelayCandidate(slot)) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
+  private boolean isRelayCandidate(int slot) {
+    if (slot == table.getState().selfSlot() || !table.getState().view().isOccupied(slot)) {
+      return false;
+    }
+    Link link = table.findLink(slot);
+    if (link == null) {
+      return !table.getState().isDead(slot, 0);
+    }
+    return !link.isStalled
+        && link.detour == null
+        && !table.getState().isDead(slot, link.peerRefutation);
+  }
+
+  private WireWriter writeEnvelope(WireWriter writer, int slot, DatagramKind kind) {
+    ClusterState state = table.getState();
+    DatagramHeader.write(writer.clear(), state.clusterId(), state.generation(), state.refutation());
+    return writer
+        .writeVarLong(state.view().getGeneration(slot))
+        .writeByte(DatagramKind.ALL.indexOf(kind));
+  }
+
+  private void transmit(int slot, WireWriter writer) {
+    View view = table.getState().view();
+    table.counters.sentDatagramCount++;
+    transport.send(view.getAddress(slot), writer.getBuffer(), 0, writer.getLength());
+  }
+}

@@ -1,0 +1,128 @@
+package io.kinetra.core.data.link;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.transport.Transport;
+
+/**
+ * The format of segments and of the records in them.
+ *
+ * <p>A segment is its length (varint), its sequence number (int32) and whole records; a length of 0
+ * starts padding that fills the datagram. A record is a uint16 that holds its payload length times
+ * four plus its type, then the payload. A message that exceeds one record starts with a {@link
+ * #START} record, which fills a segment.
+ */
+final class Records {
+  /** A complete message. */
+  static final int WHOLE = 0;
+
+  /** The length of a fragmented message (uint32), then its first bytes. */
+  static final int START = 1;
+
+  /** The next bytes of a fragmented message. */
+  static final int FRAGMENT = 2;
+
+  static final int HEADER_LENGTH = 2;
+  static final int START_HEADER_LENGTH = HEADER_LENGTH + Integer.BYTES;
+  static final int SEGMENT_HEADER_LENGTH = Integer.BYTES + 2;
+
+  /** The room for a stream header and segments in a datagram that a relay can still wrap. */
+  static final int MAX_BODY_LENGTH =
+      Transport.MAX_DATAGRAM_LENGTH
+          - DatagramKind.MAX_RELAY_OVERHEAD
+          - DatagramKind.MAX_ENVELOPE_LENGTH;
+
+  static final int MAX_SEGMENT_LENGTH =
+      MAX_BODY_LENGTH - StreamHeader.FIXED_LENGTH - SEGMENT_HEADER_LENGTH;
+  static final int MAX_PAYLOAD_LENGTH = MAX_SEGMENT_LENGTH - HEADER_LENGTH;
+  static final int START_DATA_LENGTH = MAX_SEGMENT_LENGTH - START_HEADER_LENGTH;
+
+  private Records() {}
+
+  /**
+   * Reads the length of the next segment; returns 0 at the end of the datagram or at its padding.
+   */
+  static int readSegmentLength(WireReader reader) {
+    return reader.getRemaining() == 0 ? 0 : reader.readVarInt();
+  }
+
+  static int getType(byte[] buffer, int offset) {
+    return buffer[offset] & 3;
+  }
+
+  static int getPayloadLength(byte[] buffer, int offset) {
+    return (buffer[offset] & 0xFF) >>> 2 | (buffer[offset + 1] & 0xFF) << 6;
+  }
+
+  /** Returns the message length in the {@link #START} record at {@code offset}. */
+  static int getAnnouncedLength(byte[] buffer, int offset) {
+    int length = 0;
+    for (int i = START_HEADER_LENGTH - 1; i >= HEADER_LENGTH; i--) {
+      length = length << 8 | (buffer[offset + i] & 0xFF);
+    }
+    return length;
+  }
+
+  /** Returns the length of the records that {@link #write} produces for a message. */
+  static int getEncodedLength(int messageLength) {
+    if (messageLength <= MAX_PAYLOAD_LENGTH) {
+      return HEADER_LENGTH + messageLength;
+    }
+    int fragmentCount = (messageLength - START_DATA_LENGTH - 1) / MAX_PAYLOAD_LENGTH + 1;
+    return START_HEADER_LENGTH + fragmentCount * HEADER_LENGTH + messageLength;
+  }
+
+  /** Encodes a message at {@code targetOffset}. */
+  static void write(byte[] source, int offset, int length, byte[] target, int targetOffset) {
+    if (length <= MAX_PAYLOAD_LENGTH) {
+      System.arraycopy(
+          source, offset, target, writeHeader(WHOLE, length, target, targetOffset), length);
+      return;
+    }
+    int position = writeHeader(START, MAX_PAYLOAD_LENGTH, target, targetOffset);
+    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+      target[position++] = (byte) (length >>> shift);
+    }
+    System.arraycopy(source, offset, target, position, START_DATA_LENGTH);
+    position += START_DATA_LENGTH;
+    for (int writtenLength = START_DATA_LENGTH;
+        writtenLength < length;
+        writtenLength += MAX_PAYLOAD_LENGTH) {
+      int fragmentLength = Math.min(MAX_PAYLOAD_LENGTH, length - writtenLength);
+      position = writeHeader(FRAGMENT, fragmentLength, target, position);
+      System.arraycopy(source, offset + writtenLength, target, position, fragmentLength);
+      position += fragmentLength;
+    }
+  }
+
+  /** Throws unless the given bytes are the records of one segment. */
+  static void validate(byte[] buffer, int offset, int length) {
+    int end = offset + length;
+    int position = offset;
+    while (end - position >= HEADER_LENGTH && isValidHeader(buffer, position, end)) {
+      position += HEADER_LENGTH + getPayloadLength(buffer, position);
+    }
+    if (position != end || length == 0 || length > MAX_SEGMENT_LENGTH) {
+      throw new MalformedMessageException("invalid records in a segment of length=" + length);
+    }
+  }
+
+  private static boolean isValidHeader(byte[] buffer, int offset, int end) {
+    int type = getType(buffer, offset);
+    if (type != START) {
+      return type <= FRAGMENT;
+    }
+    if (end - offset != MAX_SEGMENT_LENGTH
+        || getPayloadLength(buffer, offset) != MAX_PAYLOAD_LENGTH) {
+      return false;
+    }
+    int messageLength = getAnnouncedLength(buffer, offset);
+    return messageLength > MAX_PAYLOAD_LENGTH && messageLength <= LinkLayer.MAX_MESSAGE_LENGTH;
+  }
+
+  private static int writeHeader(int type, int payloadLength, byte[] target, int offset) {
+    target[offset] = (byte) (payloadLength << 2 | type);
+    target[offset + 1] = (byte) (payloadLength >>> 6);
+    return offset + HEADER_LENGTH;
+  }
+}

@@ -1,0 +1,93 @@
+package io.kinetra.core.data.link;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+
+/**
+ * The reusable codec for the fields between the envelope and the segments of a stream datagram.
+ *
+ * <p>Layout: flags (uint8: the ack mode in bits 0 and 1, a gap report in bit 2), {@link
+ * #ackSequence}, {@link #endSequence}, {@link #timestamp} and {@link #echo} (int32 each), and in a
+ * gap report a length-prefixed bitmap whose bit i says that segment {@code ackSequence + i} is
+ * buffered. Sequence numbers and timestamps wrap around, so they are compared by subtraction.
+ */
+final class StreamHeader {
+  static final int FIXED_LENGTH = 1 + 4 * Integer.BYTES;
+
+  /** The limit on the unacknowledged segments of one link. */
+  static final int MAX_WINDOW_SEGMENT_COUNT = 512;
+
+  private static final int ACK_MODE_MASK = 3;
+  private static final int GAP_FLAG = 4;
+  private static final int TICK_SHIFT = 10;
+
+  AckMode ackMode = AckMode.LAZY;
+
+  /** Whether the sender knows of segments that it has not received. */
+  boolean isGapReport;
+
+  /** The first segment that the sender has not delivered to its listener. */
+  int ackSequence;
+
+  /** The first segment that the sender has never sent. */
+  int endSequence;
+
+  /** The sender's clock, in ticks. */
+  int timestamp;
+
+  /** The last timestamp that the sender received, plus the ticks since it arrived. */
+  int echo;
+
+  final byte[] bitmap = new byte[MAX_WINDOW_SEGMENT_COUNT / Byte.SIZE];
+  int bitmapLength;
+
+  /** Converts a time to ticks of 1,024 ns. */
+  static int toTicks(long nanos) {
+    return (int) (nanos >> TICK_SHIFT);
+  }
+
+  static long toNanos(int ticks) {
+    return (long) ticks << TICK_SHIFT;
+  }
+
+  int getLength() {
+    return FIXED_LENGTH + (isGapReport ? 1 + bitmapLength : 0);
+  }
+
+  boolean isBuffered(int index) {
+    return index >> 3 < bitmapLength && (bitmap[index >> 3] >> (index & 7) & 1) != 0;
+  }
+
+  /** Sets bit {@code index}, which must not be below any bit that is already set. */
+  void markBuffered(int index) {
+    while (bitmapLength <= index >> 3) {
+      bitmap[bitmapLength++] = 0;
+    }
+    bitmap[index >> 3] |= (byte) (1 << (index & 7));
+  }
+
+  void write(WireWriter writer) {
+    writer.writeByte(AckMode.ALL.indexOf(ackMode) | (isGapReport ? GAP_FLAG : 0));
+    writer.writeInt(ackSequence).writeInt(endSequence).writeInt(timestamp).writeInt(echo);
+    if (isGapReport) {
+      writer.writeByte(bitmapLength).writeRawBytes(bitmap, 0, bitmapLength);
+    }
+  }
+
+  void read(WireReader reader) {
+    int flags = reader.readUnsignedByte();
+    ackMode = AckMode.ALL.get(flags & ACK_MODE_MASK);
+    isGapReport = (flags & GAP_FLAG) != 0;
+    ackSequence = reader.readInt();
+    endSequence = reader.readInt();
+    timestamp = reader.readInt();
+    echo = reader.readInt();
+    bitmapLength = isGapReport ? reader.readUnsignedByte() : 0;
+    if (flags > (ACK_MODE_MASK | GAP_FLAG) || bitmapLength > bitmap.length) {
+      throw new MalformedMessageException(
+          "invalid flags=" + flags + " or bitmapLength=" + bitmapLength);
+    }
+    System.arraycopy(reader.getBuffer(), reader.skip(bitmapLength), bitmap, 0, bitmapLength);
+  }
+}

@@ -1,0 +1,365 @@
+package io.kinetra.core.data.registry;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.registry.OwnedShards.Shard;
+import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The primary's side of the registry. It grants a name that has no entry if its shard is ready, or
+ * if the former primary has reported it free. The entry of an evicted host stays until that host's
+ * lease has certainly expired.
+ */
+public final class Directory {
+  /** A caller retries instead of being refused if the wait is expected to be this short. */
+  private static final long MAX_RETRY_WAIT_NANOS = 250_000_000;
+
+  private static final long MAX_SETTLE_WAIT_NANOS = 1_000_000_000;
+  private static final long CLAIM_RETRY_NANOS = 50_000_000;
+
+  /** How long a ready shard waits for grant history that other primaries still forward. */
+  private static final long HISTORY_WAIT_NANOS = 3_000_000_000L;
+
+  /** A request for a name; {@code entry} has token 0 unless it is a reclaim. */
+  private record Claim(
+      ActorKey key,
+      Entry entry,
+      int claimView,
+      int evictionView,
+      @Nullable Predecessor predecessor) {}
+
+  private final DataPlane plane;
+  private final OwnedShards shards;
+  private final GrantHistory history;
+  private final HintStore hints;
+  private final TakenNames takenNames;
+  private final FencingTokens tokens;
+  private final Object2ObjectOpenHashMap<ActorKey, Entry> entries =
+      new Object2ObjectOpenHashMap<>();
+  private final List<Claim> waitingClaims = new ArrayList<>();
+  private boolean hasRemoteEntries;
+  private boolean isRetryScheduled;
+
+  public Directory(Config config, DataPlane plane, TransferQueue transfers) {
+    this.plane = plane;
+    tokens = new FencingTokens(plane);
+    shards = new OwnedShards(plane);
+    history = new GrantHistory(config, plane, shards, transfers);
+    hints = new HintStore(plane, shards);
+    takenNames = new TakenNames(plane, shards, transfers);
+  }
+
+  public int getEntryCount() {
+    return entries.size();
+  }
+
+  /** Tells where a message for {@code key}, which has no activation here, should go. */
+  public Resolution resolve(ActorKey key) {
+    Shard shard = shards.find(ShardTable.getShard(key));
+    if (shard == null) {
+      return Resolution.redirectTo(hints.findHost(key));
+    }
+    Entry entry = entries.get(key);
+    if (entry != null) {
+      return entry.hasHostIn(plane.getView())
+          ? Resolution.redirectTo(entry.slot())
+          : Resolution.UNAVAILABLE;
+    }
+    return canGrant(shard, key, /* isReclaim= */ false)
+        ? Resolution.FREE
+        : resolveDuringRebuild(key, shard);
+  }
+
+  /** Grants this node a name that {@link #resolve} has just reported free; returns its token. */
+  public long grantLocally(ActorKey key) {
+    return grant(key, plane.getSelfSlot(), 0);
+  }
+
+  /** Sends this node's callers of {@code key} to the member in {@code slot} for a short time. */
+  public void addMoveHint(ActorKey key, int slot) {
+    hints.addMove(key, slot);
+  }
+
+  public void removeMoveHint(ActorKey key) {
+    hints.removeMove(key);
+  }
+
+  /** Handles a message from a host or a former primary. */
+  public void handleMessage(MessageType type, int slot, int senderView, WireReader reader) {
+    switch (type) {
+      case HINT -> hints.handleHint(slot, reader);
+      case UNHINT -> hints.handleUnhint(slot, reader);
+      case HAND_OFF -> history.handleHandOff(reader);
+      case TAKEN_NAMES -> {
+        takenNames.handleMessage(slot, reader);
+        waitingClaims.removeIf(claim -> claim.entry().token() == 0 && tryDecide(claim));
+      }
+      default -> handleEntryMessage(type, slot, senderView, reader);
+    }
+  }
+
+  public void handleGenerationEnd() {
+    shards.clear();
+    history.clear();
+    hints.removeObsolete();
+    takenNames.removeObsolete();
+    entries.clear();
+    waitingClaims.clear();
+  }
+
+  /** Acquires and gives up shards; returns whether any was given up. */
+  public boolean handleView(ShardTable previous) {
+    tokens.handleView();
+    List<Shard> lost = shards.handleView(previous);
+    history.handleView(lost, previous.getView().getMemberCount() == 0);
+    if (!lost.isEmpty()) {
+      takenNames.handOver(lost, entries.keySet());
+      entries
+          .object2ObjectEntrySet()
+          .removeIf(entry -> tryGiveUp(entry.getKey(), entry.getValue()));
+    }
+    if (hasRemoteEntries) {
+      scheduleExpiry(previous.getView());
+    }
+    hints.removeObsolete();
+    return !lost.isEmpty();
+  }
+
+  public void handleSettledView() {
+    if (shards.handleSettledView()) {
+      hints.removeObsolete();
+      waitingClaims.removeIf(this::tryDecide);
+    }
+    takenNames.removeObsolete();
+  }
+
+  /** Returns whether {@code key}, which has no entry, is certainly free. */
+  private boolean canGrant(Shard shard, ActorKey key, boolean isReclaim) {
+    return (shard.isReady(plane.getNowNanos()) || (!isReclaim && takenNames.wasFree(key)))
+        && tokens.canIssue();
+  }
+
+  private Resolution resolveDuringRebuild(ActorKey key, Shard shard) {
+    long nowNanos = plane.getNowNanos();
+    boolean isWaitShort;
+    if (shard.acquisition.isSettled()) {
+      isWaitShort = shard.acquisition.readyNanos - nowNanos <= MAX_RETRY_WAIT_NANOS;
+    } else {
+      int host = hints.findHost(key);
+      if (host >= 0) {
+        return Resolution.redirectTo(host);
+      }
+      View view = plane.getView();
+      if (view.isOccupied(shard.formerPrimary) && view.isDraining(shard.formerPrimary)) {
+        return Resolution.redirectTo(shard.formerPrimary);
+      }
+      isWaitShort = nowNanos - shard.acquisition.startNanos <= MAX_SETTLE_WAIT_NANOS;
+      if (isWaitShort && takenNames.contains(shard) && isResponsive(shard.formerPrimary)) {
+        return Resolution.redirectTo(shard.formerPrimary);
+      }
+    }
+    return isWaitShort ? Resolution.redirectTo(plane.getSelfSlot()) : Resolution.UNAVAILABLE;
+  }
+
+  private boolean isResponsive(int slot) {
+    return plane.getView().isOccupied(slot) && !plane.isUnresponsive(slot);
+  }
+
+  /** Returns whether the shard of {@code key} has moved away, and then keeps a hint. */
+  private boolean tryGiveUp(ActorKey key, Entry entry) {
+    boolean hasMoved = shards.find(ShardTable.getShard(key)) == null;
+    if (hasMoved && entry.slot() != plane.getSelfSlot()) {
+      hints.addFormerEntry(key, entry);
+    }
+    return hasMoved;
+  }
+
+  private void handleEntryMessage(MessageType type, int slot, int senderView, WireReader reader) {
+    ActorKey key = ActorKey.read(reader);
+    Entry entry = new Entry(slot, plane.getView().getGeneration(slot), reader.readVarLong());
+    // A sender that has yet to see a change of this shard's primary repeats itself when it does.
+    if (shards.findOwnedSince(ShardTable.getShard(key), senderView) == null) {
+      return;
+    }
+    if (type == MessageType.PUBLISH) {
+      handlePublish(key, entry);
+    } else if (type == MessageType.RELEASE) {
+      if (entries.remove(key, entry)) {
+        history.addOwnership(key);
+      }
+    } else {
+      Claim claim =
+          new Claim(key, entry, senderView, reader.readVarInt(), Predecessor.read(reader));
+      if (!tryDecide(claim)) {
+        waitingClaims.add(claim);
+        scheduleRetry();
+      }
+    }
+  }
+
+  /** Two hosts publish one name during a migration, or after a split under {@code available}. */
+  private void handlePublish(ActorKey key, Entry entry) {
+    Entry existing = entries.get(key);
+    if (existing != null && existing.token() >= entry.token()) {
+      if (!existing.equals(entry)) {
+        sendDeny(key, entry, 0, existing);
+      }
+      return;
+    }
+    putEntry(key, entry);
+    if (existing != null && existing.hasHostIn(plane.getView())) {
+      sendDeny(key, existing, 0, entry);
+    }
+  }
+
+  /** Answers or discards {@code claim}; returns false if it has to wait. */
+  private boolean tryDecide(Claim claim) {
+    ActorKey key = claim.key();
+    Shard shard = shards.findOwnedSince(ShardTable.getShard(key), claim.claimView());
+    if (shard == null || !claim.entry().hasHostIn(plane.getView())) {
+      return true;
+    }
+    Entry existing = entries.get(key);
+    if (claim.predecessor() != null) {
+      return tryTransfer(claim, claim.predecessor(), shard, existing);
+    }
+    if (existing != null && existing.hasHostIn(plane.getView())) {
+      sendDeny(key, claim.entry(), claim.claimView(), existing);
+      return true;
+    }
+    boolean isReclaim = claim.entry().token() != 0;
+    if (existing != null || !canGrant(shard, key, isReclaim)) {
+      return false;
+    }
+    if (isReclaim) {
+      boolean hadOwner = history.hadOwnerSince(key, claim.evictionView());
+      if (hadOwner || !history.isCompleteSince(shard, claim.evictionView())) {
+        if (!hadOwner && plane.getNowNanos() - shard.acquisition.readyNanos < HISTORY_WAIT_NANOS) {
+          return false;
+        }
+        sendDeny(key, claim.entry(), claim.claimView(), null);
+        return true;
+      }
+    }
+    grantClaim(claim);
+    return true;
+  }
+
+  /** Decides a claim on the name of a stopped activation; returns false if it has to wait. */
+  private boolean tryTransfer(
+      Claim claim, Predecessor predecessor, Shard shard, @Nullable Entry existing) {
+    Entry previous = predecessor.toEntry();
+    boolean isCurrent = previous.equals(existing);
+    boolean isAllowed;
+    if (predecessor.offerViewNumber() != 0) {
+      // A grant to the evicted target would have replaced the entry.
+      isAllowed =
+          isCurrent
+              && shard.acquisition.viewNumber <= predecessor.offerViewNumber()
+              && !shard.hasEarlyTransfer;
+    } else {
+      isAllowed =
+          isCurrent
+              || (previous.hasHostIn(plane.getView())
+                  && (existing == null || existing.token() < previous.token()));
+    }
+    if (!isAllowed) {
+      sendDeny(claim.key(), claim.entry(), claim.claimView(), existing);
+      return true;
+    }
+    if (!isCurrent) {
+      shard.hasEarlyTransfer = true;
+      handlePublish(claim.key(), previous);
+    }
+    if (!tokens.canIssue()) {
+      return false;
+    }
+    grantClaim(claim);
+    return true;
+  }
+
+  private void grantClaim(Claim claim) {
+    long token = grant(claim.key(), claim.entry().slot(), claim.entry().token());
+    beginAnswer(MessageType.GRANT, claim.key(), token, claim.claimView());
+    plane.sendMessage(claim.entry().slot());
+  }
+
+  /** Adds an entry. A reclaim keeps its token and is no new owner, so it is not recorded. */
+  private long grant(ActorKey key, int slot, long reclaimedToken) {
+    long token = reclaimedToken;
+    if (token == 0) {
+      token = tokens.issue();
+      history.addOwnership(key);
+    }
+    putEntry(key, new Entry(slot, plane.getView().getGeneration(slot), token));
+    return token;
+  }
+
+  private void putEntry(ActorKey key, Entry entry) {
+    entries.put(key, entry);
+    hasRemoteEntries |= entry.slot() != plane.getSelfSlot();
+  }
+
+  private void sendDeny(ActorKey key, Entry loser, int claimView, @Nullable Entry winner) {
+    boolean isWinnerLive = winner != null && winner.hasHostIn(plane.getView());
+    beginAnswer(MessageType.DENY, key, loser.token(), claimView)
+        .writeVarLong(winner != null && isWinnerLive ? winner.slot() + 1L : 0)
+        .writeVarLong(winner == null ? 0 : winner.token());
+    plane.sendMessage(loser.slot());
+  }
+
+  private WireWriter beginAnswer(MessageType type, ActorKey key, long token, int claimView) {
+    WireWriter writer = plane.beginMessage(type);
+    key.write(writer);
+    return writer.writeVarLong(token).writeVarLong(claimView);
+  }
+
+  private void scheduleRetry() {
+    if (!isRetryScheduled && !waitingClaims.isEmpty()) {
+      isRetryScheduled = true;
+      plane
+          .getTimers()
+          .scheduleAt(
+              plane.getNowNanos() + CLAIM_RETRY_NANOS,
+              () -> {
+                isRetryScheduled = false;
+                waitingClaims.removeIf(this::tryDecide);
+                scheduleRetry();
+              });
+    }
+  }
+
+  /** Removes, at the fence, the entries of the hosts that the current view removed. */
+  private void scheduleExpiry(View previous) {
+    Object2ObjectOpenHashMap<ActorKey, Entry> expiring = new Object2ObjectOpenHashMap<>();
+    hasRemoteEntries = false;
+    entries.forEach(
+        (key, entry) -> {
+          hasRemoteEntries |= entry.slot() != plane.getSelfSlot();
+          if (entry.hasHostIn(previous) && !entry.hasHostIn(plane.getView())) {
+            expiring.put(key, entry);
+          }
+        });
+    if (!expiring.isEmpty()) {
+      int generation = plane.getState().generation();
+      plane
+          .getTimers()
+          .scheduleAt(
+              plane.getState().fenceNanos(),
+              () -> {
+                if (plane.getState().generation() == generation) {
+                  expiring.forEach(entries::remove);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.kinetra.core.data.registry;
+
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewNumbers;
+
+/**
+ * Issues tokens: the view number in the upper 27 bits, and a counter in the lower 36. The counter
+ * starts at 35 bits of the view's random id, so views of two clusters or sides that share a number
+ * still issue different tokens. A primary counts from its slot in steps of the slot count, so no
+ * two primaries issue the same token.
+ */
+final class FencingTokens {
+  private static final long OFFSET_MASK = (1L << (ViewNumbers.TOKEN_COUNTER_BITS - 1)) - 1;
+
+  private final DataPlane plane;
+  private long nextToken;
+  private long lastToken;
+
+  FencingTokens(DataPlane plane) {
+    this.plane = plane;
+  }
+
+  void handleView() {
+    View view = plane.getView();
+    nextToken =
+        ViewNumbers.toLowestToken(view.getNumber())
+            + (view.getId() & OFFSET_MASK)
+            + plane.getSelfSlot();
+  }
+
+  /** Returns false if this node has used up its share of the current view's counter. */
+  boolean canIssue() {
+    return nextToken >>> ViewNumbers.TOKEN_COUNTER_BITS == plane.getView().getNumber();
+  }
+
+  /** Returns a token above every token of an earlier view and every token issued here before. */
+  long issue() {
+    if (nextToken <= lastToken || !canIssue()) {
+      throw new IllegalStateException(
+          "token order: token="
+              + nextToken
+              + " must exceed lastToken="
+              + lastToken
+              + " and belong to view="
+              + plane.getView().getRef());
+    }
+    lastToken = nextToken;
+    nextToken += plane.getView().getSlotCount();
+    return lastToken;
+  }
+}

@@ -1,0 +1,217 @@
+package io.kinetra.core.data.registry;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.registry.OwnedShards.Shard;
+import io.kinetra.core.model.ClusterState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The proof that a reclaim needs: for each name that had an owner while an evicted generation may
+ * still return, the last view in which it had one. Names are stored as hashes, so a collision can
+ * only deny a reclaim. A shard's history follows it to each new primary; it is lost with a primary
+ * that crashes, and the shard then proves nothing about earlier views.
+ */
+final class GrantHistory {
+  private static final int MAX_NAME_COUNT = 1_000_000;
+  private static final int HAND_OFF_LENGTH = 8 * 1024;
+
+  /** The complete history of one shard in views {@code startView} to {@code endView} - 1. */
+  private record Segment(int shard, int startView, int endView, Long2IntMap lastViews) {}
+
+  private record Eviction(int viewNumber, long expiryNanos) {}
+
+  private final DataPlane plane;
+  private final OwnedShards shards;
+  private final TransferQueue transfers;
+  private final long windowNanos;
+  private final Long2IntOpenHashMap lastViews = new Long2IntOpenHashMap();
+  private final ArrayDeque<Eviction> evictions = new ArrayDeque<>();
+
+  /** Segments that arrived before the one that joins them to their shard's history. */
+  private final List<Segment> detachedSegments = new ArrayList<>();
+
+  private long fenceNanos = ClusterState.NO_FENCE;
+
+  GrantHistory(Config config, DataPlane plane, OwnedShards shards, TransferQueue transfers) {
+    this.plane = plane;
+    this.shards = shards;
+    this.transfers = transfers;
+    windowNanos = config.get(DataConfig.RECLAIM_WINDOW);
+  }
+
+  void clear() {
+    lastViews.clear();
+    lastViews.trim();
+    evictions.clear();
+    detachedSegments.clear();
+    fenceNanos = ClusterState.NO_FENCE;
+  }
+
+  /** Records that {@code key} has an owner in the current view. */
+  void addOwnership(ActorKey key) {
+    if (isRecording()) {
+      lastViews.put(key.getHash(), plane.getView().getNumber());
+      if (lastViews.size() > MAX_NAME_COUNT) {
+        discardBefore(plane.getView().getNumber() + 1);
+      }
+    }
+  }
+
+  boolean hadOwnerSince(ActorKey key, int viewNumber) {
+    return lastViews.getOrDefault(key.getHash(), -1) >= viewNumber;
+  }
+
+  boolean isCompleteSince(Shard shard, int viewNumber) {
+    return isRecording() && shard.historyStartView <= viewNumber;
+  }
+
+  /** Hands over the history of {@code lost}, and starts recording if the view evicted a member. */
+  void handleView(List<Shard> lost, boolean isFirstView) {
+    int viewNumber = plane.getView().getNumber();
+    if (isRecording()) {
+      handOver(lost, viewNumber);
+    }
+    if (plane.getState().fenceNanos() > fenceNanos) {
+      fenceNanos = plane.getState().fenceNanos();
+      if (!isRecording()) {
+        discardBefore(viewNumber);
+      }
+      // The fence of a first view may be that of any earlier eviction.
+      evictions.add(new Eviction(isFirstView ? 0 : viewNumber, fenceNanos + windowNanos));
+    }
+  }
+
+  /** Merges the segments of owned shards, and forwards the others to their current primaries. */
+  void handleHandOff(WireReader reader) {
+    List<Segment> forwarded = new ArrayList<>();
+    while (reader.getRemaining() > 0 && isRecording()) {
+      Segment segment = readSegment(reader);
+      (shards.find(segment.shard()) == null ? forwarded : detachedSegments).add(segment);
+    }
+    boolean hasMerged = true;
+    while (hasMerged) {
+      hasMerged = detachedSegments.removeIf(this::tryMerge);
+    }
+    queueHandOffs(forwarded);
+  }
+
+  private boolean tryMerge(Segment segment) {
+    Shard shard = shards.find(segment.shard());
+    if (shard == null || segment.endView() < shard.historyStartView) {
+      return false;
+    }
+    for (Long2IntMap.Entry entry : segment.lastViews().long2IntEntrySet()) {
+      lastViews.mergeInt(entry.getLongKey(), entry.getIntValue(), Math::max);
+    }
+    shard.historyStartView = Math.min(shard.historyStartView, segment.startView());
+    return true;
+  }
+
+  /** Returns whether any eviction is within the reclaim window, after dropping expired history. */
+  private boolean isRecording() {
+    while (!evictions.isEmpty() && evictions.element().expiryNanos() <= plane.getNowNanos()) {
+      evictions.remove();
+      discardBefore(
+          evictions.isEmpty() ? plane.getView().getNumber() + 1 : evictions.element().viewNumber());
+    }
+    return !evictions.isEmpty();
+  }
+
+  private void discardBefore(int viewNumber) {
+    lastViews.values().removeIf((int lastView) -> lastView < viewNumber);
+    lastViews.trim();
+    detachedSegments.removeIf(segment -> segment.endView() < viewNumber);
+    for (Shard shard : shards.getAll()) {
+      shard.historyStartView = Math.max(shard.historyStartView, viewNumber);
+    }
+  }
+
+  private void handOver(List<Shard> lost, int viewNumber) {
+    if (lost.isEmpty()) {
+      return;
+    }
+    Int2ObjectLinkedOpenHashMap<Segment> segments = new Int2ObjectLinkedOpenHashMap<>();
+    for (Shard shard : lost) {
+      segments.put(
+          shard.index,
+          new Segment(shard.index, shard.historyStartView, viewNumber, new Long2IntOpenHashMap(0)));
+    }
+    lastViews
+        .long2IntEntrySet()
+        .removeIf(
+            entry -> {
+              Segment segment = segments.get(ShardTable.getShard(entry.getLongKey()));
+              if (segment != null) {
+                segment.lastViews().put(entry.getLongKey(), entry.getIntValue());
+              }
+              return segment != null;
+            });
+    List<Segment> outgoing = new ArrayList<>(segments.values());
+    detachedSegments.removeIf(
+        segment -> shards.find(segment.shard()) == null && outgoing.add(segment));
+    queueHandOffs(outgoing);
+  }
+
+  private void queueHandOffs(List<Segment> segments) {
+    Int2ObjectLinkedOpenHashMap<ArrayDeque<Segment>> batches = new Int2ObjectLinkedOpenHashMap<>();
+    for (Segment segment : segments) {
+      batches
+          .computeIfAbsent(
+              plane.getShards().getPrimary(segment.shard()), slot -> new ArrayDeque<>())
+          .add(segment);
+    }
+    batches.values().forEach(batch -> transfers.add(() -> sendHandOff(batch)));
+  }
+
+  /** Sends one message of {@code batch} to its first shard's primary, which forwards as needed. */
+  private int sendHandOff(ArrayDeque<Segment> batch) {
+    int primary = plane.getShards().getPrimary(batch.element().shard());
+    WireWriter writer = plane.beginMessage(MessageType.HAND_OFF);
+    while (!batch.isEmpty() && writer.getLength() < HAND_OFF_LENGTH) {
+      writeSegment(writer, batch.remove());
+    }
+    plane.sendMessage(primary);
+    if (!batch.isEmpty()) {
+      transfers.add(() -> sendHandOff(batch));
+    }
+    return writer.getLength();
+  }
+
+  private static void writeSegment(WireWriter writer, Segment segment) {
+    writer.writeVarLong(segment.shard()).writeVarLong(segment.startView());
+    writer.writeVarLong(segment.endView()).writeVarLong(segment.lastViews().size());
+    for (Long2IntMap.Entry entry : segment.lastViews().long2IntEntrySet()) {
+      writer.writeLong(entry.getLongKey()).writeVarLong(entry.getIntValue());
+    }
+  }
+
+  private static Segment readSegment(WireReader reader) {
+    Segment segment =
+        new Segment(
+            reader.readVarInt(),
+            reader.readVarInt(),
+            reader.readVarInt(),
+            new Long2IntOpenHashMap(0));
+    if (segment.shard() >= ShardTable.SHARD_COUNT) {
+      throw new MalformedMessageException(
+          "shard=" + segment.shard() + " must be < " + ShardTable.SHARD_COUNT);
+    }
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      segment.lastViews().put(reader.readLong(), reader.readVarInt());
+    }
+    return segment;
+  }
+}

@@ -1,0 +1,111 @@
+package io.kinetra.core.data.registry;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+
+/**
+ * The backup's side of the registry: the hosts of names that are not on their primary. Hints keep
+ * those names reachable while the primary is unresponsive or being rebuilt. The host validates
+ * every delivery, so a stale hint costs a round trip and nothing else.
+ */
+final class HintStore {
+  /** A move hint saves callers a round trip to the primary while they still use the old route. */
+  private static final long MOVE_HINT_NANOS = 2_000_000_000;
+
+  private record Move(int slot, int generation, long expiryNanos) {}
+
+  private final DataPlane plane;
+  private final OwnedShards shards;
+  private final Object2ObjectOpenHashMap<ActorKey, Entry> hints = new Object2ObjectOpenHashMap<>();
+
+  /** The entries of lost shards, for callers that their new primaries redirect here. */
+  private final Object2ObjectOpenHashMap<ActorKey, Entry> formerEntries =
+      new Object2ObjectOpenHashMap<>(0);
+
+  /** The targets of the actors that have just left this node, oldest first. */
+  private final Object2ObjectLinkedOpenHashMap<ActorKey, Move> moves =
+      new Object2ObjectLinkedOpenHashMap<>(0);
+
+  private int lastLossViewNumber;
+
+  HintStore(DataPlane plane, OwnedShards shards) {
+    this.plane = plane;
+    this.shards = shards;
+  }
+
+  /** Returns the slot of the member that probably hosts {@code key}, or -1. */
+  int findHost(ActorKey key) {
+    removeExpiredMoves();
+    Move move = moves.get(key);
+    if (move != null && plane.getView().getGeneration(move.slot()) == move.generation()) {
+      return move.slot();
+    }
+    Entry hint = hints.get(key);
+    hint = hint == null ? formerEntries.get(key) : hint;
+    return hint == null || !hint.hasHostIn(plane.getView()) ? -1 : hint.slot();
+  }
+
+  /** Keeps the entry of a shard that the current view has moved away, until that view settles. */
+  void addFormerEntry(ActorKey key, Entry entry) {
+    formerEntries.put(key, entry);
+    lastLossViewNumber = plane.getView().getNumber();
+  }
+
+  void addMove(ActorKey key, int slot) {
+    removeExpiredMoves();
+    moves.putAndMoveToLast(
+        key,
+        new Move(slot, plane.getView().getGeneration(slot), plane.getNowNanos() + MOVE_HINT_NANOS));
+  }
+
+  void removeMove(ActorKey key) {
+    moves.remove(key);
+  }
+
+  void handleHint(int slot, WireReader reader) {
+    ActorKey key = ActorKey.read(reader);
+    Entry hint = new Entry(slot, plane.getView().getGeneration(slot), reader.readVarLong());
+    if (isNeeded(key)) {
+      hints.merge(key, hint, (first, second) -> first.token() > second.token() ? first : second);
+    }
+  }
+
+  void handleUnhint(int slot, WireReader reader) {
+    hints.remove(
+        ActorKey.read(reader),
+        new Entry(slot, plane.getView().getGeneration(slot), reader.readVarLong()));
+  }
+
+  void removeObsolete() {
+    if (!plane.getState().isMember()
+        || plane.getState().settledViewNumber() >= lastLossViewNumber) {
+      formerEntries.clear();
+      formerEntries.trim();
+    }
+    if (!hints.isEmpty()) {
+      hints
+          .object2ObjectEntrySet()
+          .removeIf(
+              hint -> !hint.getValue().hasHostIn(plane.getView()) || !isNeeded(hint.getKey()));
+    }
+  }
+
+  private void removeExpiredMoves() {
+    while (!moves.isEmpty()
+        && moves.values().iterator().next().expiryNanos() <= plane.getNowNanos()) {
+      moves.removeFirst();
+    }
+  }
+
+  private boolean isNeeded(ActorKey key) {
+    int index = ShardTable.getShard(key);
+    OwnedShards.Shard shard = shards.find(index);
+    return shard == null
+        ? plane.getShards().findBackup(index) == plane.getSelfSlot()
+        : !shard.acquisition.isSettled();
+  }
+}

@@ -1,0 +1,122 @@
+package io.kinetra.core.data.registry;
+
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The shards of which this node is the primary, and the time from which each may grant names. */
+final class OwnedShards {
+  /** The shards that were acquired in one view. */
+  static final class Acquisition {
+    final int viewNumber;
+    final long viewId;
+    final long startNanos;
+
+    /** When every host's entries are known and no evicted host's lease remains. */
+    long readyNanos = Long.MAX_VALUE;
+
+    private Acquisition(View view, long startNanos) {
+      viewNumber = view.getNumber();
+      viewId = view.getId();
+      this.startNanos = startNanos;
+    }
+
+    boolean isSettled() {
+      return readyNanos != Long.MAX_VALUE;
+    }
+  }
+
+  /** One uninterrupted period as the primary of a shard. */
+  static final class Shard {
+    final int index;
+    final Acquisition acquisition;
+
+    /** The previous primary's slot, or -1; a joiner learns it from that member. */
+    int formerPrimary;
+
+    /** The first view from which the grant history of this shard is complete. */
+    int historyStartView;
+
+    /** Whether a name was granted to a successor before its predecessor's entry had arrived. */
+    boolean hasEarlyTransfer;
+
+    private Shard(int index, Acquisition acquisition, int formerPrimary) {
+      this.index = index;
+      this.acquisition = acquisition;
+      this.formerPrimary = formerPrimary;
+      historyStartView = acquisition.viewNumber;
+    }
+
+    boolean isReady(long nowNanos) {
+      return nowNanos >= acquisition.readyNanos;
+    }
+  }
+
+  private final DataPlane plane;
+  private final Int2ObjectOpenHashMap<Shard> shards = new Int2ObjectOpenHashMap<>();
+  private final ArrayDeque<Acquisition> unsettled = new ArrayDeque<>();
+
+  OwnedShards(DataPlane plane) {
+    this.plane = plane;
+  }
+
+  @Nullable Shard find(int index) {
+    return shards.get(index);
+  }
+
+  /** Returns the shard if this node has been its primary in every view since {@code viewNumber}. */
+  @Nullable Shard findOwnedSince(int index, int viewNumber) {
+    Shard shard = shards.get(index);
+    return shard != null && shard.acquisition.viewNumber <= viewNumber ? shard : null;
+  }
+
+  Collection<Shard> getAll() {
+    return shards.values();
+  }
+
+  void clear() {
+    shards.clear();
+    unsettled.clear();
+  }
+
+  /** Acquires the shards that the current table assigns to this node; returns those it lost. */
+  List<Shard> handleView(ShardTable previous) {
+    ShardTable table = plane.getShards();
+    int selfSlot = plane.getSelfSlot();
+    List<Shard> lost = new ArrayList<>();
+    for (Shard shard : shards.values()) {
+      if (table.getPrimary(shard.index) != selfSlot) {
+        lost.add(shard);
+      }
+    }
+    lost.forEach(shard -> shards.remove(shard.index));
+    Acquisition acquisition = new Acquisition(table.getView(), plane.getNowNanos());
+    unsettled.add(acquisition);
+    boolean hasPrevious = previous.getView().getMemberCount() > 0;
+    for (int index = 0; index < ShardTable.SHARD_COUNT; index++) {
+      if (table.getPrimary(index) == selfSlot && !shards.containsKey(index)) {
+        shards.put(
+            index, new Shard(index, acquisition, hasPrevious ? previous.getPrimary(index) : -1));
+      }
+    }
+    return lost;
+  }
+
+  /** Sets the ready time of acquisitions whose view has settled; returns whether there were any. */
+  boolean handleSettledView() {
+    boolean hasChanged = false;
+    while (!unsettled.isEmpty()
+        && unsettled.element().viewNumber <= plane.getState().settledViewNumber()) {
+      // A member evicted before the view settled has not published, so its lease must expire first.
+      unsettled.remove().readyNanos = Math.max(plane.getNowNanos(), plane.getState().fenceNanos());
+      hasChanged = true;
+    }
+    return hasChanged;
+  }
+}

@@ -1,0 +1,117 @@
+package io.kinetra.core.data.registry;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.registry.OwnedShards.Shard;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Lets a new primary grant names before its shard is ready. The former primary sends the hashes of
+ * all names that it could not have granted when it lost the shard. No other node was the primary in
+ * between, so any other name is free. A hash collision or a missing message only delays a grant.
+ */
+final class TakenNames {
+  /** A shard with more names is not handed over, which bounds the message at 256 KiB. */
+  private static final int MAX_NAME_COUNT = 65_536;
+
+  private final DataPlane plane;
+  private final OwnedShards shards;
+  private final TransferQueue transfers;
+
+  /** The received hashes, by the index of an owned shard that is not ready. */
+  private final Int2ObjectOpenHashMap<IntSet> hashesByShard = new Int2ObjectOpenHashMap<>();
+
+  TakenNames(DataPlane plane, OwnedShards shards, TransferQueue transfers) {
+    this.plane = plane;
+    this.shards = shards;
+    this.transfers = transfers;
+  }
+
+  /** Returns whether the former primary of the shard of {@code key} could have granted it. */
+  boolean wasFree(ActorKey key) {
+    IntSet hashes = hashesByShard.get(ShardTable.getShard(key));
+    return hashes != null && !hashes.contains(getShortHash(key));
+  }
+
+  /** Returns whether the former primary of {@code shard} has handed it over. */
+  boolean contains(Shard shard) {
+    return hashesByShard.containsKey(shard.index);
+  }
+
+  /** Queues the hashes for the new primaries of {@code lost}; {@code keys} have entries here. */
+  void handOver(List<Shard> lost, Collection<ActorKey> keys) {
+    Int2ObjectOpenHashMap<IntSet> outgoing = new Int2ObjectOpenHashMap<>();
+    for (Shard shard : lost) {
+      IntSet inherited = hashesByShard.remove(shard.index);
+      if (shard.isReady(plane.getNowNanos())) {
+        outgoing.put(shard.index, new IntOpenHashSet(0));
+      } else if (inherited != null) {
+        outgoing.put(shard.index, inherited);
+      }
+    }
+    for (ActorKey key : keys) {
+      IntSet hashes = outgoing.get(ShardTable.getShard(key));
+      if (hashes != null) {
+        hashes.add(getShortHash(key));
+      }
+    }
+    long viewId = plane.getView().getId();
+    for (Shard shard : lost) {
+      IntSet hashes = outgoing.get(shard.index);
+      if (hashes != null && hashes.size() <= MAX_NAME_COUNT) {
+        int primary = plane.getShards().getPrimary(shard.index);
+        transfers.addFirst(() -> sendHashes(primary, shard.index, viewId, hashes));
+      }
+    }
+  }
+
+  /** Accepts hashes only for a shard acquired in the very view in which their sender lost it. */
+  void handleMessage(int slot, WireReader reader) {
+    Shard shard = shards.find(reader.readVarInt());
+    if (shard == null
+        || shard.acquisition.viewId != reader.readLong()
+        || shard.isReady(plane.getNowNanos())) {
+      return;
+    }
+    IntSet hashes = new IntOpenHashSet(reader.getRemaining() / Integer.BYTES);
+    while (reader.getRemaining() > 0) {
+      hashes.add(reader.readInt());
+    }
+    hashesByShard.put(shard.index, hashes);
+    shard.formerPrimary = slot;
+  }
+
+  /** Forgets the hashes of the shards that are ready or no longer owned. */
+  void removeObsolete() {
+    if (!hashesByShard.isEmpty()) {
+      hashesByShard
+          .keySet()
+          .removeIf(
+              (int index) -> {
+                Shard shard = shards.find(index);
+                return shard == null || shard.isReady(plane.getNowNanos());
+              });
+    }
+  }
+
+  private int sendHashes(int slot, int shard, long viewId, IntSet hashes) {
+    WireWriter writer =
+        plane.beginMessage(MessageType.TAKEN_NAMES).writeVarLong(shard).writeLong(viewId);
+    hashes.forEach((int hash) -> writer.writeInt(hash));
+    plane.sendMessage(slot);
+    return writer.getLength();
+  }
+
+  /** Uses the lower bits, because all names of a shard share some upper ones. */
+  private static int getShortHash(ActorKey key) {
+    return (int) key.getHash();
+  }
+}

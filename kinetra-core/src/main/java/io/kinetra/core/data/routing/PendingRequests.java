@@ -1,0 +1,200 @@
+package io.kinetra.core.data.routing;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.MessageType;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unanswered requests by id, and their outcomes. Ids are nearly consecutive, so a ring holds
+ * the recent ones and a map holds those that a newer id has displaced. There is no timer per
+ * request: one scan ends all requests that are in the last 1/32 of their timeout.
+ */
+final class PendingRequests {
+  private static final List<Refusal> REFUSALS = List.of(Refusal.values());
+  private static final int MAX_RING_LENGTH = 65_536;
+
+  private final DataPlane plane;
+  private final Long2ObjectOpenHashMap<Request<?>> displaced = new Long2ObjectOpenHashMap<>();
+  private @Nullable Request<?>[] ring = new Request<?>[16];
+  private int count;
+  private long nextScanNanos = Long.MAX_VALUE;
+  private long refusedCount;
+  private long unknownCount;
+
+  PendingRequests(DataPlane plane) {
+    this.plane = plane;
+  }
+
+  static int encodeRefusal(Refusal refusal) {
+    return REFUSALS.indexOf(refusal);
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  long getRefusedCount() {
+    return refusedCount;
+  }
+
+  long getUnknownCount() {
+    return unknownCount;
+  }
+
+  long getNextDeadlineNanos() {
+    return nextScanNanos;
+  }
+
+  void add(Request<?> request, long id) {
+    if (++count > ring.length / 2 && ring.length < MAX_RING_LENGTH) {
+      List<Request<?>> all = findAll(any -> true);
+      ring = new Request<?>[ring.length * 4];
+      displaced.clear();
+      all.forEach(this::store);
+    }
+    request.id = id;
+    store(request);
+    nextScanNanos = Math.min(nextScanNanos, getScanNanos(request));
+  }
+
+  /** Returns what is probably the request with {@code id}, without reading any request. */
+  @Nullable Request<?> getCandidate(long id) {
+    return ring[getIndex(id)];
+  }
+
+  @Nullable Request<?> find(long id) {
+    Request<?> request = ring[getIndex(id)];
+    return request != null && request.id == id ? request : displaced.get(id);
+  }
+
+  /** Removes {@code request}; returns false if it already had its outcome. */
+  @SuppressWarnings("ReferenceEquality") // Requests have identity.
+  boolean remove(Request<?> request) {
+    int index = getIndex(request.id);
+    if (ring[index] == request) {
+      ring[index] = null;
+    } else if (displaced.remove(request.id) == null) {
+      return false;
+    }
+    if (--count == 0) {
+      nextScanNanos = Long.MAX_VALUE;
+    }
+    return true;
+  }
+
+  /** Returns the matching requests in the order of their ids. */
+  List<Request<?>> findAll(Predicate<Request<?>> filter) {
+    List<Request<?>> matches = new ArrayList<>();
+    if (count > 0) {
+      for (Request<?> request : ring) {
+        if (request != null && filter.test(request)) {
+          matches.add(request);
+        }
+      }
+      displaced.values().stream().filter(filter).forEach(matches::add);
+      matches.sort(Comparator.comparingLong(request -> request.id));
+    }
+    return matches;
+  }
+
+  /** Handles a {@code REPLY}, {@code REFUSED} or {@code FAILED} message. */
+  void handleAnswer(MessageType type, int slot, int refutation, WireReader reader) {
+    Request<?> request = find(reader.readVarLong());
+    // The answer may come from another node than the request went to, if the actor has migrated.
+    if (request == null) {
+      return;
+    }
+    if (type == MessageType.REPLY) {
+      completeWithReply(request, slot, refutation, reader);
+    } else if (type == MessageType.REFUSED) {
+      refuse(request, reader.readChoice(REFUSALS));
+    } else {
+      completeAsUnknown(request, "the actor failed or its reply could not be sent");
+    }
+  }
+
+  void expireDue() {
+    long nowNanos = plane.getNowNanos();
+    if (nowNanos >= nextScanNanos) {
+      nextScanNanos = Long.MAX_VALUE;
+      List<Request<?>> expired =
+          findAll(
+              request -> {
+                boolean isExpired = nowNanos >= request.deadlineNanos - request.timeoutNanos / 32;
+                nextScanNanos =
+                    isExpired ? nextScanNanos : Math.min(nextScanNanos, getScanNanos(request));
+                return isExpired;
+              });
+      expired.forEach(request -> completeAsUnknown(request, "no answer within the timeout"));
+    }
+  }
+
+  /** Ends a request that will get no answer: refused if it is held here, and otherwise unknown. */
+  void completeAsUnknown(Request<?> request, String cause) {
+    if (request.slot == Request.NOT_IN_FLIGHT) {
+      refuse(request, Refusal.UNAVAILABLE);
+    } else if (remove(request)) {
+      unknownCount++;
+      deferOutcome(request, null, cause);
+    }
+  }
+
+  void refuse(Request<?> request, Refusal refusal) {
+    if (remove(request)) {
+      refuseUnsent(request, refusal);
+    }
+  }
+
+  /** Refuses a request that was never added. */
+  void refuseUnsent(Request<?> request, Refusal refusal) {
+    refusedCount++;
+    deferOutcome(request, refusal, "");
+  }
+
+  /** Defers the callback, so that it never runs while the router is changing its state. */
+  private <T> void deferOutcome(Request<T> request, @Nullable Refusal refusal, String cause) {
+    Outcome<T> outcome =
+        refusal == null ? new Outcome.Unknown<>(cause) : new Outcome.Refused<>(refusal);
+    plane.getTimers().defer(() -> runCallback(request, outcome));
+  }
+
+  private <T> void completeWithReply(
+      Request<T> request, int slot, int refutation, WireReader reader) {
+    Outcome<T> outcome = request.decodeReply(slot, refutation, reader.readVarLong(), reader);
+    remove(request);
+    runCallback(request, outcome);
+  }
+
+  private <T> void runCallback(Request<T> request, Outcome<T> outcome) {
+    try {
+      request.callback.accept(outcome);
+    } catch (Throwable failure) {
+      plane.reportFailure("callback for " + request.target, failure);
+    }
+  }
+
+  private void store(Request<?> request) {
+    int index = getIndex(request.id);
+    Request<?> older = ring[index];
+    if (older != null) {
+      displaced.put(older.id, older);
+    }
+    ring[index] = request;
+  }
+
+  private int getIndex(long id) {
+    return (int) id & (ring.length - 1);
+  }
+
+  private static long getScanNanos(Request<?> request) {
+    return request.deadlineNanos - request.timeoutNanos / 64;
+  }
+}

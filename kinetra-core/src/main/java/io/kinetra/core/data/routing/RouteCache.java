@@ -1,0 +1,81 @@
+package io.kinetra.core.data.routing;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.DataPlane;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+
+/**
+ * A bounded map from names to hosts, in two halves: a full recent half replaces the older one. A
+ * route names its host's generation, so it is invalid as soon as the view lacks that generation.
+ */
+final class RouteCache {
+  private static final int SLOT_BITS = 16;
+
+  /**
+   * A half grows past its capacity for this long, so that evicted routes have nothing in flight.
+   */
+  private static final long MIN_HALF_AGE_NANOS = 1_000_000_000;
+
+  private static final int MAX_EXCESS_COUNT = 65_536;
+
+  private final DataPlane plane;
+  private final int halfCapacity;
+  private Object2LongOpenHashMap<ActorKey> recent = new Object2LongOpenHashMap<>();
+  private Object2LongOpenHashMap<ActorKey> older = new Object2LongOpenHashMap<>();
+  private long recentSinceId;
+  private long recentSinceNanos;
+  private long forgottenBeforeId;
+
+  RouteCache(DataPlane plane, int capacity) {
+    this.plane = plane;
+    halfCapacity = capacity / 2;
+  }
+
+  /** Returns the cached slot or -1; {@code nextId} is the id of the message that will use it. */
+  int findSlot(ActorKey key, long nextId) {
+    if (recent.isEmpty() && older.isEmpty()) {
+      return -1;
+    }
+    long route = recent.getLong(key);
+    if (route == 0) {
+      route = older.removeLong(key);
+      if (route == 0) {
+        return -1;
+      }
+      putRoute(key, route, nextId);
+    }
+    int slot = (int) route & ((1 << SLOT_BITS) - 1);
+    if (plane.getView().getGeneration(slot) != route >>> SLOT_BITS) {
+      recent.removeLong(key);
+      return -1;
+    }
+    return slot;
+  }
+
+  void put(ActorKey key, int slot, long nextId) {
+    older.removeLong(key);
+    putRoute(key, (long) plane.getView().getGeneration(slot) << SLOT_BITS | slot, nextId);
+  }
+
+  void remove(ActorKey key) {
+    recent.removeLong(key);
+    older.removeLong(key);
+  }
+
+  /** Returns whether the message with {@code id} may have used a route that was since evicted. */
+  boolean mayHaveForgotten(long id) {
+    return id < forgottenBeforeId;
+  }
+
+  private void putRoute(ActorKey key, long route, long nextId) {
+    boolean isOldEnough = plane.getNowNanos() - recentSinceNanos >= MIN_HALF_AGE_NANOS;
+    if (recent.size() >= halfCapacity + (isOldEnough ? 0 : MAX_EXCESS_COUNT)) {
+      recentSinceNanos = plane.getNowNanos();
+      forgottenBeforeId = recentSinceId;
+      recentSinceId = nextId;
+      older = recent;
+      recent = new Object2LongOpenHashMap<>();
+    }
+    recent.put(key, route);
+  }
+}

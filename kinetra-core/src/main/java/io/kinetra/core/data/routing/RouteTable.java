@@ -1,0 +1,177 @@
+package io.kinetra.core.data.routing;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/** Chooses the node for each message, and knows where earlier messages may still be in flight. */
+final class RouteTable {
+  private final DataPlane plane;
+  private final RouteCache cache;
+  private final DefaultRoutes defaults;
+
+  /**
+   * For each shard: slot + 1 of the node that received its last uncached message, negated while
+   * that node is being flushed, or 0 if nothing is in flight.
+   */
+  private final short[] shardTargets = new short[ShardTable.SHARD_COUNT];
+
+  /** For each shard with a negative target, the id of the first flush. */
+  private final Int2LongOpenHashMap shardFlushIds = new Int2LongOpenHashMap();
+
+  /** For each slot, the id below which a bounce must not be sent again. */
+  private final Int2LongOpenHashMap abandonedBeforeIds = new Int2LongOpenHashMap();
+
+  private final IntOpenHashSet leavingSlots = new IntOpenHashSet();
+  private long[] lastSentIds = new long[0];
+  private long[] lastOneWayIds = new long[0];
+  private long nextId = 1;
+
+  RouteTable(DataPlane plane, int cacheCapacity) {
+    this.plane = plane;
+    cache = new RouteCache(plane, cacheCapacity);
+    defaults = new DefaultRoutes(plane);
+  }
+
+  /** Returns the id that the next envelope or flush will get. */
+  long peekId() {
+    return nextId;
+  }
+
+  long allocateId() {
+    return nextId++;
+  }
+
+  long getLastSentId(int slot) {
+    return lastSentIds[slot];
+  }
+
+  /** Reads what a message to {@code slot} for a name in {@code shard} will write. */
+  int prefetchRoute(int shard, int slot) {
+    return shardTargets[shard] + (int) lastSentIds[slot];
+  }
+
+  long getLastOneWayId(int slot) {
+    return lastOneWayIds[slot];
+  }
+
+  void noteSent(int slot, Envelope envelope) {
+    lastSentIds[slot] = envelope.id();
+    if (envelope.type() == MessageType.TELL) {
+      lastOneWayIds[slot] = envelope.id();
+    }
+  }
+
+  /** Forgets the members that {@code previous} had and the current view lacks. */
+  void handleView(ShardTable previous) {
+    lastSentIds = Arrays.copyOf(lastSentIds, plane.getView().getSlotCount());
+    lastOneWayIds = Arrays.copyOf(lastOneWayIds, lastSentIds.length);
+    defaults.handleView(previous);
+    leavingSlots.removeIf((int slot) -> !plane.getShards().hasSameMember(slot, previous));
+  }
+
+  void markLeaving(int slot) {
+    leavingSlots.add(slot);
+  }
+
+  /**
+   * Returns the slot for the next message, or {@code ~slot} of a node that must be flushed first.
+   */
+  int selectSlot(ActorKey key, long id) {
+    int cached = cache.findSlot(key, id);
+    if (cached >= 0) {
+      return isLeaving(cached) ? ~cached : cached;
+    }
+    int shard = ShardTable.getShard(key);
+    int target = defaults.selectSlot(shard);
+    int previous = Math.abs(shardTargets[shard]) - 1;
+    if (previous != target && plane.getView().isOccupied(previous)) {
+      if (!plane.isUnresponsive(previous)) {
+        if (shardTargets[shard] > 0) {
+          shardTargets[shard] = (short) -shardTargets[shard];
+          shardFlushIds.put(shard, id);
+        }
+        return ~previous;
+      }
+      abandon(previous);
+    }
+    shardTargets[shard] = (short) (target + 1);
+    return target;
+  }
+
+  /** Returns whether the next message for {@code key} would go to {@code slot}. */
+  boolean isRoutedTo(ActorKey key, int slot) {
+    int cached = cache.findSlot(key, nextId);
+    return slot == (cached >= 0 ? cached : defaults.selectSlot(ShardTable.getShard(key)));
+  }
+
+  /** Returns the member to which messages for {@code key} may be in flight, or -1. */
+  int findLastSlot(ActorKey key) {
+    int cached = cache.findSlot(key, nextId);
+    return cached >= 0 ? cached : Math.abs(shardTargets[ShardTable.getShard(key)]) - 1;
+  }
+
+  /** Passes on the members that a message with at least {@code id} may have been abandoned at. */
+  void forEachSlotAbandonedSince(long id, IntConsumer action) {
+    for (Int2LongMap.Entry entry : abandonedBeforeIds.int2LongEntrySet()) {
+      if (entry.getLongValue() > id) {
+        action.accept(entry.getIntKey());
+      }
+    }
+  }
+
+  /** Notes that all that was sent to {@code slot} before {@code flushId} is handled or bounced. */
+  void handleFlushed(ActorKey key, int slot, long flushId) {
+    int shard = ShardTable.getShard(key);
+    if (shardTargets[shard] == -(slot + 1) && flushId >= shardFlushIds.get(shard)) {
+      shardTargets[shard] = 0;
+      shardFlushIds.remove(shard);
+    }
+  }
+
+  /**
+   * Sets the route of a name that has no message in flight, and returns its slot.
+   *
+   * @param suggestedSlot the slot that the last bounce named, or -1
+   * @param bouncerSlot the node that sent that bounce
+   */
+  int reroute(ActorKey key, int suggestedSlot, int bouncerSlot) {
+    int shard = ShardTable.getShard(key);
+    int defaultSlot = defaults.selectSlot(shard);
+    int slot = suggestedSlot;
+    if (slot < 0 || isLeaving(slot)) {
+      // A backup without a hint implies that the primary hosts the name, if any node does.
+      slot = defaultSlot == bouncerSlot ? plane.getShards().getPrimary(shard) : defaultSlot;
+    }
+    if (slot == defaultSlot && (shardTargets[shard] == 0 || shardTargets[shard] == slot + 1)) {
+      shardTargets[shard] = (short) (slot + 1);
+      cache.remove(key);
+    } else {
+      cache.put(key, slot, nextId);
+    }
+    if (slot != bouncerSlot) {
+      plane.getEvents().onRoute(plane.getNowNanos(), key, plane.getView().getAddress(slot));
+    }
+    return slot;
+  }
+
+  /** Stops waiting for {@code slot}: later messages may overtake those in flight to it. */
+  void abandon(int slot) {
+    abandonedBeforeIds.put(slot, nextId);
+  }
+
+  /** Returns whether a later message may have overtaken message {@code id} to {@code slot}. */
+  boolean mayBeOvertaken(int slot, long id) {
+    return id < abandonedBeforeIds.get(slot) || cache.mayHaveForgotten(id);
+  }
+
+  boolean isLeaving(int slot) {
+    return !leavingSlots.isEmpty() && leavingSlots.contains(slot);
+  }
+}

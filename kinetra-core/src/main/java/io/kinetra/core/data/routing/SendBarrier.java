@@ -1,0 +1,135 @@
+package io.kinetra.core.data.routing;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.link.AckFence;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes when the covered messages that this node submitted before the barrier have been handled
+ * or refused. A link acknowledgement is not enough, because the message may bounce. So each round
+ * exchanges {@code SYNC} with the peers that may still return one, and another round follows with
+ * the peers to which one was sent again.
+ */
+public final class SendBarrier {
+  /** Thirty nodes that drain together must not overflow the queue of their machine's link. */
+  private static final int BURST_PEER_COUNT = 32;
+
+  private static final long BURST_INTERVAL_NANOS = 2_000_000;
+
+  private final DataPlane plane;
+  private final RouteTable routes;
+  private final Detours detours;
+  private final boolean isLeaving;
+  private final long boundId;
+
+  /** The targets of the covered messages, or null for all. */
+  private final @Nullable Set<ActorKey> names;
+
+  private final AckFence replyFence;
+
+  /** The generations, by slot, that have yet to answer the current round. */
+  private final Int2IntOpenHashMap awaited = new Int2IntOpenHashMap(0);
+
+  private final IntOpenHashSet nextRoundSlots = new IntOpenHashSet(0);
+  private final IntArrayFIFOQueue unsentSlots = new IntArrayFIFOQueue();
+  private long nextBurstNanos = Long.MIN_VALUE;
+  private long roundId;
+  private boolean isComplete;
+
+  /** Creates a barrier, to which the caller adds the peers of the first round. */
+  SendBarrier(
+      DataPlane plane,
+      RouteTable routes,
+      Detours detours,
+      @Nullable Set<ActorKey> names,
+      boolean isLeaving) {
+    this.plane = plane;
+    this.routes = routes;
+    this.detours = detours;
+    this.names = names;
+    this.isLeaving = isLeaving;
+    boundId = routes.peekId();
+    replyFence = names == null ? plane.getLinks().createFence() : () -> true;
+  }
+
+  /** Returns whether the barrier is complete, and starts another round if one is needed. */
+  public boolean pollCompletion() {
+    if (!isComplete) {
+      if (awaited.isEmpty() && !nextRoundSlots.isEmpty()) {
+        startRound();
+      }
+      sendBurstIfDue();
+      isComplete =
+          awaited.isEmpty()
+              && !detours.holdsMessageBefore(boundId, names)
+              && replyFence.isComplete();
+    }
+    return isComplete;
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Returns the id below which every message of the node is covered, or 0. */
+  long getCoveredId() {
+    return names == null ? boundId : 0;
+  }
+
+  void addPeer(int slot) {
+    nextRoundSlots.add(slot);
+  }
+
+  void handleResend(Envelope envelope, int slot) {
+    if (envelope.firstId() < boundId && (names == null || names.contains(envelope.key()))) {
+      addPeer(slot);
+    }
+  }
+
+  void handleSynced(int slot, long id) {
+    if (id == roundId) {
+      awaited.remove(slot);
+    }
+  }
+
+  void handleView() {
+    awaited
+        .int2IntEntrySet()
+        .removeIf(peer -> plane.getView().getGeneration(peer.getIntKey()) != peer.getIntValue());
+  }
+
+  private void startRound() {
+    roundId = routes.allocateId();
+    unsentSlots.clear();
+    nextRoundSlots.forEach(
+        (int slot) -> {
+          if (plane.getView().isOccupied(slot)) {
+            awaited.put(slot, plane.getView().getGeneration(slot));
+            unsentSlots.enqueue(slot);
+          }
+        });
+    nextRoundSlots.clear();
+  }
+
+  private void sendBurstIfDue() {
+    if (unsentSlots.isEmpty() || plane.getNowNanos() < nextBurstNanos) {
+      return;
+    }
+    plane.beginMessage(MessageType.SYNC).writeVarLong(roundId).writeBoolean(isLeaving);
+    for (int count = 0; count < BURST_PEER_COUNT && !unsentSlots.isEmpty(); count++) {
+      int slot = unsentSlots.dequeueInt();
+      if (awaited.containsKey(slot)) {
+        plane.sendMessage(slot);
+      }
+    }
+    if (!unsentSlots.isEmpty()) {
+      nextBurstNanos = plane.getNowNanos() + BURST_INTERVAL_NANOS;
+    }
+  }
+}

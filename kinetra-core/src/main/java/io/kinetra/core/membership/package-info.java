@@ -1,2 +1,0 @@
-/** The SWIM failure detector: probes, suspicion, refutation, gossip and anti-entropy. */
-package io.kinetra.core.membership;

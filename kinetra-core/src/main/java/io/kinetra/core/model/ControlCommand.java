@@ -1,0 +1,69 @@
+package io.kinetra.core.model;
+
+import java.util.List;
+
+/** An input of the control loop that comes from the operator or the data loop. */
+public sealed interface ControlCommand {
+  /**
+   * Founds a cluster with a random id once every seed has reported that it knows none.
+   *
+   * @param tokenFloor a value that the new cluster's fencing tokens exceed
+   */
+  record Initialize(long tokenFloor) implements ControlCommand {
+    public Initialize {
+      int unused = ViewNumbers.toViewFloor(tokenFloor);
+    }
+
+    public Initialize() {
+      this(0);
+    }
+  }
+
+  /**
+   * States that every member that does not answer is down for good.
+   *
+   * @param tokenFloor a value that the recovered cluster's fencing tokens exceed
+   */
+  record Recover(long tokenFloor) implements ControlCommand {
+    public Recover {
+      int unused = ViewNumbers.toViewFloor(tokenFloor);
+    }
+
+    public Recover() {
+      this(0);
+    }
+  }
+
+  /** Asks for a view whose fencing tokens all exceed {@code tokenFloor}. */
+  record RaiseTokenFloor(long tokenFloor) implements ControlCommand {
+    public RaiseTokenFloor {
+      int unused = ViewNumbers.toViewFloor(tokenFloor);
+    }
+  }
+
+  /** Asks for a view in which {@code version} is active; every member must support it. */
+  record RaiseWireVersion(int version) implements ControlCommand {}
+
+  /** From the driver: the first {@code count} hints of this process, or a later one, are synced. */
+  record ConfirmHints(long count) implements ControlCommand {}
+
+  /** Replaces the seed list, for example after a DNS name resolved to other addresses. */
+  record UpdateSeeds(List<NodeAddress> seeds) implements ControlCommand {}
+
+  /** Starts a graceful stop: a view marks this node as draining. */
+  record Drain() implements ControlCommand {}
+
+  /** From the data loop: no actor runs here any more, so a view may remove it without a fence. */
+  record Leave() implements ControlCommand {}
+
+  /**
+   * From the data loop: the registry entries of {@code viewNumber} have reached their primaries.
+   */
+  record CompleteView(int generation, int viewNumber) implements ControlCommand {}
+
+  /** From the data loop: a link to {@code address} has stalled, so the peer should be probed. */
+  record ProbePeer(NodeAddress address) implements ControlCommand {}
+
+  /** From the data loop, every second: a node that stops sending it leaves the cluster. */
+  record ReportProgress() implements ControlCommand {}
+}

@@ -1,0 +1,202 @@
+package io.kinetra.core.model;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.transport.DatagramHeader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a member can run and speak, fixed for its process. It is immutable, and a view stores equal
+ * profiles once.
+ */
+public final class MemberProfile {
+  /** The role of a node that runs actors. A node without it advertises no kinds. */
+  public static final String HOST_ROLE = "host";
+
+  public static final List<String> DEFAULT_ROLES = List.of(HOST_ROLE);
+
+  /** Enough for 700 kinds with names of 20 bytes. */
+  public static final int MAX_ENCODED_LENGTH = 16 << 10;
+
+  /** The profile of a process without an application. */
+  public static final MemberProfile EMPTY = of(List.of(), "", List.of());
+
+  private final List<String> kinds;
+  private final int[] sortedKindIds;
+  private final String applicationVersion;
+  private final List<String> roles;
+  private final String gatewayUrl;
+  private final int minWireVersion;
+  private final int maxWireVersion;
+  private final byte[] encoded;
+  private final int hash;
+
+  private MemberProfile(
+      Collection<String> kinds,
+      String applicationVersion,
+      Collection<String> roles,
+      String gatewayUrl,
+      int minWireVersion,
+      int maxWireVersion) {
+    this.kinds = List.copyOf(new TreeSet<>(kinds));
+    sortedKindIds = this.kinds.stream().mapToInt(ActorKey::computeKindId).sorted().toArray();
+    this.applicationVersion = applicationVersion;
+    this.roles = List.copyOf(new TreeSet<>(roles));
+    this.gatewayUrl = gatewayUrl;
+    this.minWireVersion = minWireVersion;
+    this.maxWireVersion = maxWireVersion;
+    WireWriter writer = new WireWriter().writeByte(minWireVersion).writeByte(maxWireVersion);
+    writeStrings(this.kinds, writer.writeString(applicationVersion));
+    writeStrings(this.roles, writer);
+    encoded = writer.writeString(gatewayUrl).toByteArray();
+    hash = Arrays.hashCode(encoded);
+  }
+
+  /**
+   * Returns the profile of a process of this build.
+   *
+   * @param kinds the kinds that its applications add, which count only with {@link #HOST_ROLE}
+   * @throws IllegalArgumentException if it exceeds {@link #MAX_ENCODED_LENGTH}
+   */
+  public static MemberProfile of(
+      Collection<String> kinds, String applicationVersion, Collection<String> roles) {
+    MemberProfile profile =
+        new MemberProfile(
+            roles.contains(HOST_ROLE) ? kinds : List.of(),
+            applicationVersion,
+            roles,
+            "",
+            DatagramHeader.WIRE_VERSION,
+            DatagramHeader.WIRE_VERSION);
+    if (profile.encoded.length > MAX_ENCODED_LENGTH) {
+      throw new IllegalArgumentException(
+          "the kind names, application version and roles take "
+              + profile.encoded.length
+              + " bytes; the limit is "
+              + MAX_ENCODED_LENGTH);
+    }
+    return profile;
+  }
+
+  /** Returns this profile with another range of supported wire versions. */
+  public MemberProfile withWireVersions(int minVersion, int maxVersion) {
+    return new MemberProfile(kinds, applicationVersion, roles, gatewayUrl, minVersion, maxVersion);
+  }
+
+  /** Returns this profile with the template of the URL at which clients reach the member. */
+  public MemberProfile withGatewayUrl(String template) {
+    return new MemberProfile(
+        kinds, applicationVersion, roles, template, minWireVersion, maxWireVersion);
+  }
+
+  /** Reads a profile, and ignores the fields that a later build has appended to it. */
+  public static MemberProfile read(WireReader outer) {
+    byte[] bytes = outer.readBytes();
+    if (bytes.length > MAX_ENCODED_LENGTH) {
+      throw new MalformedMessageException(
+          "profile length=" + bytes.length + " must be <= " + MAX_ENCODED_LENGTH);
+    }
+    WireReader reader = new WireReader().wrap(bytes);
+    int minWireVersion = reader.readUnsignedByte();
+    int maxWireVersion = reader.readUnsignedByte();
+    String applicationVersion = reader.readString();
+    return new MemberProfile(
+        readStrings(reader),
+        applicationVersion,
+        readStrings(reader),
+        reader.readString(),
+        minWireVersion,
+        maxWireVersion);
+  }
+
+  public WireWriter write(WireWriter writer) {
+    return writer.writeBytes(encoded);
+  }
+
+  public int getEncodedLength() {
+    return encoded.length;
+  }
+
+  /** Returns the sorted names of the kinds that the member hosts. */
+  public List<String> getKinds() {
+    return kinds;
+  }
+
+  /** Returns whether the member hosts the kind with {@link ActorKey#getKindId} {@code kindId}. */
+  public boolean canHost(int kindId) {
+    return Arrays.binarySearch(sortedKindIds, kindId) >= 0;
+  }
+
+  /** Returns the version that the application states, or an empty string. */
+  public String getApplicationVersion() {
+    return applicationVersion;
+  }
+
+  /** Returns the sorted roles. */
+  public List<String> getRoles() {
+    return roles;
+  }
+
+  /** Returns the template of the member's gateway URL, or an empty string. */
+  public String getGatewayUrl() {
+    return gatewayUrl;
+  }
+
+  public int getMinWireVersion() {
+    return minWireVersion;
+  }
+
+  public int getMaxWireVersion() {
+    return maxWireVersion;
+  }
+
+  public boolean supportsWireVersion(int version) {
+    return minWireVersion <= version && version <= maxWireVersion;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof MemberProfile profile
+        && hash == profile.hash
+        && Arrays.equals(encoded, profile.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return "kinds="
+        + kinds
+        + " applicationVersion="
+        + applicationVersion
+        + " roles="
+        + roles
+        + " wireVersions="
+        + minWireVersion
+        + ".."
+        + maxWireVersion;
+  }
+
+  private static void writeStrings(List<String> values, WireWriter writer) {
+    writer.writeVarLong(values.size());
+    values.forEach(writer::writeString);
+  }
+
+  private static List<String> readStrings(WireReader reader) {
+    List<String> values = new ArrayList<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      values.add(reader.readString());
+    }
+    return values;
+  }
+}

@@ -1,0 +1,42 @@
+package io.kinetra.core.model;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A node that is a member of the view {@code viewNumber}, or becomes one if that view is decided.
+ *
+ * @param memberId the random id in the node's data directory
+ */
+public record MemberRecord(long memberId, NodeAddress address, int viewNumber) {
+  /** Returns the members of {@code view} in slot order. */
+  public static List<MemberRecord> listMembers(View view) {
+    List<MemberRecord> members = new ArrayList<>(view.getMemberCount());
+    for (int slot = 0; slot < view.getSlotCount(); slot++) {
+      if (view.isOccupied(slot)) {
+        members.add(
+            new MemberRecord(view.getMemberId(slot), view.getAddress(slot), view.getNumber()));
+      }
+    }
+    return members;
+  }
+
+  public static List<MemberRecord> readList(WireReader reader) {
+    List<MemberRecord> records = new ArrayList<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      records.add(
+          new MemberRecord(
+              reader.readLong(), NodeAddress.read(reader), ViewRef.readNumber(reader)));
+    }
+    return records;
+  }
+
+  public static void writeList(List<MemberRecord> records, WireWriter writer) {
+    writer.writeVarLong(records.size());
+    for (MemberRecord record : records) {
+      record.address.write(writer.writeLong(record.memberId)).writeVarLong(record.viewNumber);
+    }
+  }
+}

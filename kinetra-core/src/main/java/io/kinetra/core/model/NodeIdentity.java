@@ -1,0 +1,51 @@
+package io.kinetra.core.model;
+
+import java.util.List;
+
+/**
+ * What a process knows at its start.
+ *
+ * @param address this node's advertised address
+ * @param machineId a hash of the machine label
+ * @param seeds the addresses to ask for admission, which may include {@code address}
+ * @param isSeedListComplete whether {@code seeds} lists every address that may ever be a member
+ * @param randomSeed the source of all randomness in one process; different for each start
+ * @param profile what the process advertises in the view
+ * @param clusterName processes with different names never join each other; empty by default
+ * @param lockId names an exclusive lock that the process holds until it ends, so that every earlier
+ *     process with the same value has ended; 0 if there is none
+ */
+public record NodeIdentity(
+    NodeAddress address,
+    int machineId,
+    List<NodeAddress> seeds,
+    boolean isSeedListComplete,
+    long randomSeed,
+    MemberProfile profile,
+    String clusterName,
+    long lockId) {
+  /** Creates the identity of a process without an application, a cluster name or a lock. */
+  public NodeIdentity(
+      NodeAddress address,
+      int machineId,
+      List<NodeAddress> seeds,
+      boolean isSeedListComplete,
+      long randomSeed) {
+    this(address, machineId, seeds, isSeedListComplete, randomSeed, MemberProfile.EMPTY, "", 0);
+  }
+
+  public NodeIdentity withProfile(MemberProfile newProfile) {
+    return new NodeIdentity(
+        address, machineId, seeds, isSeedListComplete, randomSeed, newProfile, clusterName, lockId);
+  }
+
+  public NodeIdentity withClusterName(String name) {
+    return new NodeIdentity(
+        address, machineId, seeds, isSeedListComplete, randomSeed, profile, name, lockId);
+  }
+
+  public NodeIdentity withLockId(long newLockId) {
+    return new NodeIdentity(
+        address, machineId, seeds, isSeedListComplete, randomSeed, profile, clusterName, newLockId);
+  }
+}

@@ -1,0 +1,135 @@
+package io.kinetra.core.model;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/** The columns of a view. It is mutated only until a {@link View} takes it over. */
+final class SlotTable {
+  private static final int DRAINING_FLAG = 1;
+  private static final int VACANT_FLAG = 2;
+  private static final int LEFT_FLAG = 4;
+
+  private final NodeAddress[] addresses;
+  private final byte[] flags;
+  private final int[] generations;
+  private final int[] machineIds;
+  private final long[] memberIds;
+
+  /** The join id of an occupied slot, or the number of the view that vacated it. */
+  private final int[] tags;
+
+  SlotTable(int slotCount) {
+    addresses = new NodeAddress[slotCount];
+    Arrays.fill(addresses, NodeAddress.NONE);
+    flags = new byte[slotCount];
+    generations = new int[slotCount];
+    machineIds = new int[slotCount];
+    memberIds = new long[slotCount];
+    tags = new int[slotCount];
+  }
+
+  /** Copies {@code source}, truncated or extended to {@code slotCount} slots. */
+  SlotTable(SlotTable source, int slotCount) {
+    addresses = Arrays.copyOf(source.addresses, slotCount);
+    Arrays.fill(addresses, Math.min(source.size(), slotCount), slotCount, NodeAddress.NONE);
+    flags = Arrays.copyOf(source.flags, slotCount);
+    generations = Arrays.copyOf(source.generations, slotCount);
+    machineIds = Arrays.copyOf(source.machineIds, slotCount);
+    memberIds = Arrays.copyOf(source.memberIds, slotCount);
+    tags = Arrays.copyOf(source.tags, slotCount);
+  }
+
+  static SlotTable of(int slotCount, List<Member> members) {
+    SlotTable table = new SlotTable(slotCount);
+    for (Member member : members) {
+      table.admit(
+          new ViewDelta.Admission(member.slot(), member.address(), member.machineId(), 0, 0, 0),
+          member.generation());
+      if (member.isDraining()) {
+        table.markDraining(member.slot());
+      }
+    }
+    return table;
+  }
+
+  int size() {
+    return generations.length;
+  }
+
+  NodeAddress getLastAddress(int slot) {
+    return addresses[slot];
+  }
+
+  int getLastGeneration(int slot) {
+    return generations[slot];
+  }
+
+  int getGeneration(int slot) {
+    return hasFlag(slot, VACANT_FLAG) ? 0 : generations[slot];
+  }
+
+  int getMachineId(int slot) {
+    return machineIds[slot];
+  }
+
+  long getMemberId(int slot) {
+    return memberIds[slot];
+  }
+
+  int getJoinId(int slot) {
+    return tags[slot];
+  }
+
+  int getRemovalViewNumber(int slot) {
+    return hasFlag(slot, VACANT_FLAG) ? tags[slot] : 0;
+  }
+
+  boolean isDraining(int slot) {
+    return hasFlag(slot, DRAINING_FLAG);
+  }
+
+  boolean hasLeft(int slot) {
+    return hasFlag(slot, LEFT_FLAG);
+  }
+
+  void admit(ViewDelta.Admission admission, int generation) {
+    int slot = admission.slot();
+    boolean isReturning = admission.address().isNone();
+    flags[slot] = 0;
+    addresses[slot] = isReturning ? getLastAddress(slot) : admission.address();
+    generations[slot] = generation;
+    machineIds[slot] = isReturning ? machineIds[slot] : admission.machineId();
+    memberIds[slot] = isReturning ? memberIds[slot] : admission.memberId();
+    tags[slot] = admission.joinId();
+  }
+
+  void markDraining(int slot) {
+    flags[slot] |= DRAINING_FLAG;
+  }
+
+  void vacate(int slot, int viewNumber, boolean hasLeft) {
+    flags[slot] = (byte) (VACANT_FLAG | (hasLeft ? LEFT_FLAG : 0));
+
+    tags[slot] = viewNumber;
+  }
+
+  void writeSlot(int slot, WireWriter writer) {
+    addresses[slot].write(writer).writeByte(flags[slot]).writeVarLong(generations[slot]);
+    writer.writeInt(machineIds[slot]).writeLong(memberIds[slot]).writeInt(tags[slot]);
+  }
+
+  void readSlot(int slot, WireReader reader) {
+    addresses[slot] = NodeAddress.read(reader);
+    flags[slot] = (byte) reader.readUnsignedByte();
+    generations[slot] = ViewRef.readNumber(reader);
+    machineIds[slot] = reader.readInt();
+    memberIds[slot] = reader.readLong();
+    tags[slot] = reader.readInt();
+  }
+
+  private boolean hasFlag(int slot, int flag) {
+    return (flags[slot] & flag) != 0;
+  }
+}

@@ -1,0 +1,185 @@
+package io.kinetra.core.model;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The difference between a view and its successor, which is the value that consensus decides. Slot
+ * lists are ascending. A restart appears as an eviction and an admission of the same slot.
+ *
+ * @param number the successor's number, which is higher than its parent's but need not be adjacent
+ * @param evictedSlots members that are removed and may still hold a lease
+ * @param leftSlots members that are removed and have stopped their actors
+ * @param newProfiles the profiles of admitted members that the parent does not contain
+ * @param wireVersion the successor's active wire version, which never falls
+ */
+public record ViewDelta(
+    int number,
+    IntList evictedSlots,
+    IntList leftSlots,
+    IntList drainingSlots,
+    List<Admission> admissions,
+    List<MemberProfile> newProfiles,
+    int wireVersion) {
+
+  /**
+   * A process that becomes a member; {@code joinId} identifies its request.
+   *
+   * @param address {@code NONE} if the address, the machine and the member id are those of the
+   *     slot's last occupant
+   * @param profileIndex an index into the parent's {@link View#getProfiles}, continued by {@code
+   *     newProfiles}
+   */
+  public record Admission(
+      int slot, NodeAddress address, int machineId, long memberId, int joinId, int profileIndex) {
+    private static Admission read(WireReader reader) {
+      int slot = ViewRef.readSlot(reader);
+      NodeAddress address = NodeAddress.read(reader);
+      return new Admission(
+          slot,
+          address,
+          address.isNone() ? 0 : reader.readInt(),
+          address.isNone() ? 0 : reader.readLong(),
+          reader.readInt(),
+          reader.readVarInt());
+    }
+
+    private void write(WireWriter writer) {
+      address.write(writer.writeVarLong(slot));
+      if (!address.isNone()) {
+        writer.writeInt(machineId).writeLong(memberId);
+      }
+      writer.writeInt(joinId).writeVarLong(profileIndex);
+    }
+  }
+
+  public static ViewDelta read(WireReader reader) {
+    ViewDelta delta =
+        new ViewDelta(
+            ViewRef.readNumber(reader),
+            SlotLists.read(reader),
+            SlotLists.read(reader),
+            SlotLists.read(reader),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            reader.readUnsignedByte());
+    for (int count = ViewRef.readSlot(reader); count > 0; count--) {
+      delta.admissions.add(Admission.read(reader));
+    }
+    for (int count = ViewRef.readSlot(reader); count > 0; count--) {
+      delta.newProfiles.add(MemberProfile.read(reader));
+    }
+    return delta;
+  }
+
+  public WireWriter write(WireWriter writer) {
+    writer.writeVarLong(number);
+    SlotLists.write(evictedSlots, writer);
+    SlotLists.write(leftSlots, writer);
+    SlotLists.write(drainingSlots, writer);
+    writer.writeByte(wireVersion).writeVarLong(admissions.size());
+    admissions.forEach(admission -> admission.write(writer));
+    writer.writeVarLong(newProfiles.size());
+    newProfiles.forEach(profile -> profile.write(writer));
+    return writer;
+  }
+
+  public byte[] encode() {
+    return write(new WireWriter()).toByteArray();
+  }
+
+  /** Returns the number of changes. A delta without any only ends an unfinished round. */
+  public int countChanges() {
+    return evictedSlots.size() + leftSlots.size() + drainingSlots.size() + admissions.size();
+  }
+
+  /** Returns this delta with another number. */
+  public ViewDelta withNumber(int newNumber) {
+    return new ViewDelta(
+        newNumber, evictedSlots, leftSlots, drainingSlots, admissions, newProfiles, wireVersion);
+  }
+
+  /**
+   * Returns the admitted nodes, except those whose disk is already in their slot of {@code parent}.
+   */
+  public List<MemberRecord> listNewMembers(View parent) {
+    List<MemberRecord> records = new ArrayList<>();
+    for (Admission admission : admissions) {
+      int slot = admission.slot();
+      if (!admission.address().isNone()) {
+        records.add(new MemberRecord(admission.memberId(), admission.address(), number));
+      } else if (slot < parent.getSlotCount() && !parent.isOccupied(slot)) {
+        records.add(
+            new MemberRecord(
+                parent.getMemberId(slot), parent.getSlots().getLastAddress(slot), number));
+      }
+    }
+    return records;
+  }
+
+  /** Returns the name of the view that results from applying this delta to {@code parent}. */
+  public ViewRef deriveRef(ViewRef parent) {
+    return new ViewRef(number, Hashing.komihash5_0(parent.id()).hashBytesToLong(encode()));
+  }
+
+  /**
+   * Returns the successor of {@code parent}.
+   *
+   * @throws MalformedMessageException if this delta does not fit {@code parent}
+   */
+  public View applyTo(View parent) {
+    require(number > parent.getNumber(), "number", number);
+    require(wireVersion >= parent.getWireVersion(), "wireVersion", wireVersion);
+    int slotCount = parent.getSlotCount();
+    for (Admission admission : admissions) {
+      slotCount = Math.max(slotCount, admission.slot() + 1);
+    }
+    require(slotCount <= View.MAX_SLOT_COUNT, "slotCount", slotCount);
+    SlotTable slots = new SlotTable(parent.getSlots(), slotCount);
+    for (int slot : drainingSlots) {
+      slots.markDraining(requireOccupied(parent, slot));
+    }
+    for (int slot : leftSlots) {
+      slots.vacate(requireOccupied(parent, slot), number, /* hasLeft= */ true);
+    }
+    for (int slot : evictedSlots) {
+      slots.vacate(requireOccupied(parent, slot), number, /* hasLeft= */ false);
+    }
+    List<MemberProfile> profiles = new ArrayList<>(parent.getProfiles());
+    profiles.addAll(newProfiles);
+    for (Admission admission : admissions) {
+      require(admission.profileIndex() < profiles.size(), "profileIndex", admission.profileIndex());
+      NodeAddress address =
+          admission.address().isNone()
+              ? slots.getLastAddress(admission.slot())
+              : admission.address();
+      require(View.isValidAddress(address), "address", address);
+      require(slots.getGeneration(admission.slot()) == 0, "admitted slot", admission.slot());
+      slots.admit(admission, number);
+    }
+    View view =
+        new View(
+            deriveRef(parent.getRef()),
+            slots,
+            parent.getProfileColumn().admit(slotCount, admissions, profiles),
+            wireVersion);
+    require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());
+    return view;
+  }
+
+  private static int requireOccupied(View parent, int slot) {
+    require(parent.isOccupied(slot), "changed slot", slot);
+    return slot;
+  }
+
+  private static void require(boolean isValid, String name, Object value) {
+    if (!isValid) {
+      throw new MalformedMessageException(name + "=" + value + " does not fit the parent view");
+    }
+  }
+}

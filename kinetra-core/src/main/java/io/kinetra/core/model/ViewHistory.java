@@ -1,0 +1,188 @@
+package io.kinetra.core.model;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's current view and a bounded log of the steps that led to it. Lagging members replay the
+ * steps, and joiners get the view that admitted them by undoing the later ones.
+ */
+public final class ViewHistory {
+  private static final int MAX_STEP_COUNT = 512;
+  private static final int MAX_BYTE_COUNT = 128 << 10;
+  private static final int MAX_INHERITED_BYTE_COUNT = 768;
+
+  /** A view, and the local time after which no lease of a member evicted up to it remains. */
+  public record FencedView(View view, long fenceNanos) {}
+
+  /**
+   * One transition.
+   *
+   * @param undoLog null if the step precedes this member's admission
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
+  private record Step(ViewRef parent, byte[] encodedDelta, @Nullable UndoLog undoLog) {
+    int countBytes() {
+      return encodedDelta.length + (undoLog == null ? 0 : undoLog.slots().length);
+    }
+  }
+
+  /** What a step overwrote; {@code slots} holds the parent's entries for the changed slots. */
+  @SuppressWarnings("ArrayRecordComponent") // Logs are never compared.
+  private record UndoLog(
+      int slotCount, long fenceNanos, byte[] slots, ProfileColumn profiles, int wireVersion) {}
+
+  private final ArrayDeque<Step> steps = new ArrayDeque<>();
+  private FencedView current;
+  private int byteCount;
+
+  /**
+   * Starts a history at {@code first}.
+   *
+   * @param earlierSteps the result of {@link #encodeStepsBefore} for that view at another member
+   */
+  public ViewHistory(FencedView first, byte[] earlierSteps) {
+    current = first;
+    WireReader reader = new WireReader().wrap(earlierSteps);
+    while (reader.getRemaining() > 0) {
+      ViewRef parent = ViewRef.read(reader);
+      steps.addFirst(new Step(parent, ViewDelta.read(reader).encode(), null));
+      byteCount += steps.getFirst().countBytes();
+    }
+  }
+
+  /**
+   * Encodes the last steps up to the view {@code number}, for a joiner. It may be the only survivor
+   * that can tell a lagging member about them.
+   */
+  public byte[] encodeStepsBefore(int number) {
+    WireWriter writer = new WireWriter();
+    for (Iterator<Step> iterator = steps.descendingIterator(); iterator.hasNext(); ) {
+      Step step = iterator.next();
+      if (step.parent.number() < number) {
+        if (writer.getLength() + step.encodedDelta.length > MAX_INHERITED_BYTE_COUNT) {
+          break;
+        }
+        step.parent.write(writer).writeRawBytes(step.encodedDelta, 0, step.encodedDelta.length);
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  public View getView() {
+    return current.view();
+  }
+
+  public long getFenceNanos() {
+    return current.fenceNanos();
+  }
+
+  /** Makes {@code next}, the result of {@code delta}, the current view. */
+  public void append(ViewDelta delta, FencedView next) {
+    View parent = getView();
+    UndoLog undoLog =
+        new UndoLog(
+            parent.getSlotCount(),
+            getFenceNanos(),
+            encodeUndoLog(parent, delta),
+            parent.getProfileColumn(),
+            parent.getWireVersion());
+    steps.addLast(new Step(parent.getRef(), delta.encode(), undoLog));
+    byteCount += steps.getLast().countBytes();
+    current = next;
+    while (steps.size() > 1 && (steps.size() > MAX_STEP_COUNT || byteCount > MAX_BYTE_COUNT)) {
+      byteCount -= steps.removeFirst().countBytes();
+    }
+  }
+
+  /** Returns whether {@code ref} names the current view or one of its logged ancestors. */
+  public boolean contains(ViewRef ref) {
+    return ref.equals(getView().getRef()) || findStep(ref) != null;
+  }
+
+  /** Returns the delta that was decided in {@code parent}, if it is logged. */
+  public @Nullable ViewDelta findDelta(ViewRef parent) {
+    Step step = findStep(parent);
+    return step == null ? null : ViewDelta.read(new WireReader().wrap(step.encodedDelta));
+  }
+
+  /** Returns the name of the current or logged view with {@code number}, if there is one. */
+  public @Nullable ViewRef findRef(int number) {
+    if (number == getView().getNumber()) {
+      return getView().getRef();
+    }
+    Step step = findStep(number);
+    return step == null ? null : step.parent;
+  }
+
+  /** Reconstructs the view that preceded {@code child}, if it is logged. */
+  public @Nullable FencedView findParent(ViewRef child) {
+    ViewRef parent = null;
+    for (Step step : steps) {
+      parent = step.parent.number() < child.number() ? step.parent : parent;
+    }
+    return parent == null ? null : findView(parent);
+  }
+
+  /** Returns the current view or reconstructs a logged one. */
+  public @Nullable FencedView findView(ViewRef ref) {
+    if (ref.equals(getView().getRef())) {
+      return current;
+    }
+    Step target = findStep(ref);
+    if (target == null || target.undoLog == null) {
+      return null;
+    }
+    SlotTable slots = new SlotTable(getView().getSlots(), target.undoLog.slotCount());
+    SlotTable discarded = new SlotTable(1);
+    for (Iterator<Step> iterator = steps.descendingIterator(); iterator.hasNext(); ) {
+      Step step = iterator.next();
+      if (step.parent.number() < ref.number() || step.undoLog == null) {
+        break;
+      }
+      WireReader reader = new WireReader().wrap(step.undoLog.slots());
+      while (reader.getRemaining() > 0) {
+        int slot = reader.readVarInt();
+        boolean isInRange = slot < slots.size();
+        (isInRange ? slots : discarded).readSlot(isInRange ? slot : 0, reader);
+      }
+    }
+    return new FencedView(
+        new View(ref, slots, target.undoLog.profiles(), target.undoLog.wireVersion()),
+        target.undoLog.fenceNanos());
+  }
+
+  private @Nullable Step findStep(ViewRef parent) {
+    Step step = findStep(parent.number());
+    return step != null && step.parent.equals(parent) ? step : null;
+  }
+
+  private @Nullable Step findStep(int parentNumber) {
+    for (Iterator<Step> iterator = steps.descendingIterator(); iterator.hasNext(); ) {
+      Step step = iterator.next();
+      if (step.parent.number() <= parentNumber) {
+        return step.parent.number() == parentNumber ? step : null;
+      }
+    }
+    return null;
+  }
+
+  private static byte[] encodeUndoLog(View parent, ViewDelta delta) {
+    IntList changedSlots = new IntArrayList(delta.evictedSlots());
+    changedSlots.addAll(delta.leftSlots());
+    changedSlots.addAll(delta.drainingSlots());
+    delta.admissions().forEach(admission -> changedSlots.add(admission.slot()));
+    WireWriter writer = new WireWriter();
+    for (int slot : changedSlots) {
+      if (slot < parent.getSlotCount()) {
+        parent.getSlots().writeSlot(slot, writer.writeVarLong(slot));
+      }
+    }
+    return writer.toByteArray();
+  }
+}

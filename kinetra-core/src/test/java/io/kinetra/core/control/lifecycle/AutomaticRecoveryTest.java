@@ -1,0 +1,196 @@
+package io.kinetra.core.control.lifecycle;
+
+import static io.kinetra.core.control.Durations.MILLISECOND;
+import static io.kinetra.core.control.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recovery from the members' disks, with three seeds that are not declared complete. */
+class AutomaticRecoveryTest {
+  private static final byte[] NO_HINT = new byte[0];
+
+  private static void restartWithOwnDisk(ControlCluster cluster, IntStream indexes) {
+    indexes.forEach(index -> cluster.start(index, cluster.get(index).hint));
+  }
+
+  private static void assertBlockedBy(ControlCluster cluster, int missingIndex) {
+    cluster.runFor(30 * SECOND);
+    assertThat(cluster.listRunning())
+        .noneMatch(ControlProcess::isLeased)
+        .extracting(process -> process.getStatus().blocker())
+        .containsOnly(
+            new Blocker(
+                Blocker.Reason.MISSING_MEMBERS,
+                1,
+                List.of(ControlCluster.getAddress(missingIndex))));
+  }
+
+  @ParameterizedTest(name = "nodeCount={0} restartCount={1}")
+  @CsvSource({"1,1", "2,2", "3,2", "3,3", "9,5", "9,9", "300,300"})
+  void continuesAfterARestartOfTheMajority(int nodeCount, int restartCount) {
+    ControlCluster cluster = ControlCluster.startFormed(1, nodeCount);
+    cluster.runFor(SECOND);
+    ClusterState before = cluster.get(0).getState();
+    cluster.lossRate = 0.02;
+
+    restartWithOwnDisk(cluster, IntStream.range(0, restartCount));
+    cluster.waitUntilConverged(10 * SECOND);
+
+    assertThat(cluster.listRunning())
+        .extracting(ControlProcess::getState)
+        .allMatch(
+            state ->
+                state.clusterId() == before.clusterId()
+                    && state.generation() > before.view().getNumber());
+  }
+
+  @ParameterizedTest(name = "intervalMillis={0}")
+  @ValueSource(ints = {0, 2_000})
+  void continuesAfterAGracefulStopOfEveryNode(int intervalMillis) {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    for (ControlProcess process : cluster.listRunning()) {
+      process.submit(new ControlCommand.Drain());
+      cluster.runFor(intervalMillis * MILLISECOND);
+    }
+    cluster.runFor(5 * SECOND);
+    assertThat(cluster.listRunning()).isEmpty();
+
+    restartWithOwnDisk(cluster, IntStream.range(0, 5));
+
+    cluster.waitUntilConverged(8 * SECOND);
+  }
+
+  @Test
+  void continuesWhenEveryDiskMovesToAnotherAddress() {
+    ControlCluster cluster = new ControlCluster(1, 40, Config.DEFAULT);
+    IntStream.range(0, 20).forEach(index -> cluster.start(index, NO_HINT));
+    cluster.get(0).submit(new ControlCommand.Initialize());
+    cluster.waitUntilConverged(5 * SECOND);
+    cluster.runFor(SECOND);
+    long clusterId = cluster.get(0).getState().clusterId();
+    cluster.listRunning().forEach(ControlProcess::crash);
+
+    cluster.seeds = IntStream.range(37, 40).mapToObj(ControlCluster::getAddress).toList();
+    IntStream.range(0, 20).forEach(index -> cluster.start(20 + index, cluster.get(index).hint));
+
+    cluster.waitUntilConverged(10 * SECOND);
+    assertThat(cluster.get(25).getState().clusterId()).isEqualTo(clusterId);
+  }
+
+  @Test
+  void namesTheMemberThatItWaitsFor() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    cluster.runFor(SECOND);
+    cluster.get(4).crash();
+    restartWithOwnDisk(cluster, IntStream.range(0, 4));
+    assertBlockedBy(cluster, 4);
+    assertThat(cluster.get(1).getStatus().blocker().describe())
+        .contains("10.0.0.4:7400", "kinetra cluster recover");
+
+    cluster.start(4, NO_HINT);
+    assertBlockedBy(cluster, 4);
+
+    cluster.get(2).submit(new ControlCommand.Recover());
+    cluster.waitUntilConverged(5 * SECOND);
+  }
+
+  @Test
+  void waitsForNoMemberThatTheLastViewEvicted() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 3);
+    cluster.get(0).crash();
+    cluster.waitUntilConverged(10 * SECOND);
+    cluster.runFor(SECOND);
+
+    restartWithOwnDisk(cluster, IntStream.of(1, 2));
+
+    cluster.waitUntilConverged(8 * SECOND);
+  }
+
+  /**
+   * The old members crash after they have accepted an admission, and before they store its view.
+   */
+  @Test
+  void waitsForANodeThatOnlyASyncedProposalLists() {
+    ControlCluster cluster = new ControlCluster(1, 4, Config.DEFAULT);
+    IntStream.range(0, 3).forEach(index -> cluster.start(index, NO_HINT));
+    cluster.get(0).submit(new ControlCommand.Initialize());
+    cluster.waitUntilConverged(5 * SECOND);
+    cluster.runFor(SECOND);
+    cluster.syncNanos = 300 * MILLISECOND;
+    cluster.start(3, NO_HINT);
+    cluster.waitUntil("proposed", SECOND, () -> cluster.get(0).getStatus().highestViewNumber() > 1);
+    cluster.runFor(200 * MILLISECOND);
+    assertThat(cluster.get(0).getState().view().getMemberCount()).isEqualTo(3);
+    cluster.waitUntil("decided", SECOND, () -> cluster.get(0).getState().view().getNumber() > 1);
+
+    cluster.get(3).crash();
+    restartWithOwnDisk(cluster, IntStream.range(0, 3));
+
+    assertThat(StoredState.decode(cluster.get(0).hint).members()).hasSize(3);
+    assertBlockedBy(cluster, 3);
+  }
+
+  @Test
+  void evictsAndReadmitsARestartWhileEveryDiskHangs() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    cluster.runFor(SECOND);
+    cluster.syncNanos = 3_600 * SECOND;
+    cluster.get(4).crash();
+    restartWithOwnDisk(cluster, IntStream.of(3));
+    cluster.waitUntilConverged(5 * SECOND);
+  }
+
+  /**
+   * Every past content of one disk includes the founder's first view and the last before a stop.
+   */
+  @Test
+  void foundsNoSecondClusterFromAnyPastStateOfOneDisk() {
+    int stateCount = 1;
+    for (int stateIndex = 0; stateIndex < stateCount; stateIndex++) {
+      ControlCluster cluster = ControlCluster.startFormed(1, 5);
+      for (int index = 4; index >= 0; index--) {
+        cluster.get(index).submit(new ControlCommand.Drain());
+        cluster.runFor(2 * SECOND);
+      }
+      restartWithOwnDisk(cluster, IntStream.range(0, 5));
+      cluster.waitUntilConverged(8 * SECOND);
+      stateCount = cluster.storedHints.size();
+      ControlCluster.StoredHint stale = cluster.storedHints.get(stateIndex);
+
+      cluster.split(index -> index == stale.index());
+      cluster.start(stale.index(), stale.hint());
+      cluster.runFor(20 * SECOND);
+
+      assertThat(cluster.get(stale.index()).getState().isMember())
+          .as("state %d", stateIndex)
+          .isFalse();
+    }
+    assertThat(stateCount).isGreaterThan(20);
+  }
+
+  @Test
+  void needsOneProcessForEachMemberThatHasACopyOfOneDisk() {
+    ControlCluster cluster = new ControlCluster(1, 3, Config.DEFAULT);
+    cluster.start(0, NO_HINT);
+    cluster.runFor(SECOND);
+    IntStream.of(1, 2).forEach(index -> cluster.start(index, cluster.get(0).hint));
+    cluster.get(0).submit(new ControlCommand.Initialize());
+    cluster.waitUntilConverged(5 * SECOND);
+    cluster.runFor(SECOND);
+
+    cluster.split(index -> index == 2);
+    restartWithOwnDisk(cluster, IntStream.of(2));
+    cluster.runFor(20 * SECOND);
+
+    assertThat(cluster.get(2).getState().isMember()).isFalse();
+  }
+}

@@ -1,0 +1,263 @@
+package io.kinetra.core.control.lifecycle;
+
+import static io.kinetra.core.control.Durations.MILLISECOND;
+import static io.kinetra.core.control.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.lifecycle.ControlCluster.NetworkRule;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.NodePhase;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who is evicted, when, and how they return. */
+class EvictionTest {
+  @ParameterizedTest(name = "nodeCount={0} index={1}")
+  @CsvSource({"3, 0", "3, 2", "12, 0", "12, 7", "100, 0", "100, 99"})
+  void evictsACrashedNodeWithinFiveSeconds(int nodeCount, int index) {
+    ControlCluster cluster = ControlCluster.startFormed(1, nodeCount);
+    cluster.lossRate = 0.05;
+    cluster.runFor(2 * SECOND);
+    cluster.get(index).crash();
+    cluster.waitUntilConverged(5 * SECOND);
+    assertThat(cluster.listRunning()).allMatch(process -> process.lapseCount == 0);
+  }
+
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {3, 100})
+  void evictsNobodyUnderLossAndPauses(int nodeCount) {
+    ControlCluster cluster = ControlCluster.startFormed(1, nodeCount);
+    int viewNumber = cluster.get(0).getState().view().getNumber();
+    cluster.lossRate = 0.05;
+    cluster.pauseContinuously(nodeCount == 3 ? 3 * SECOND : 300 * MILLISECOND, 180 * SECOND);
+    cluster.runFor(185 * SECOND);
+    assertThat(cluster.listRunning())
+        .allMatch(
+            process ->
+                process.getState().view().getNumber() == viewNumber && process.lapseCount == 0);
+  }
+
+  @Test
+  void evictsPausedNodesWithATimeoutBelowThePause() {
+    Config config = Config.DEFAULT.with(ControlConfig.EVICTION_TIMEOUT, "600ms");
+    ControlCluster cluster = new ControlCluster(1, 20, config).form();
+    cluster.pauseContinuously(SECOND, 10 * SECOND);
+    cluster.runFor(10 * SECOND);
+    assertThat(cluster.monitor.countEvictingViews()).isPositive();
+  }
+
+  @ParameterizedTest(name = "seed={0} survivors={1}..{2}")
+  @CsvSource({"1, 0, 99", "2, 0, 99", "3, 99, 199", "4, 99, 199"})
+  void evictsOneSideOfASplitInOneViewAndTakesItBack(long seed, int first, int last) {
+    ControlCluster cluster = ControlCluster.startFormed(seed, 200);
+    IntPredicate survives = index -> index >= first && index <= last;
+    List<ClusterState> before =
+        cluster.listRunning().stream().map(ControlProcess::getState).toList();
+    cluster.lossRate = 0.05;
+    cluster.pauseContinuously(300 * MILLISECOND, 30 * SECOND);
+    cluster.runFor(5 * SECOND);
+
+    NetworkRule split = cluster.split(survives);
+    cluster.waitUntilConverged(15 * SECOND, survives);
+    int evictionNumber = cluster.get(first).getState().view().getNumber();
+    cluster.runFor(15 * SECOND);
+
+    assertThat(cluster.monitor.countEvictingViews()).isEqualTo(1);
+    assertThat(cluster.listRunning(survives)).allMatch(process -> process.lapseCount == 0);
+    assertThat(cluster.listRunning(survives.negate())).noneMatch(ControlProcess::isLeased);
+
+    cluster.rules.remove(split);
+    cluster.waitUntilConverged(10 * SECOND);
+    for (ControlProcess process : cluster.listRunning()) {
+      ClusterState state = process.getState();
+      assertThat(state.selfSlot()).isEqualTo(before.get(process.index).selfSlot());
+      assertThat(state.evictionViewNumber())
+          .isEqualTo(survives.test(process.index) ? 0 : evictionNumber);
+    }
+  }
+
+  @ParameterizedTest(name = "cutMillis={0}")
+  @ValueSource(ints = {1_000, 2_000, 2_600, 3_000, 3_200, 3_400, 3_600, 4_000})
+  void evictsNoHealthyNodeAfterTheLeaderWasCutOff(int cutMillis) {
+    ControlCluster cluster = ControlCluster.startFormed(cutMillis, 60);
+    IntPredicate isCutOff = index -> index < 27;
+    cluster.lossRate = 0.05;
+    cluster.pauseContinuously(100 * MILLISECOND, 20 * SECOND);
+    cluster.runFor(4 * SECOND);
+    NetworkRule split = cluster.split(isCutOff);
+    cluster.runFor(cutMillis * MILLISECOND);
+    cluster.rules.remove(split);
+    cluster.runFor(15 * SECOND);
+    assertThat(cluster.listRunning(isCutOff.negate()))
+        .allMatch(
+            process ->
+                process.getState().isMember() && process.getState().evictionViewNumber() == 0);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void evictsNoPausedNodeWhenAViewFollowsTheLeadersCut(long seed) {
+    ControlCluster cluster = ControlCluster.startFormed(seed, 6);
+    cluster.runFor(SECOND + cluster.random.nextLong(SECOND));
+    NetworkRule split = cluster.split(index -> index == 0);
+    cluster.start(4, new byte[0]);
+    cluster.runFor(1_700 * MILLISECOND);
+    cluster.get(5).pause(2 * SECOND);
+    cluster.rules.remove(split);
+    cluster.runFor(10 * SECOND);
+    assertThat(cluster.get(5).getState().evictionViewNumber()).isZero();
+  }
+
+  @ParameterizedTest(name = "index={0}")
+  @ValueSource(ints = {0, 5})
+  void removesADeafNodeOnce(int index) {
+    ControlCluster cluster = ControlCluster.startFormed(1, 12);
+    int viewNumber = cluster.get(1).getState().view().getNumber();
+    cluster.rules.add((from, to, datagram) -> to == index ? NetworkRule.DROP : 0);
+    cluster.waitUntilConverged(8 * SECOND, other -> other != index);
+    cluster.runFor(60 * SECOND);
+    assertThat(cluster.listRunning(other -> other != index))
+        .allMatch(
+            process ->
+                process.getState().view().getNumber() == viewNumber + 1 && process.lapseCount == 0);
+    cluster.rules.clear();
+    cluster.waitUntilConverged(3 * SECOND);
+  }
+
+  @Test
+  void removesANodeBehindASmallMtuOnce() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 12);
+    cluster.rules.add(
+        (from, to, datagram) -> to == 5 && datagram.length > 1_000 ? NetworkRule.DROP : 0);
+    cluster.runFor(120 * SECOND);
+    cluster.waitUntilConverged(0, index -> index != 5);
+    assertThat(cluster.monitor.countEvictingViews()).isEqualTo(1);
+    cluster.rules.clear();
+    cluster.waitUntilConverged(5 * SECOND);
+  }
+
+  @Test
+  void keepsAMemberThatOnlyTheLeaderCannotReach() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 6);
+    cluster.rules.add(
+        (from, to, datagram) -> from * to == 0 && from + to == 4 ? NetworkRule.DROP : 0);
+    cluster.runFor(30 * SECOND);
+    cluster.get(5).crash();
+    cluster.waitUntilConverged(7 * SECOND);
+    assertThat(cluster.monitor.countEvictingViews()).isEqualTo(1);
+    assertThat(cluster.get(4).lapseCount).isZero();
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void evictsNobodyThroughALeaderThatLosesMostDatagrams(long seed) {
+    ControlCluster cluster = ControlCluster.startFormed(seed, 3);
+    cluster.rules.add(
+        (from, to, datagram) -> {
+          boolean isLost = from * to == 0 && (from + to == 2 || cluster.random.nextDouble() < 0.6);
+          return isLost ? NetworkRule.DROP : 0;
+        });
+    cluster.runFor(300 * SECOND);
+    assertThat(cluster.listRunning(index -> index > 0))
+        .allMatch(
+            process ->
+                process.getState().isMember() && process.getState().evictionViewNumber() == 0);
+  }
+
+  @Test
+  void keepsMembersThatTheLeaderReachesThroughOneBridge() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 41);
+    cluster.lossRate = 0.03;
+    cluster.rules.add(
+        (from, to, datagram) ->
+            from == 20 || to == 20 || (from < 20) == (to < 20) ? 0 : NetworkRule.DROP);
+    cluster.runFor(120 * SECOND);
+    assertThat(cluster.monitor.countEvictingViews()).isZero();
+  }
+
+  @Test
+  void catchesUpThroughEveryViewAfterAPause() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 200);
+    int generation = cluster.get(7).getState().generation();
+    cluster.listRunning(index -> index >= 110).forEach(ControlProcess::crash);
+    cluster.waitUntilConverged(6 * SECOND);
+    cluster.rules.add(
+        (from, to, datagram) ->
+            to == 7 && cluster.getNowNanos() < cluster.get(7).getResumeNanos()
+                ? NetworkRule.DROP
+                : 0);
+    cluster.get(7).pause(2 * SECOND);
+    for (int index = 110; index < 200; index++) {
+      cluster.start(index, new byte[0]);
+    }
+    cluster.schedule(SECOND, cluster.get(8)::crash);
+    cluster.runFor(2 * SECOND);
+    cluster.waitUntilConverged(8 * SECOND);
+    assertThat(cluster.get(7).getState().generation()).isEqualTo(generation);
+  }
+
+  @Test
+  void rejoinsWhenItCannotCatchUp() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    int generation = cluster.get(3).getState().generation();
+    cluster.rules.add(
+        (from, to, datagram) ->
+            to == 3 && ControlCluster.describeType(datagram).equals("decision")
+                ? NetworkRule.DROP
+                : 0);
+    cluster.start(4, new byte[0]);
+    cluster.runFor(SECOND);
+    cluster.waitUntilConverged(15 * SECOND);
+    assertThat(cluster.get(3).getState().generation()).isGreaterThan(generation);
+  }
+
+  @Test
+  void takesBackANodeThatMarkedEveryoneDead() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 12);
+    NetworkRule split = cluster.split(index -> index == 5);
+    cluster.runFor(30 * SECOND);
+    assertThat(cluster.get(5).getState().deadSlots().size()).isEqualTo(11);
+    cluster.rules.remove(split);
+    cluster.waitUntilConverged(3 * SECOND);
+    cluster.runFor(10 * SECOND);
+    assertThat(cluster.monitor.countEvictingViews()).isEqualTo(1);
+    assertThat(cluster.listRunning()).allMatch(process -> process.getState().deadSlots().isEmpty());
+  }
+
+  @Test
+  void leavesWhileItsDataLoopIsStuck() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    cluster.get(0).isDataLoopStuck = true;
+    cluster.waitUntilConverged(12 * SECOND, index -> index != 0);
+    assertThat(cluster.get(0).getStatus().phase()).isEqualTo(NodePhase.STUCK);
+    cluster.get(0).isDataLoopStuck = false;
+    cluster.waitUntilConverged(3 * SECOND);
+  }
+
+  @Test
+  void keepsItsQuorumWhenEveryDataLoopIsStuck() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 3);
+    int viewNumber = cluster.get(0).getState().view().getNumber();
+    cluster.listRunning().forEach(process -> process.isDataLoopStuck = true);
+    cluster.runFor(60 * SECOND);
+    cluster.listRunning().forEach(process -> process.isDataLoopStuck = false);
+    cluster.waitUntilConverged(3 * SECOND);
+    assertThat(cluster.get(0).getState().view().getNumber()).isEqualTo(viewNumber);
+  }
+
+  @Test
+  void doesNotMistakeAProcessPauseForAStuckLoop() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 3);
+    int viewNumber = cluster.get(0).getState().view().getNumber();
+    cluster.listRunning().forEach(process -> process.pause(60 * SECOND));
+    cluster.runFor(62 * SECOND);
+    cluster.waitUntilConverged(0);
+    assertThat(cluster.get(0).getState().view().getNumber()).isEqualTo(viewNumber);
+  }
+}

@@ -1,0 +1,139 @@
+package io.kinetra.core.control.lifecycle;
+
+import static io.kinetra.core.control.Durations.MILLISECOND;
+import static io.kinetra.core.control.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.DatagramDescriber;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlMessage;
+import io.kinetra.core.control.MessageType;
+import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.core.transport.DatagramHeader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Damaged datagrams of every message type, against the decoders and against running nodes. */
+class MalformedDatagramTest {
+  /** Takes a cluster through founding, joins, an eviction, a missed view and a recovery. */
+  private static void runEveryProtocol(ControlCluster cluster) {
+    cluster.startAll();
+    cluster.get(0).submit(new ControlCommand.Initialize());
+    cluster.runFor(4 * SECOND);
+    cluster.get(3).submit(new ControlCommand.RaiseTokenFloor(1L << 50));
+    cluster.get(2).crash();
+    cluster.runFor(2 * SECOND);
+    cluster.get(1).pause(1_900 * MILLISECOND);
+    cluster.runFor(3 * SECOND);
+    for (int index = 1; index < cluster.size(); index++) {
+      cluster.start(index, cluster.get(index).hint);
+    }
+    cluster.runFor(8 * SECOND);
+  }
+
+  private static byte[] mutate(byte[] datagram, SeededRandom random) {
+    int length = random.nextInt(4) == 0 ? random.nextInt(datagram.length + 8) : datagram.length;
+    byte[] mutant = Arrays.copyOf(datagram, length);
+    for (int count = 1 + random.nextInt(3); count > 0 && length > 0; count--) {
+      int index = random.nextInt(Math.min(length, random.nextInt(2) == 0 ? 64 : length));
+      mutant[index] =
+          (byte)
+              (random.nextInt(2) == 0 ? random.nextLong() : mutant[index] ^ 1 << random.nextInt(8));
+    }
+    return mutant;
+  }
+
+  @Test
+  void reencodesEveryMessageTypeAndDescribesItsMutants() {
+    ControlCluster cluster = new ControlCluster(1, 200, Config.DEFAULT).withCompleteSeedList();
+    cluster.lossRate = 0.05;
+    Set<MessageType> seenTypes = EnumSet.noneOf(MessageType.class);
+    cluster.rules.add(
+        (from, to, datagram) -> {
+          WireReader reader = new WireReader().wrap(datagram);
+          assertThat(new DatagramHeader().tryRead(reader)).isTrue();
+          int type = reader.readUnsignedByte();
+          if (!Membership.isMembershipMessage(type)) {
+            WireWriter writer = new WireWriter().writeRawBytes(datagram, 0, reader.getPosition());
+            ControlMessage message = MessageType.readMessage(type, reader);
+            message.write(writer);
+            assertThat(Arrays.equals(writer.toByteArray(), datagram)).as("%s", message).isTrue();
+            seenTypes.add(message.getType());
+            byte[] mutant = mutate(datagram, cluster.random);
+            assertThat(
+                    DatagramDescriber.describe(Channel.CONTROL, mutant, 0, mutant.length)
+                        .messages())
+                .hasSize(1);
+          }
+          return 0;
+        });
+    runEveryProtocol(cluster);
+    assertThat(seenTypes).containsExactlyInAnyOrder(MessageType.values());
+  }
+
+  /**
+   * A well-formed mutant is a lie, which authentication excludes; it still must not stop a loop.
+   */
+  @Test
+  void survivesMutatedDatagrams() {
+    List<RejectReason> rejections = new ArrayList<>();
+    for (int seed = 1; seed <= Integer.getInteger("kinetra.seedCount", 300); seed++) {
+      ControlCluster cluster = new ControlCluster(seed, 5, Config.DEFAULT).withCompleteSeedList();
+      cluster.monitor.isEnabled = false;
+      cluster.rules.add(
+          (from, to, datagram) -> {
+            if (to >= 0 && to < cluster.size() && cluster.random.nextInt(8) == 0) {
+              byte[] mutant = mutate(datagram, cluster.random);
+              cluster.schedule(
+                  100_000, () -> cluster.get(to).deliver(ControlCluster.getAddress(from), mutant));
+            }
+            return 0;
+          });
+      runEveryProtocol(cluster);
+      rejections.addAll(cluster.get(0).rejections);
+    }
+    assertThat(rejections)
+        .contains(
+            RejectReason.MALFORMED,
+            RejectReason.INCOMPATIBLE_VERSION,
+            RejectReason.FOREIGN_CLUSTER);
+  }
+
+  @Test
+  void dropsAndCountsTruncatedDatagrams() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 3);
+    long viewId = cluster.get(0).getState().view().getId();
+    long countBefore = cluster.get(0).getStatus().rejectedDatagramCount();
+    long[] truncatedCount = new long[1];
+    cluster.rules.add(
+        (from, to, datagram) -> {
+          for (int length = 0;
+              to == 0
+                  && length < datagram.length
+                  && ControlCluster.describeType(datagram).equals("vote");
+              length++) {
+            byte[] prefix = Arrays.copyOf(datagram, length);
+            cluster.schedule(
+                0, () -> cluster.get(0).deliver(ControlCluster.getAddress(from), prefix));
+            truncatedCount[0]++;
+          }
+          return 0;
+        });
+    cluster.runFor(5 * SECOND);
+    assertThat(cluster.get(0).getStatus().rejectedDatagramCount() - countBefore)
+        .isPositive()
+        .isEqualTo(truncatedCount[0]);
+    assertThat(cluster.listRunning())
+        .allMatch(process -> process.isLeased() && process.getState().view().getId() == viewId);
+  }
+}

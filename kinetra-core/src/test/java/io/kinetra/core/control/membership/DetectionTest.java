@@ -1,0 +1,155 @@
+package io.kinetra.core.control.membership;
+
+import static io.kinetra.core.control.membership.TestNetwork.MILLISECOND;
+import static io.kinetra.core.control.membership.TestNetwork.SECOND;
+import static io.kinetra.core.event.MemberStatus.DEAD;
+import static io.kinetra.core.event.MemberStatus.SUSPECT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.config.Config;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Crashes and splits are detected in time, by the detector alone. */
+class DetectionTest {
+  @ParameterizedTest(name = "nodeCount={0} crashCount={1} seed={2}")
+  @CsvSource({"2,1,1", "3,1,2", "12,3,3", "1000,1,4", "1000,25,5"})
+  void marksCrashDeadWithin7500MillisUnderLoss(int nodeCount, int crashCount, long seed) {
+    TestNetwork network = new TestNetwork(nodeCount, seed);
+    network.lossRate = 0.05;
+    IntStream.range(0, crashCount).forEach(network::crash);
+
+    network.runFor(7_500 * MILLISECOND);
+
+    assertThat(network.countMismatches(slot -> slot >= crashCount, slot -> slot < crashCount, DEAD))
+        .isZero();
+    assertThat(network.findChanges(slot -> true, DEAD))
+        .allMatch(change -> change.slot() < crashCount);
+  }
+
+  @Test
+  void marksCrashDeadWithin12SecondsDuringPauses() {
+    TestNetwork network = new TestNetwork(500, 1);
+    network.lossRate = 0.05;
+    network.runWithPauses(4 * SECOND, 120 * MILLISECOND);
+    network.crash(17);
+
+    network.runWithPauses(12 * SECOND, 120 * MILLISECOND);
+
+    assertThat(network.countMismatches(slot -> slot != 17, slot -> slot == 17, DEAD)).isZero();
+    assertThat(network.findChanges(slot -> true, DEAD)).allMatch(change -> change.slot() == 17);
+  }
+
+  @ParameterizedTest(name = "boundarySlot={0}")
+  @ValueSource(ints = {1, 3, 20, 100})
+  void marksOnlyTheOtherSideDeadAndConvergesAfterTheHeal(int boundarySlot) {
+    TestNetwork network = new TestNetwork(200, boundarySlot);
+    network.lossRate = 0.05;
+    network.partition(boundarySlot);
+
+    network.runFor(12 * SECOND);
+    assertThat(
+            network.countMismatches(
+                slot -> slot < boundarySlot, slot -> slot >= boundarySlot, DEAD))
+        .isZero();
+    assertThat(
+            network.countMismatches(
+                slot -> slot >= boundarySlot, slot -> slot < boundarySlot, DEAD))
+        .isZero();
+
+    network.heal();
+    network.runFor(15 * SECOND);
+    assertThat(network.isConverged()).isTrue();
+    assertThat(network.findChanges(slot -> slot < boundarySlot, SUSPECT))
+        .allMatch(change -> change.slot() >= boundarySlot);
+    assertThat(network.findChanges(slot -> slot >= boundarySlot, SUSPECT))
+        .allMatch(change -> change.slot() < boundarySlot);
+  }
+
+  @Test
+  void isolatedNodeMissesTheDeadlineWithoutSweeps() {
+    TestNetwork network =
+        new TestNetwork(200, 1, Config.DEFAULT.with(MembershipConfig.SWEEP_FACTOR, "0"));
+    network.partition(1);
+
+    network.runFor(15 * SECOND);
+
+    assertThat(network.nodes.get(0).membership.getDeadCount()).isBetween(1, 30);
+  }
+
+  @Test
+  void evictedNodeStillDetectsCrashesAndAccusesNobodyElse() {
+    TestNetwork network = new TestNetwork(100, 1);
+    network.lossRate = 0.05;
+    network.applyView(TestNode.createView(IntStream.range(0, 100).map(Integer::signum).toArray()));
+    network.runWithPauses(30 * SECOND, 600 * MILLISECOND);
+    network.crash(17);
+
+    network.runFor(12 * SECOND);
+
+    assertThat(network.findChanges(slot -> slot == 0, DEAD))
+        .extracting(TestNode.Change::slot)
+        .containsExactly(0, 17);
+    assertThat(network.nodes).allMatch(node -> node.membership.getOwnRefutation() == 0);
+  }
+
+  @Test
+  void stalledLinkStartsProbeAtOnce() {
+    TestNetwork network =
+        new TestNetwork(20, 1, Config.DEFAULT.with(MembershipConfig.PROBE_PERIOD, "1m"));
+    network.crash(5);
+
+    network.nodes.get(0).membership.probePeer(network.nowNanos, 5);
+    network.pollNode(0);
+    network.runFor(2_400 * MILLISECOND);
+
+    assertThat(network.nodes.get(0).membership.getStatus(5)).isEqualTo(SUSPECT);
+  }
+
+  @ParameterizedTest(name = "nodeCount={0} isInbound={1}")
+  @CsvSource({"3,true", "3,false", "50,true", "50,false"})
+  void nodeWhoseFullSizeDatagramsAreDroppedIsMarkedDead(int nodeCount, boolean isInbound) {
+    TestNetwork network = new TestNetwork(nodeCount, 1);
+    network.dropRule = (from, to, length) -> length > 1_200 && (isInbound ? to : from) == 1;
+
+    network.runFor(25 * SECOND);
+
+    assertThat(network.findChanges(slot -> true, DEAD))
+        .hasSize(nodeCount - 1)
+        .allMatch(change -> change.slot() == 1);
+    network.heal();
+    network.runFor(20 * SECOND);
+    assertThat(network.isConverged()).isTrue();
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void stalledLinksRevealImpairedPathsOfNearlyHalfTheNodesWithin7Seconds(long seed) {
+    TestNetwork network = new TestNetwork(11, seed);
+    network.dropRule = (from, to, length) -> length >= 82 && to < 5;
+    for (int slot = 0; slot < 5; slot++) {
+      network.nodes.get(slot + 5).membership.probePeer(network.nowNanos, slot);
+      network.pollNode(slot + 5);
+    }
+
+    network.runFor(7 * SECOND);
+
+    assertThat(network.nodes).allMatch(node -> node.membership.isImpaired() == (node.slot < 5));
+  }
+
+  @Test
+  void idleTrafficStaysBelow1000BytesPerSecond() {
+    TestNetwork network = new TestNetwork(200, 1);
+
+    network.runFor(58 * SECOND);
+
+    for (TestNode node : network.nodes) {
+      assertThat(network.getSentByteCount(node.slot) / 60)
+          .as("slot=%d", node.slot)
+          .isBetween(300L, 1_000L);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.kinetra.core.control.membership;
+
+import static io.kinetra.core.control.membership.TestNetwork.MILLISECOND;
+import static io.kinetra.core.control.membership.TestNetwork.SECOND;
+import static io.kinetra.core.event.MemberStatus.DEAD;
+import static io.kinetra.core.event.MemberStatus.SUSPECT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Gossip stays within its limits, ends by itself, and is repaired by anti-entropy. */
+class GossipTest {
+  @Test
+  void accusationsOfHundredsStayWithinTheBudgetAndEndWithoutDeath() {
+    TestNetwork network = new TestNetwork(400, 1);
+    network.lossRate = 0.05;
+    for (int slot = 1; slot <= 4; slot++) {
+      deliverGossip(network, slot, createEntries(100, 400, 0, true));
+    }
+
+    for (int i = 0; i < 10; i++) {
+      long previousByteCount = network.getSentByteCount(50);
+      network.runFor(SECOND);
+      // The gossip budget is 32 KiB; the rest is datagram overhead, probes and anti-entropy.
+      assertThat(network.getSentByteCount(50) - previousByteCount).isLessThan(48 * 1_024);
+    }
+
+    assertThat(network.findChanges(slot -> true, DEAD)).isEmpty();
+    assertThat(network.isConverged()).isTrue();
+    assertIdle(network);
+  }
+
+  @Test
+  void outdatedEntriesAreNotRelayed() {
+    TestNetwork network = new TestNetwork(50, 1);
+    deliverGossip(network, 1, createEntries(9, 10, 0, true));
+    network.runFor(3 * SECOND);
+    deliverGossip(network, 2, createEntries(9, 10, 1, true));
+    network.runFor(3 * SECOND);
+    int suspicionCount = network.findChanges(slot -> true, SUSPECT).size();
+
+    for (int slot = 10; slot < 50; slot++) {
+      deliverGossip(network, slot, createEntries(9, 10, slot % 2, slot % 3 == 0));
+    }
+
+    assertIdle(network);
+    assertThat(network.findChanges(slot -> true, SUSPECT)).hasSize(suspicionCount);
+    assertThat(network.nodes.get(9).membership.getOwnRefutation()).isEqualTo(2);
+    assertThat(network.isConverged()).isTrue();
+  }
+
+  @Test
+  void antiEntropyRepairsWhatTheFullQueueDropped() {
+    Config config = Config.DEFAULT.with(MembershipConfig.GOSSIP_QUEUE_LIMIT, "2");
+    TestNetwork network = new TestNetwork(100, 1, config);
+    TestNetwork networkWithoutRepair =
+        new TestNetwork(100, 1, config.with(MembershipConfig.SYNC_INTERVAL, "1h"));
+
+    for (TestNetwork subject : List.of(network, networkWithoutRepair)) {
+      deliverGossip(subject, 1, createEntries(2, 100, 0, true));
+      subject.runFor(10 * SECOND);
+    }
+
+    assertThat(network.isConverged()).isTrue();
+    assertThat(networkWithoutRepair.isConverged()).isFalse();
+  }
+
+  @Test
+  void queueHoldsItsLimitAndOneUpdatePerSlot() {
+    GossipQueue queue =
+        new GossipQueue(Config.DEFAULT.with(MembershipConfig.GOSSIP_QUEUE_LIMIT, "8"));
+    queue.addAccusation(0);
+    queue.addRefutation(0);
+    assertThat(queue.size()).isEqualTo(1);
+
+    for (int slot = 1; slot < 100; slot++) {
+      queue.addAccusation(slot);
+      queue.addRefutation(100 + slot);
+      assertThat(queue.size()).isLessThanOrEqualTo(8);
+    }
+
+    assertThat(queue.accusations).containsKey(99);
+    assertThat(queue.refutations).containsKey(199).hasSizeGreaterThan(queue.accusations.size());
+  }
+
+  @Test
+  void refutationsComeFirstAndAccusationsKeepTheirShare() {
+    RecordingTransport transport = new RecordingTransport();
+    TestNode node = new TestNode(0, 1, Config.DEFAULT, transport);
+    node.applyView(SECOND, TestNode.createUniformView(2_000));
+    node.receiveGossip(SECOND, 1, createEntries(1_000, 2_000, 0, true));
+    node.membership.poll(SECOND);
+    node.receiveGossip(SECOND, 1, createEntries(2, 1_000, 1, false));
+
+    node.membership.poll(SECOND + 125 * MILLISECOND);
+
+    List<Entry> entries = Entry.readAll(transport.findBodies(MessageType.GOSSIP).get(0));
+    long accusationCount = entries.stream().filter(Entry::isAccused).count();
+    assertThat(entries.get(0).isAccused()).isFalse();
+    assertThat(accusationCount).isBetween(30L, entries.size() / 4L);
+  }
+
+  @Test
+  void thousandsOfEntriesAreSplitOverDatagramsWithoutLoss() {
+    RecordingTransport transport = new RecordingTransport();
+    TestNode node = new TestNode(0, 1, Config.DEFAULT, transport);
+    node.applyView(SECOND, TestNode.createUniformView(2_000));
+    node.receiveGossip(SECOND, 1, createEntries(10, 2_000, 0, true));
+    node.membership.poll(SECOND);
+
+    node.membership.poll(SECOND + 125 * MILLISECOND);
+
+    List<WireReader> bodies = transport.findBodies(MessageType.PROBE_REQUEST);
+    List<Integer> slots = new ArrayList<>();
+    for (WireReader body : bodies) {
+      Envelope.read(body);
+      Entry.readAll(body).forEach(entry -> slots.add(entry.slot()));
+    }
+    assertThat(bodies).hasSizeGreaterThan(3);
+    assertThat(slots).containsAll(IntStream.range(10, 2_000).boxed().toList());
+    assertThat(transport.datagrams)
+        .allMatch(datagram -> datagram.length <= Transport.MAX_DATAGRAM_LENGTH);
+  }
+
+  private static List<Entry> createEntries(
+      int startSlot, int endSlot, int refutation, boolean isAccused) {
+    return IntStream.range(startSlot, endSlot)
+        .mapToObj(slot -> new Entry(slot, 1, refutation, isAccused))
+        .toList();
+  }
+
+  private static void deliverGossip(TestNetwork network, int slot, List<Entry> entries) {
+    network.nodes.get(slot).receiveGossip(network.nowNanos, 0, entries);
+    network.pollNode(slot);
+  }
+
+  /** An idle node sends two pings and two acks per second, and a path check every ten seconds. */
+  private static void assertIdle(TestNetwork network) {
+    network.lossRate = 0;
+    long previousCount = network.datagramCount;
+    network.runFor(2 * SECOND);
+    assertThat(network.datagramCount - previousCount).isLessThan(9L * network.nodes.size());
+  }
+}

@@ -1,0 +1,150 @@
+package io.kinetra.core.control.membership;
+
+import static io.kinetra.core.control.membership.TestNetwork.MILLISECOND;
+import static io.kinetra.core.control.membership.TestNetwork.SECOND;
+import static io.kinetra.core.event.MemberStatus.ALIVE;
+import static io.kinetra.core.event.MemberStatus.DEAD;
+import static io.kinetra.core.event.MemberStatus.LEFT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
+import it.unimi.dsi.fastutil.objects.ObjectSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Statements apply only to the incarnation that they name, and death is final for it. */
+class IncarnationTest {
+  private final RecordingTransport transport = new RecordingTransport();
+  private final TestNode node = new TestNode(0, 1, Config.DEFAULT, transport);
+  private final Membership membership = node.membership;
+  private long nowNanos = SECOND;
+
+  @Test
+  void accusationOfPreviousGenerationIsIgnored() {
+    node.applyView(nowNanos, TestNode.createView(1, 1, 1));
+    node.applyView(nowNanos, TestNode.createView(1, 1, 2));
+
+    node.receiveGossip(nowNanos, 1, List.of(new Entry(2, 1, 9, true)));
+
+    assertThat(node.changes).containsExactly(new TestNode.Change(nowNanos, 2, 1, 0, DEAD));
+    assertThat(membership.getStatus(2)).isEqualTo(ALIVE);
+  }
+
+  @Test
+  void restartedProcessDoesNotAnswerProbesOfItsPredecessor() {
+    node.applyView(nowNanos, TestNode.createView(2, 1, 1));
+
+    receivePing(1, 0, new Entry(0, 1, 0, false));
+
+    assertThat(transport.datagrams).isEmpty();
+    assertThat(node.rejections).containsExactly(RejectReason.WRONG_GENERATION);
+  }
+
+  @Test
+  void laggingPeerCannotRestoreRemovedMember() {
+    node.applyView(nowNanos, TestNode.createView(1, 1, 1));
+    List<Entry> entries = List.of(new Entry(2, 1, 5, false), new Entry(2, 0, 6, false));
+    node.receiveGossip(nowNanos, 1, entries);
+    membership.applyView(
+        nowNanos,
+        TestNode.CLUSTER_ID,
+        TestNode.createView(1, 1, 0),
+        0,
+        ObjectSet.of(NodeAddress.ofIpv4(0, 3)));
+
+    node.receiveGossip(nowNanos, 1, entries);
+
+    assertThat(node.changes).extracting(TestNode.Change::status).containsExactly(ALIVE, LEFT);
+    assertThat(membership.getStatus(2)).isEqualTo(LEFT);
+  }
+
+  @Test
+  void removedGenerationThatReturnsInAnotherHistoryMustRefute() {
+    node.applyView(nowNanos, TestNode.createView(1, 1, 1));
+    node.applyView(nowNanos, TestNode.createView(1, 1, 0));
+    node.applyView(nowNanos, TestNode.createView(1, 1, 3));
+
+    node.applyView(nowNanos, TestNode.createView(1, 1, 1));
+
+    assertThat(membership.noteContact(nowNanos, 2, 0)).isFalse();
+    assertThat(membership.noteContact(nowNanos, 2, 1)).isTrue();
+    assertThat(membership.getStatus(2)).isEqualTo(ALIVE);
+  }
+
+  @Test
+  void deadIncarnationStaysRejectedAfterItsMemberRefutes() {
+    node.applyView(nowNanos, TestNode.createView(1, 1));
+    runFor(6 * SECOND);
+    assertThat(membership.getDeadRefutations()).containsOnly(entry(1, 0));
+    assertThat(membership.getDeadSlots().toIntArray()).containsExactly(1);
+    transport.datagrams.clear();
+
+    receivePing(1, 0, new Entry(0, 1, 0, false));
+    assertThat(transport.findBodies(MessageType.NOTICE)).hasSize(1);
+    receivePing(1, 1, new Entry(0, 1, 0, false));
+    receivePing(1, 0, new Entry(0, 1, 0, false));
+
+    assertThat(membership.getStatus(1)).isEqualTo(ALIVE);
+    assertThat(membership.getDeadSlots().toIntArray()).isEmpty();
+    assertThat(transport.findBodies(MessageType.ACK)).hasSize(1);
+    assertThat(node.rejections)
+        .containsExactly(RejectReason.DEAD_INCARNATION, RejectReason.DEAD_INCARNATION);
+  }
+
+  @Test
+  void delayedAliveDoesNotUndoLaterDeath() {
+    node.applyView(nowNanos, TestNode.createView(1, 1, 1));
+    for (int refutation : new int[] {1, 10}) {
+      membership.noteContact(nowNanos, 2, refutation);
+      runFor(8 * SECOND);
+    }
+
+    assertThat(membership.noteContact(nowNanos, 2, 2)).isFalse();
+
+    assertThat(membership.getStatus(2)).isEqualTo(DEAD);
+    assertThat(membership.getRefutation(2)).isEqualTo(10);
+  }
+
+  @Test
+  void ackOfPingBeforeTheSilenceDoesNotEndTheProbe() {
+    node.applyView(nowNanos, TestNode.createView(1, 1));
+
+    for (int i = 0; i < 30; i++) {
+      runFor(100 * MILLISECOND);
+      WireWriter body = new WireWriter();
+      Envelope.UNSOLICITED.write(body);
+      receive(1, 0, MessageType.ACK, body);
+    }
+
+    assertThat(membership.getStatus(1)).isNotEqualTo(ALIVE);
+  }
+
+  private void runFor(long durationNanos) {
+    long endNanos = nowNanos + durationNanos;
+    membership.poll(nowNanos);
+    while (membership.getNextDeadlineNanos() <= endNanos) {
+      membership.poll(membership.getNextDeadlineNanos());
+    }
+    nowNanos = endNanos;
+  }
+
+  private void receivePing(int senderSlot, int senderRefutation, Entry target) {
+    WireWriter body = new WireWriter();
+    new Ping(new Envelope(1, -1, false), target).write(body);
+    receive(senderSlot, senderRefutation, MessageType.PING, body);
+  }
+
+  private void receive(int senderSlot, int senderRefutation, MessageType type, WireWriter body) {
+    membership.handleMessage(
+        nowNanos,
+        senderSlot,
+        senderRefutation,
+        type.getCode(),
+        new WireReader().wrap(body.toByteArray()));
+  }
+}
