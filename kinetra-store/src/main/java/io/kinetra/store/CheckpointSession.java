@@ -143,6 +143,7 @@ final class CheckpointSession implements ActorLocal {
   /** Stops the activation unless it holds the claim; its successor then gets a higher token. */
   private boolean checkOwner(Loaded loaded) {
     if (!loaded.isOwner()) {
+      context.raiseFencingTokenFloor(loaded.fencingToken());
       context.stop();
     }
     return loaded.isOwner();

@@ -48,7 +48,9 @@ final class StoreEffects {
         GET_HIGHEST_TOKEN,
         true,
         outcome -> {
-          if (!(outcome instanceof Outcome.Ok)) {
+          if (outcome instanceof Outcome.Ok<Long> ok) {
+            system.raiseFencingTokenFloor(ok.value());
+          } else {
             system.schedule(
                 retryNanos,
                 () -> reportHighestToken(system, Math.min(2 * retryNanos, MAX_RETRY_NANOS)));

@@ -127,4 +127,32 @@ class CheckpointsTest {
 
     assertThat(restoreAndStop(cluster, NEW_CODEC)).isEqualTo(new NewWallet(3, 7).toString());
   }
+
+  @SimulationTest
+  void servesAllStateInAClusterThatIsFoundedAnewOverAnOldTable(SimulationRun run) throws Exception {
+    CheckpointStore.Writer oldOwner = new CheckpointStore.Writer("script", "a", 5_000_000L << 36);
+    store.save(new CheckpointStore.Write(oldOwner, 9, Codecs.toBytes(Codecs.LONG, 41L)));
+    SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(3));
+
+    assertThat(restoreAndStop(cluster, Codecs.LONG)).isEqualTo("41");
+    assertThat(save(cluster, Codecs.LONG, 42L)).isEqualTo("true");
+    assertThat(restoreAndStop(cluster, Codecs.LONG)).isEqualTo("42");
+  }
+
+  @SimulationTest
+  void takesOverARowThatAnotherClusterClaimedAfterTheStart(SimulationRun run) {
+    SimulatedCluster cluster = startCluster(run);
+    save(cluster, Codecs.LONG, 1L);
+    store.save(
+        new CheckpointStore.Write(
+            new CheckpointStore.Writer("script", "a", 9_000_000L << 36),
+            1,
+            Codecs.toBytes(Codecs.LONG, 7L)));
+
+    assertThat(save(cluster, Codecs.LONG, 2L)).contains("Unknown");
+    restoreAndStop(cluster, Codecs.LONG);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(restoreAndStop(cluster, Codecs.LONG)).isEqualTo("7");
+  }
 }
