@@ -16,6 +16,7 @@ import io.kinetra.core.data.routing.SendBarrier;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.migration.Arrivals.Answer;
 import io.kinetra.core.migration.Departure.Phase;
+import io.kinetra.core.model.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,11 @@ public final class Departures {
 
   /** No further actor stops while this much state is on its way, because it would have to queue. */
   private static final int MAX_ACTIVE_STATE_BYTES = 128 << 10;
+
+  /**
+   * The draining nodes of one machine together start 50,000 moves a second, which its link carries.
+   */
+  private static final long MOVE_INTERVAL_NANOS = 20_000;
 
   private static final int MAX_TARGET_COUNT = 8;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
@@ -55,6 +61,10 @@ public final class Departures {
   /** The number of leading preparing actors whose unlogged output has been handled. */
   private int readyCount;
 
+  /** The time by which the moves so far would have started at the paced rate. */
+  private long pacedNanos = Long.MIN_VALUE;
+
+  private int drainingNeighborCount;
   private long moveCount;
 
   public Departures(
@@ -124,9 +134,12 @@ public final class Departures {
     for (Departure departure : active) {
       stateBytes += departure.phase == Phase.ORPHANED ? 0 : departure.getStateLength();
     }
+    pacedNanos = Math.max(pacedNanos, plane.getNowNanos() - POLL_INTERVAL_NANOS);
     while (readyCount > 0
+        && pacedNanos <= plane.getNowNanos()
         && active.size() < MAX_ACTIVE_COUNT
         && stateBytes < MAX_ACTIVE_STATE_BYTES) {
+      pacedNanos += MOVE_INTERVAL_NANOS * Math.max(1, drainingNeighborCount);
       readyCount--;
       coveredCount--;
       Departure departure = preparing.remove();
@@ -152,6 +165,14 @@ public final class Departures {
   }
 
   public void handleView() {
+    View view = plane.getView();
+    drainingNeighborCount = 0;
+    for (int slot = 0; plane.isDraining() && slot < view.getSlotCount(); slot++) {
+      boolean isNeighbor =
+          view.isOccupied(slot)
+              && view.getMachineId(slot) == view.getMachineId(plane.getSelfSlot());
+      drainingNeighborCount += isNeighbor && view.isDraining(slot) ? 1 : 0;
+    }
     for (Departure departure : active) {
       if (departure.phase == Phase.OFFERED && !hasSameTarget(departure)) {
         departure.phase = Phase.ORPHANED;
