@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -9,6 +9,9 @@ import { KINETRA, launchBrowser, startViewer, waitUntilLoaded } from "./harness.
 
 /** @import { Browser, Page } from "playwright-core" */
 
+const RECORDINGS = fileURLToPath(
+  new URL("../../../../kinetra-replay/src/test/resources/format-2", import.meta.url),
+);
 const directory = mkdtempSync(join(tmpdir(), "kinetra-viewer-"));
 /** @type {Awaited<ReturnType<typeof startViewer>>} */
 let viewer;
@@ -141,6 +144,120 @@ test("plays and pauses", async () => {
   await waitForText("#map-counts", "1 down");
   await waitForText("#play", "Play");
   assert.ok(Number(await page.inputValue("#time")) > 45);
+});
+
+/**
+ * @param {string} selector
+ * @param {string} text
+ */
+async function enter(selector, text) {
+  await page.fill(selector, text);
+  await page.press(selector, "Enter");
+}
+
+test("retries a failed request, and meanwhile shows no other observer's table", async () => {
+  await open("time=20000000000&observer=0");
+  await page.route("**/api/observer*", (route) => route.abort());
+  await enter("#observer", "7");
+  await waitForText("#input-problems", "trying again");
+  assert.equal(await page.textContent("#map-counts"), "");
+  await page.unroute("**/api/observer*");
+  await waitForText("#map-counts", "3 alive6 dead");
+  assert.ok(await page.isHidden("#input-problems"));
+});
+
+test("reads each input as it was meant, or says why not", async () => {
+  await open("list=messages");
+  await enter("#time", "12 s");
+  assert.equal(await page.inputValue("#time"), "12.000000");
+  await enter("#nodes", "0-2");
+  await page.waitForURL(/nodes=0%2C1%2C2/);
+  for (const [selector, text, problem] of [
+    ["#time", "14:02:07", "no clock time"],
+    ["#time", "soon", "is no time"],
+    ["#nodes", "0-99", 'no node "99"'],
+    ["#observer", "9", 'no node "9"'],
+  ]) {
+    await enter(selector, text);
+    await waitForText("#input-problems", problem);
+  }
+  await enter("#search-text", "17");
+  await waitForText("#suggestions", "There is no node 17.");
+  assert.match(await page.innerText("#subject-title"), /^Node 0/);
+  await enter("#search-text", " session/session-17 ");
+  await waitForText("#subject-title", "Actor session-17 ");
+  await open("observer=99");
+  await waitForText("#input-problems", "The link's observer is ignored");
+});
+
+test("keeps the actor under a new observer, and goes back within the page", async () => {
+  await open("");
+  await enter("#search-text", "session-17");
+  await waitForText("#events", "request");
+  await page.dblclick("#map", { position: { x: 100, y: 20 } });
+  await page.waitForURL(/observer=1&node=-1&actor=session-17/);
+  await page.goBack();
+  await page.waitForURL(/observer=0&node=-1&actor=session-17/);
+  await page.goBack();
+  await waitForText("#subject-title", "Node 0");
+});
+
+test("lets the space bar press a focused button", async () => {
+  await open("time=1000000000");
+  await page.press('[data-list="node"]', " ");
+  await page.waitForURL(/list=node/);
+  assert.equal(await page.textContent("#play"), "Play");
+});
+
+test("names the nodes behind a datagram's slots", async () => {
+  await open("time=3000000000&list=messages&nodes=0,7");
+  await page.locator("#events .row", { hasText: "0 → 7 sent: ping" }).first().click();
+  await waitForText("#event-details", '"target":{"node":7, "slot":');
+});
+
+test("shows two activations side by side from where they diverge", async () => {
+  await open("");
+  await page.click("#first-problem");
+  await page.click("#compare");
+  await waitForText("#comparison", /Activation 1 on node \d.*Activation 2 on node \d/);
+  await page.click("#comparison .more");
+  await waitForText("#comparison td:last-child .current", "starts with fencing token");
+});
+
+test("counts starts in the actor lane", async () => {
+  const { activity, report } = await (await fetch(`${viewer.url}api/run`)).json();
+  const total = activity.actor_changes.reduce(
+    (/** @type {number} */ sum, /** @type {number} */ count) => sum + count,
+  );
+  assert.ok(total >= report.actors.started_count + report.actors.suspended_count);
+});
+
+test("shows a replay by clock time, whole at 1,280 px, and says what was not recorded", async () => {
+  const output = join(directory, "replay");
+  const recordings = [0, 1, 2, 3].map((node) => join(RECORDINGS, `node-000${node}`));
+  spawnSync(KINETRA, ["replay", ...recordings, "--output", output]);
+  const replay = await startViewer(output);
+  try {
+    const view = await browser.newPage({ viewport: { width: 1280, height: 720 } });
+    await view.goto(`${replay.url}#observer=4`);
+    await view.locator("#observer-state", { hasText: "Not recorded" }).waitFor();
+    assert.match(await view.innerText("#figures"), /failover not recorded/);
+    await view.fill("#time", "13:11:10.5");
+    await view.press("#time", "Enter");
+    assert.equal(await view.innerText("#clock"), "2027-01-08T13:11:10.500Z");
+    const clippedIds = await view.$$eval("header > *, #figures", (elements) =>
+      elements
+        .filter(
+          (element) =>
+            element.scrollWidth > element.clientWidth + 1 ||
+            element.getBoundingClientRect().right > innerWidth,
+        )
+        .map((element) => element.id),
+    );
+    assert.deepEqual(clippedIds, []);
+  } finally {
+    await replay.stop();
+  }
 });
 
 test("shows names as text", async () => {

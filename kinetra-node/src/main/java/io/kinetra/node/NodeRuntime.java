@@ -262,7 +262,7 @@ final class NodeRuntime {
       throw new IOException(
           "the node does not record: it needs a data directory and recording.enabled=true");
     }
-    recorder.sendSegments(Long.parseLong(argument), response);
+    recorder.sendSegments(argument, response);
   }
 
   private void refreshSeeds() {

@@ -3,10 +3,9 @@ package io.kinetra.replay;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.recording.RecordedEventSink;
+import io.kinetra.verify.trace.NodeTrace;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -14,41 +13,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a data loop's activations a consistent life cycle although its recording begins mid-life or
- * has gaps. The activations that run when its control loop's recording begins start at that time.
+ * has gaps. The activations that run when its control loop's recording begins enter the trace then,
+ * marked as already running.
  */
-final class ActivationFilter implements RecordedEventSink {
+final class ActivationFilter implements PeriodFilter {
   private record Start(String kindName, ActorKey key, long fencingToken, int generation) {}
 
-  private final EventSink next;
+  private final NodeTrace next;
   private final LongSet startedTokens = new LongOpenHashSet();
   private final Long2ObjectLinkedOpenHashMap<Start> heldStarts =
       new Long2ObjectLinkedOpenHashMap<>();
   private boolean isOpen;
+  private boolean isBaseline;
 
-  ActivationFilter(EventSink next) {
+  ActivationFilter(NodeTrace next) {
     this.next = next;
   }
 
-  /** Starts the activations that are running now, and passes on all further events. */
-  void open(long nowNanos) {
+  @Override
+  public void open(long nowNanos) {
     isOpen = true;
-    heldStarts
-        .values()
-        .forEach(
-            start ->
-                onActor(
-                    nowNanos,
-                    start.kindName(),
-                    start.key(),
-                    start.fencingToken(),
-                    start.generation(),
-                    ActorEvent.STARTED,
-                    null));
+    for (Start start : heldStarts.values()) {
+      startedTokens.add(start.fencingToken());
+      next.recordRunningActor(
+          nowNanos, start.kindName(), start.key(), start.fencingToken(), start.generation());
+    }
     heldStarts.clear();
-  }
-
-  boolean isOpen() {
-    return isOpen;
   }
 
   @Override
@@ -66,13 +56,22 @@ final class ActivationFilter implements RecordedEventSink {
     } else if (!isOpen) {
       heldStarts.remove(fencingToken);
     } else if (isRunning && startedTokens.add(fencingToken)) {
-      next.onActor(nowNanos, kindName, key, fencingToken, generation, ActorEvent.STARTED, null);
+      if (event == ActorEvent.STARTED && !isBaseline) {
+        next.onActor(nowNanos, kindName, key, fencingToken, generation, event, null);
+      } else {
+        next.recordRunningActor(nowNanos, kindName, key, fencingToken, generation);
+      }
     } else if (event != ActorEvent.STARTED
         && (stopReason == null
             ? startedTokens.contains(fencingToken)
             : startedTokens.remove(fencingToken))) {
       next.onActor(nowNanos, kindName, key, fencingToken, generation, event, stopReason);
     }
+  }
+
+  @Override
+  public void setBaseline(boolean isInBaseline) {
+    isBaseline = isInBaseline;
   }
 
   @Override

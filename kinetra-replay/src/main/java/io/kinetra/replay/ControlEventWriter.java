@@ -4,16 +4,68 @@ import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.recording.RecordedEventSink;
 import io.kinetra.node.recording.RecordedView;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.NodeTrace;
 import io.kinetra.verify.trace.Records;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the recorded events of a control loop to a trace. */
-record ControlEventWriter(NodeTrace trace, NodeAddresses nodes) implements RecordedEventSink {
+final class ControlEventWriter implements PeriodFilter {
+  private record HeldMember(int generation, int refutation, MemberStatus status) {}
+
+  private final NodeTrace trace;
+  private final NodeAddresses nodes;
+  private final Map<NodeAddress, HeldMember> heldMembers = new LinkedHashMap<>();
+  private final Set<RecordedView.Occupant> heldOccupants = new LinkedHashSet<>();
+  private @Nullable RecordedView heldView;
+  private long heldExpiryNanos = Long.MIN_VALUE;
+  private boolean isOpen;
+
+  ControlEventWriter(NodeTrace trace, NodeAddresses nodes) {
+    this.trace = trace;
+    this.nodes = nodes;
+  }
+
+  @Override
+  public void open(long nowNanos) {
+    isOpen = true;
+    RecordedView view = heldView;
+    if (view != null) {
+      onRecordedView(
+          nowNanos,
+          new RecordedView(
+              view.id(),
+              view.number(),
+              view.memberCount(),
+              true,
+              0,
+              List.copyOf(heldOccupants),
+              List.of()));
+      if (heldExpiryNanos > nowNanos) {
+        onLease(nowNanos, view.number(), heldExpiryNanos);
+      }
+    }
+    heldMembers.forEach(
+        (member, held) ->
+            onMember(
+                nowNanos,
+                member,
+                held.generation(),
+                held.refutation(),
+                held.status(),
+                MemberCause.VIEW,
+                NodeAddress.NONE));
+    heldMembers.clear();
+    heldOccupants.clear();
+  }
+
   @Override
   public void onMember(
       long nowNanos,
@@ -23,32 +75,54 @@ record ControlEventWriter(NodeTrace trace, NodeAddresses nodes) implements Recor
       MemberStatus status,
       MemberCause cause,
       NodeAddress reporter) {
-    trace.onMember(nowNanos, member, generation, refutation, status, cause, reporter);
+    if (isOpen) {
+      trace.onMember(nowNanos, member, generation, refutation, status, cause, reporter);
+    } else if (cause == MemberCause.VIEW
+        && (status == MemberStatus.DEAD || status == MemberStatus.LEFT)) {
+      heldMembers.remove(member);
+    } else {
+      heldMembers.put(member, new HeldMember(generation, refutation, status));
+    }
   }
 
   @Override
   public void onRecordedView(long nowNanos, RecordedView view) {
-    trace.recordView(
-        nowNanos,
-        new Records.ViewChange(
-            view.id(),
-            view.number(),
-            view.memberCount(),
-            view.isFirst(),
-            view.previousId(),
-            listMembers(view.added()),
-            listMembers(view.removed()),
-            IntArrayList.toList(view.added().stream().mapToInt(RecordedView.Occupant::slot))));
+    if (isOpen) {
+      trace.recordView(
+          nowNanos,
+          new Records.ViewChange(
+              view.id(),
+              view.number(),
+              view.memberCount(),
+              view.isFirst(),
+              view.previousId(),
+              listMembers(view.added()),
+              listMembers(view.removed()),
+              IntArrayList.toList(view.added().stream().mapToInt(RecordedView.Occupant::slot))));
+      return;
+    }
+    if (view.isFirst()) {
+      heldOccupants.clear();
+    }
+    view.removed().forEach(heldOccupants::remove);
+    heldOccupants.addAll(view.added());
+    heldView = view;
   }
 
   @Override
   public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
-    trace.onLease(nowNanos, viewNumber, expiryNanos);
+    if (isOpen) {
+      trace.onLease(nowNanos, viewNumber, expiryNanos);
+    } else {
+      heldExpiryNanos = expiryNanos;
+    }
   }
 
   @Override
   public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
-    trace.onDatagramRejected(nowNanos, source, reason);
+    if (isOpen) {
+      trace.onDatagramRejected(nowNanos, source, reason);
+    }
   }
 
   private IntArrayList listMembers(List<RecordedView.Occupant> occupants) {

@@ -1,17 +1,21 @@
 package io.kinetra.replay;
 
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.recording.Entry;
 import io.kinetra.node.recording.EntryType;
 import io.kinetra.node.recording.EventDecoder;
 import io.kinetra.node.recording.RecordedDatagram;
 import io.kinetra.replay.infer.InferredScenario;
+import io.kinetra.replay.merge.CausalClocks;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.DatagramLog;
 import io.kinetra.replay.merge.ProcessHistory;
 import io.kinetra.replay.source.EntryStream;
 import io.kinetra.verify.scenario.FaultTimeline;
+import io.kinetra.verify.trace.ActorException;
+import io.kinetra.verify.trace.ActorName;
 import io.kinetra.verify.trace.DropReason;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.NodeTrace;
@@ -25,42 +29,36 @@ final class LoopCursor {
       ClusterHistory history,
       InferredScenario inferred,
       FaultTimeline timeline,
-      TraceWriter writer,
-      int[] writtenSendCounts) {}
+      CausalClocks clocks) {}
 
-  /** How long a receipt waits for its sender; longer would mean that the pairing is wrong. */
-  private static final long MAX_WAIT_NANOS = 100_000_000;
-
-  private static final long WAIT_STEP_NANOS = 20_000;
+  /** A datagram without a receipt counts as lost if its destination listened for this long. */
+  private static final long LOSS_MARGIN_NANOS = 100_000_000;
 
   private final Context context;
   private final ProcessHistory process;
   private final Channel channel;
   private final EntryStream entries;
-  private final ActivationFilter activations;
+  private final TraceWriter writer;
+  private final PeriodFilter filter;
   private final EventDecoder decoder;
   private long timeNanos;
-  private int receiptCount;
+  private int sendCount;
+  private boolean isOpen;
 
-  LoopCursor(Context context, ProcessHistory process, Channel channel) {
+  LoopCursor(Context context, TraceWriter writer, ProcessHistory process, Channel channel) {
     this.context = context;
+    this.writer = writer;
     this.process = process;
     this.channel = channel;
     entries = new EntryStream(process.process(), channel, context.history().warnings());
-    // A postponed receipt postpones the events that follow it, but not a lease's expiry.
     NodeTrace trace =
         new NodeTrace(
-            context.writer(),
-            process.node(),
-            channel,
-            context.history().nodes(),
-            process.clock()::toRunTime);
-    activations = new ActivationFilter(trace);
-    decoder =
-        new EventDecoder(
-            channel == Channel.CONTROL
-                ? new ControlEventWriter(trace, context.history().nodes())
-                : activations);
+            writer, process.node(), channel, context.history().nodes(), this::toEventTime);
+    filter =
+        channel == Channel.CONTROL
+            ? new ControlEventWriter(trace, context.history().nodes())
+            : new ActivationFilter(trace);
+    decoder = new EventDecoder(filter);
     // The data loop follows the control loop, whose first entry holds the lease.
     timeNanos = process.startNanos() + (channel == Channel.CONTROL ? 0 : 1);
   }
@@ -70,13 +68,12 @@ final class LoopCursor {
     return timeNanos;
   }
 
-  /** Writes the entries of one instant, or postpones them; returns false at the end. */
+  /** Writes the entries of one instant; returns false at the end. */
   boolean step() {
     Entry entry = entries.peek();
-    while (entry != null && process.clock().toRunTime(entry.getTimeNanos()) <= timeNanos) {
-      if (isAheadOfSender(entry)) {
-        timeNanos += WAIT_STEP_NANOS;
-        return true;
+    for (; entry != null && toTraceTime(entry) <= timeNanos; entry = entries.peek()) {
+      if (channel == Channel.CONTROL && entry.getTimeNanos() >= process.process().fromNanos()) {
+        open(entry.getTimeNanos());
       }
       try {
         write(entry);
@@ -84,53 +81,55 @@ final class LoopCursor {
         entries.reportMalformedEntry(e);
       }
       entries.advance();
-      entry = entries.peek();
     }
-    if (!activations.isOpen()) {
-      activations.open(process.process().getHeader().startNanos());
-    }
-    if (entry != null) {
-      timeNanos = process.clock().toRunTime(entry.getTimeNanos());
-    }
-    return entry != null;
-  }
-
-  private boolean isAheadOfSender(Entry entry) {
-    if (channel != Channel.CONTROL
-        || entry.getType() != EntryType.DATAGRAM
-        || receiptCount >= process.received().getCount()) {
+    open(Math.max(process.process().fromNanos(), process.process().getHeader().startNanos()));
+    if (entry == null) {
+      entries.close();
       return false;
     }
-    long send = process.received().getMatch(receiptCount);
-    return send != DatagramLog.NO_MATCH
-        && context.writtenSendCounts()[DatagramLog.getProcessIndex(send)]
-            <= DatagramLog.getIndex(send)
-        && timeNanos - process.clock().toRunTime(entry.getTimeNanos()) < MAX_WAIT_NANOS;
+    timeNanos = toTraceTime(entry);
+    return true;
+  }
+
+  private void open(long localNanos) {
+    if (!isOpen) {
+      isOpen = true;
+      filter.open(localNanos);
+    }
+  }
+
+  private long toTraceTime(Entry entry) {
+    return entry.getTimeNanos() < process.process().fromNanos()
+        ? 0
+        : context.clocks().toTraceTime(process, entry.getTimeNanos());
+  }
+
+  /** A postponed receipt postpones the events that follow it, but not a lease's expiry. */
+  private long toEventTime(long localNanos) {
+    return Math.max(timeNanos, process.clock().toRunTime(localNanos));
   }
 
   private void write(Entry entry) {
-    if (channel == Channel.DATA && !activations.isOpen()) {
-      decoder.decode(entry, entries.isAfterGap());
-    } else if (entry.getType() == EntryType.DATAGRAM) {
+    if (isOpen && entry.getType() == EntryType.DATAGRAM) {
       RecordedDatagram datagram = RecordedDatagram.read(entry);
-      receiptCount++;
-      context
-          .writer()
-          .recordDelivered(
-              timeNanos,
-              channel,
-              context.history().nodes().findIndex(datagram.peer()),
-              process.node(),
-              datagram.buffer(),
-              datagram.offset(),
-              datagram.length());
-    } else if (entry.getType() == EntryType.SEND) {
+      writer.recordDelivered(
+          timeNanos,
+          channel,
+          context.history().nodes().findIndex(datagram.peer()),
+          process.node(),
+          datagram.buffer(),
+          datagram.offset(),
+          datagram.length());
+    } else if (isOpen && entry.getType() == EntryType.SEND) {
       writeSend(RecordedDatagram.read(entry));
-    } else if (entry.getType() == EntryType.APPLICATION_FAILURE) {
-      context
-          .writer()
-          .recordNote(
-              timeNanos, process.node(), entry.openPayload().readString() + " threw an exception");
+    } else if (isOpen && entry.getType() == EntryType.APPLICATION_FAILURE) {
+      WireReader failure = entry.openPayload();
+      new ActorException(
+              ActorName.parse(failure.readString()),
+              failure.getRemaining() > 0
+                  ? failure.readString()
+                  : "an exception (stack trace not recorded)")
+          .write(writer, timeNanos, process.node());
     } else {
       decoder.decode(entry, entries.isAfterGap());
     }
@@ -138,34 +137,29 @@ final class LoopCursor {
 
   private void writeSend(RecordedDatagram datagram) {
     int destination = context.history().nodes().findIndex(datagram.peer());
-    context
-        .writer()
-        .recordSent(
+    writer.recordSent(
+        timeNanos,
+        channel,
+        process.node(),
+        destination,
+        datagram.buffer(),
+        datagram.offset(),
+        datagram.length());
+    if (channel == Channel.CONTROL
+        && process.sent().getMatch(sendCount++) == DatagramLog.NO_MATCH) {
+      DropReason reason =
+          destination == NodeAddresses.NO_NODE ? null : inferDropReason(destination);
+      if (reason != null) {
+        writer.recordDropped(
             timeNanos,
+            process.node(),
+            reason,
             channel,
             process.node(),
             destination,
             datagram.buffer(),
             datagram.offset(),
             datagram.length());
-    if (channel == Channel.CONTROL
-        && process.sent().getMatch(context.writtenSendCounts()[process.process().index()]++)
-            == DatagramLog.NO_MATCH) {
-      DropReason reason =
-          destination == NodeAddresses.NO_NODE ? null : inferDropReason(destination);
-      if (reason != null) {
-        context
-            .writer()
-            .recordDropped(
-                timeNanos,
-                process.node(),
-                reason,
-                channel,
-                process.node(),
-                destination,
-                datagram.buffer(),
-                datagram.offset(),
-                datagram.length());
       }
     }
   }
@@ -178,7 +172,7 @@ final class LoopCursor {
         .timeline()
         .isPartitioned(timeNanos - context.inferred().originNanos(), process.node(), destination)) {
       return DropReason.PARTITION;
-    } else if (context.history().findListener(destination, timeNanos, timeNanos + MAX_WAIT_NANOS)
+    } else if (context.history().findListener(destination, timeNanos, timeNanos + LOSS_MARGIN_NANOS)
         != null) {
       return DropReason.LOSS;
     }

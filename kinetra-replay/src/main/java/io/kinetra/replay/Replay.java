@@ -8,11 +8,13 @@ import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.replay.infer.InferredScenario;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.ProcessHistory;
+import io.kinetra.replay.source.Parallel;
 import io.kinetra.replay.source.RecordingSet;
 import io.kinetra.replay.verify.Divergence;
 import io.kinetra.replay.verify.LoopReplayer;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.trace.Period;
 import io.kinetra.verify.trace.RunDirectory;
 import io.kinetra.verify.trace.RunManifest;
 import java.io.IOException;
@@ -33,10 +35,17 @@ public final class Replay {
 
   /** Reads the recordings below {@code directories}, or throws {@link BadInputException}. */
   public Replay(List<Path> directories, Consumer<String> progress) throws IOException {
+    this(directories, Period.WHOLE, progress);
+  }
+
+  /** Reads only {@code period}, whose durations count from the earliest recorded entry. */
+  public Replay(List<Path> directories, Period period, Consumer<String> progress)
+      throws IOException {
     this.progress = progress;
     RecordingSet recordings = RecordingSet.scan(directories);
     progress.accept("aligning the recordings of " + recordings.processes().size() + " processes");
-    history = ClusterHistory.build(recordings);
+    history = ClusterHistory.build(recordings, period);
+    progress.accept("inferring the faults");
     inferred = InferredScenario.infer(history);
   }
 
@@ -62,16 +71,17 @@ public final class Replay {
     requireReplaceable(outputDirectory);
     progress.accept("re-executing the recorded inputs");
     List<LoopReplayer.Result> results =
-        history.processes().parallelStream()
-            .map(process -> LoopReplayer.replay(process.process(), history.warnings()))
-            .toList();
+        Parallel.mapLongestFirst(
+            history.processes(),
+            process -> process.process().computeLength(),
+            process -> LoopReplayer.replay(process.process(), history.warnings()));
     List<ReplayReport.Difference> divergences =
         results.stream()
             .flatMap(result -> result.divergences().stream())
             .map(this::locate)
             .sorted(Comparator.comparingLong(ReplayReport.Difference::timeNanos))
             .toList();
-    progress.accept("merging and checking the trace");
+    progress.accept("writing the trace");
     Scenario scenario = inferred.scenario();
     RunManifest manifest =
         RunManifest.of(
@@ -85,15 +95,23 @@ public final class Replay {
     // The trace and its index hold actor names, like the recordings.
     PrivateFiles.createDirectories(outputDirectory);
     RunDirectory directory = RunDirectory.create(outputDirectory, manifest);
-    new TraceMerger(history, inferred, divergences).writeTo(directory);
+    TraceMerger.writeTrace(
+        history, inferred, divergences.stream().map(Replay::createNote).toList(), directory);
+    directory.writeWallClock(history.wallClock());
     directory.writeManifest(manifest.withUsage((System.nanoTime() - startNanos) / 1e9, 0));
     if (outputDirectory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-      for (Path file : List.of(directory.getManifestPath(), directory.getLengthsPath())) {
+      for (Path file :
+          List.of(
+              directory.getManifestPath(),
+              directory.getLengthsPath(),
+              directory.getWallClockPath())) {
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
       }
     }
+    progress.accept("checking the trace");
     return new ReplayReport(
         RunChecker.check(List.of(outputDirectory)),
+        history.wallClock(),
         history.processes().size(),
         results.stream().mapToLong(LoopReplayer.Result::replayedCount).sum(),
         results.stream().mapToLong(LoopReplayer.Result::skippedCount).sum(),
@@ -113,6 +131,15 @@ public final class Replay {
       throw new BadInputException(
           "--output " + outputDirectory + " holds the trace of a run; choose another directory");
     }
+  }
+
+  private static ExtraEvent createNote(ReplayReport.Difference divergence) {
+    String text =
+        "the replay of the " + divergence.loop() + " loop diverges after " + divergence.input();
+    return new ExtraEvent(
+        divergence.timeNanos(),
+        divergence.node(),
+        writer -> writer.recordNote(divergence.timeNanos(), divergence.node(), text));
   }
 
   private ReplayReport.Difference locate(Divergence divergence) {

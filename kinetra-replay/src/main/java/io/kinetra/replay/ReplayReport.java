@@ -3,6 +3,7 @@ package io.kinetra.replay;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.kinetra.node.log.LogText;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.trace.WallClock;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  */
 public record ReplayReport(
     Report check,
+    WallClock wallClock,
     int processCount,
     long replayedEventCount,
     long skippedEventCount,
@@ -51,6 +53,12 @@ public record ReplayReport(
   public String toJson() {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("warnings", Stream.concat(warnings.stream(), check.warnings().stream()).toList());
+    fields.put("wall_time", wallClock.format(0));
+    fields.put("wall_time_error_ns", wallClock.errorNanos());
+    fields.put(
+        "not_recorded",
+        List.of(
+            "requests", "refusals", "lookups", "message_count", "latency_ms", "failover_max_s"));
     fields.put("process_count", processCount);
     fields.put("replayed_event_count", replayedEventCount);
     fields.put("skipped_event_count", skippedEventCount);
@@ -70,6 +78,7 @@ public record ReplayReport(
             processCount,
             skippedEventCount,
             divergences.size()));
+    text.append(wallClock.describe()).append('\n');
     divergences.stream()
         .limit(MAX_LISTED_COUNT)
         .forEach(

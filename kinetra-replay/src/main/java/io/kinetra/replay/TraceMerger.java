@@ -4,10 +4,12 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.replay.infer.InferredScenario;
+import io.kinetra.replay.merge.CausalClocks;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.Interval;
 import io.kinetra.replay.merge.ProcessHistory;
 import io.kinetra.replay.merge.ProcessSurvey;
+import io.kinetra.replay.source.Parallel;
 import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.trace.BlockFileWriter;
 import io.kinetra.verify.trace.FaultRecorder;
@@ -15,19 +17,27 @@ import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.RunDirectory;
 import io.kinetra.verify.trace.TraceWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Merges all recorded loops into one trace stream in time order, in which no control datagram is
- * delivered before it is sent. The inferred faults and process events are merged in as well.
+ * Writes the recorded loops of some nodes as one trace stream in time order, with their inferred
+ * process events and gaps. The streams of a replay are independent, so they are written in
+ * parallel.
  */
 final class TraceMerger {
+  /** Enough to keep all cores busy, and few enough for a reader to merge quickly. */
+  private static final int MAX_STREAM_COUNT = 96;
+
   private static final int CHUNK_LENGTH = 64 << 10;
 
   /** A recording that begins or ends this far inside the others leaves its node unobserved. */
@@ -35,64 +45,87 @@ final class TraceMerger {
 
   private record Mark(long timeNanos, Runnable action) {}
 
+  private final LoopCursor.Context context;
   private final ClusterHistory history;
   private final TraceWriter writer = new TraceWriter();
-  private final FaultRecorder faults;
   private final List<Mark> marks = new ArrayList<>();
   private final PriorityQueue<LoopCursor> cursors =
       new PriorityQueue<>(Comparator.comparingLong(LoopCursor::getTimeNanos));
 
-  TraceMerger(
-      ClusterHistory history,
-      InferredScenario inferred,
-      List<ReplayReport.Difference> divergences) {
-    this.history = history;
-    for (ReplayReport.Difference divergence : divergences) {
-      String text =
-          "the replay of the " + divergence.loop() + " loop diverges after " + divergence.input();
-      marks.add(
-          new Mark(
-              divergence.timeNanos(),
-              () -> writer.recordNote(divergence.timeNanos(), divergence.node(), text)));
-    }
-    FaultTimeline timeline = FaultTimeline.resolve(inferred.scenario());
-    faults = new FaultRecorder(writer, inferred.scenario(), timeline, inferred.originNanos());
-    LoopCursor.Context context =
-        new LoopCursor.Context(
-            history, inferred, timeline, writer, new int[history.processes().size()]);
-    for (int node = 0; node < history.addresses().size(); node++) {
-      markNode(node);
-    }
-    for (ProcessHistory process : history.processes()) {
-      markProcess(process);
-      Stream.of(Channel.values())
-          .forEach(channel -> cursors.add(new LoopCursor(context, process, channel)));
-    }
-    marks.sort(Comparator.comparingLong(Mark::timeNanos));
+  private TraceMerger(LoopCursor.Context context) {
+    this.context = context;
+    history = context.history();
   }
 
-  void writeTo(RunDirectory directory) throws IOException {
-    PrivateFiles.createFile(directory.getStreamPath("replay")).close();
-    try (BlockFileWriter file = new BlockFileWriter(directory, "replay")) {
-      Deque<Mark> pendingMarks = new ArrayDeque<>(marks);
-      while (!cursors.isEmpty() || !pendingMarks.isEmpty()) {
-        long cursorNanos = cursors.isEmpty() ? Long.MAX_VALUE : cursors.element().getTimeNanos();
-        if (!pendingMarks.isEmpty() && pendingMarks.element().timeNanos() <= cursorNanos) {
-          faults.recordUntil(pendingMarks.element().timeNanos());
-          pendingMarks.remove().action().run();
-        } else {
-          faults.recordUntil(cursorNanos);
-          LoopCursor cursor = cursors.remove();
-          if (cursor.step()) {
-            cursors.add(cursor);
+  /** Writes all streams; each of {@code extraEvents} is written at its time. */
+  static void writeTrace(
+      ClusterHistory history,
+      InferredScenario inferred,
+      List<ExtraEvent> extraEvents,
+      RunDirectory directory) {
+    FaultTimeline timeline = FaultTimeline.resolve(inferred.scenario());
+    LoopCursor.Context context =
+        new LoopCursor.Context(history, inferred, timeline, new CausalClocks(history));
+    int streamCount = Math.min(MAX_STREAM_COUNT, history.addresses().size());
+    List<TraceMerger> mergers =
+        Stream.generate(() -> new TraceMerger(context)).limit(streamCount).toList();
+    long[] lengths = new long[streamCount];
+    for (int node = 0; node < history.addresses().size(); node++) {
+      mergers.get(node % streamCount).markNode(node);
+    }
+    for (ProcessHistory process : history.processes()) {
+      mergers.get(process.node() % streamCount).addProcess(process);
+      lengths[process.node() % streamCount] += process.process().computeLength();
+    }
+    for (ExtraEvent event : extraEvents) {
+      TraceMerger merger = mergers.get(event.node() % streamCount);
+      merger.marks.add(new Mark(event.timeNanos(), () -> event.action().accept(merger.writer)));
+    }
+    Parallel.mapLongestFirst(
+        IntStream.range(0, streamCount).boxed().toList(),
+        index -> lengths[index],
+        index ->
+            mergers
+                .get(index)
+                .writeStream(directory, String.format(Locale.ROOT, "nodes-%02d", index)));
+    TraceMerger faults = new TraceMerger(context);
+    new FaultRecorder(faults.writer, inferred.scenario(), timeline, inferred.originNanos())
+        .recordUntil(history.endNanos() + history.clockErrorNanos());
+    faults.writeStream(directory, "faults");
+  }
+
+  private Path writeStream(RunDirectory directory, String name) {
+    marks.sort(Comparator.comparingLong(Mark::timeNanos));
+    Deque<Mark> pendingMarks = new ArrayDeque<>(marks);
+    try {
+      PrivateFiles.createFile(directory.getStreamPath(name)).close();
+      try (BlockFileWriter file = new BlockFileWriter(directory, name)) {
+        WireWriter spare = new WireWriter();
+        while (!cursors.isEmpty() || !pendingMarks.isEmpty()) {
+          writeNext(pendingMarks);
+          if (writer.getBufferedLength() >= CHUNK_LENGTH) {
+            TraceWriter.Chunk chunk = writer.takeChunk(spare);
+            file.append(chunk);
+            spare = chunk.bytes();
           }
         }
-        if (writer.getBufferedLength() >= CHUNK_LENGTH) {
-          file.append(writer.takeChunk(new WireWriter(2 * CHUNK_LENGTH)));
-        }
+        file.append(writer.takeChunk(spare));
       }
-      faults.recordUntil(history.endNanos() + history.clockErrorNanos());
-      file.append(writer.takeChunk(new WireWriter()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return directory.getStreamPath(name);
+  }
+
+  private void writeNext(Deque<Mark> pendingMarks) {
+    long cursorNanos = cursors.isEmpty() ? Long.MAX_VALUE : cursors.element().getTimeNanos();
+    if (!pendingMarks.isEmpty() && pendingMarks.element().timeNanos() <= cursorNanos) {
+      pendingMarks.remove().action().run();
+    } else {
+      LoopCursor cursor = cursors.remove();
+      if (cursor.step()) {
+        cursors.add(cursor);
+      }
     }
   }
 
@@ -110,9 +143,20 @@ final class TraceMerger {
     }
   }
 
-  private void markProcess(ProcessHistory process) {
+  private void addProcess(ProcessHistory process) {
     int node = process.node();
-    markEvent(process.startNanos(), node, ProcessEvent.START);
+    cursors.add(new LoopCursor(context, writer, process, Channel.CONTROL));
+    cursors.add(new LoopCursor(context, writer, process, Channel.DATA));
+    if (process.hasStart()) {
+      marks.add(
+          new Mark(
+              process.startNanos(),
+              () -> writer.recordStart(process.startNanos(), node, process.disk())));
+    } else {
+      marks.add(
+          new Mark(
+              process.startNanos(), () -> writer.recordRunningProcess(process.startNanos(), node)));
+    }
     for (Interval pause : process.pauses()) {
       markEvent(pause.startNanos() + 1, node, ProcessEvent.PAUSE);
       markEvent(pause.endNanos(), node, ProcessEvent.RESUME);

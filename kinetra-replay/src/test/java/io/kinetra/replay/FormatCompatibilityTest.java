@@ -119,7 +119,8 @@ class FormatCompatibilityTest {
                 RESOURCES.resolve(name).resolve("scenario.yaml"), List.of(), NodeConfig.ALL_KEYS)
             .faults();
 
-    Scenario inferred = ScenarioReader.readText(openFixture(name).formatScenario());
+    Replay replay = openFixture(name);
+    Scenario inferred = replay.getInferredScenario().scenario();
 
     long shiftNanos = inferred.faults().get(0).atNanos() - expected.get(0).atNanos();
     assertThat(
@@ -132,7 +133,9 @@ class FormatCompatibilityTest {
         .usingRecursiveComparison()
         .withEqualsForType((left, right) -> Math.abs(left - right) < SECOND, Long.class)
         .isEqualTo(expected);
-    Report rerun = ScenarioRunner.run(inferred, SimulationOptions.DEFAULT);
+    Report rerun =
+        ScenarioRunner.run(
+            ScenarioReader.readText(replay.formatScenario()), SimulationOptions.DEFAULT);
     assertThat(rerun.membership().evictionCount()).isEqualTo(4);
     assertThat(rerun.overlapCount()).isPositive();
   }

@@ -20,6 +20,7 @@ import io.kinetra.node.recording.EntryType;
 import io.kinetra.node.recording.RecordedDatagram;
 import io.kinetra.node.recording.Recorder;
 import io.kinetra.node.recording.RecordingConfig;
+import io.kinetra.node.recording.SegmentQuery;
 import io.kinetra.node.recording.SegmentReader;
 import io.kinetra.node.recording.SegmentWriter;
 import io.kinetra.node.security.KeyRing;
@@ -63,7 +64,7 @@ class ReplayTest {
     List<KinetraNode> nodes = new ArrayList<>();
     try {
       for (int i = 0; i < NODE_COUNT; i++) {
-        long wallClockMillis = i * 3_600_000L;
+        long skewMillis = i * 3_600_000L;
         nodes.add(
             KinetraNode.builder()
                 .bind(seeds.get(i))
@@ -72,7 +73,7 @@ class ReplayTest {
                 .config(config)
                 .dataDirectory(recorded.resolve("data-" + i))
                 // Wall clocks that are hours apart must not disturb the merge.
-                .wallClock(() -> wallClockMillis)
+                .wallClock(() -> System.currentTimeMillis() + skewMillis)
                 .addApplication(APPLICATIONS.get(0))
                 .start());
       }
@@ -86,7 +87,8 @@ class ReplayTest {
             new AdminClient(KeyRing.LOOPBACK),
             nodes.get(i).getAddress(),
             Recorder.ADMIN_COMMAND,
-            "3600000000000",
+            new SegmentQuery(new SegmentQuery.Limit(0, false), new SegmentQuery.Limit(0, true))
+                .format(),
             recorded.resolve("collected/node-" + i));
       }
     } finally {
@@ -152,7 +154,9 @@ class ReplayTest {
     ReplayReport report = replay(APPLICATIONS);
 
     assertThat(report.divergences()).isEmpty();
-    assertThat(report.warnings()).isEmpty();
+    assertThat(report.warnings())
+        .hasSize(2)
+        .allMatch(warning -> warning.startsWith("the wall clock of node"));
     assertThat(report.check().violations()).isEmpty();
     assertThat(report.skippedEventCount()).isZero();
     assertThat(report.replayedEventCount()).isGreaterThan(500);

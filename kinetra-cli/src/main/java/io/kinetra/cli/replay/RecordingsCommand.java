@@ -4,19 +4,26 @@ import io.kinetra.cli.Durations;
 import io.kinetra.cli.ExitStatus;
 import io.kinetra.cli.cluster.ClusterClient;
 import io.kinetra.cli.cluster.ClusterTarget;
+import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.admin.FileTransfer;
 import io.kinetra.node.recording.Recorder;
+import io.kinetra.node.recording.SegmentQuery;
+import io.kinetra.verify.trace.Period;
+import io.kinetra.verify.trace.WallClock;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,7 +48,20 @@ public final class RecordingsCommand {
         names = "--since",
         paramLabel = "DURATION",
         description = "How far back to collect, in whole segments (default: 2h).")
-    String since = "2h";
+    @Nullable String since;
+
+    @Option(
+        names = "--from",
+        paramLabel = "TIME",
+        description =
+            "In place of --since: a time such as 2027-01-08T14:02:00Z, or a duration from the start of each node's recordings.")
+    @Nullable String from;
+
+    @Option(
+        names = "--to",
+        paramLabel = "TIME",
+        description = "The end, in the same forms. Default: now.")
+    @Nullable String to;
 
     @Option(
         names = "--output",
@@ -52,7 +72,8 @@ public final class RecordingsCommand {
 
     @Override
     public Integer call() throws IOException {
-      String ageNanos = Long.toString(Durations.parseOption("--since", since).toNanos());
+      // Refuses bad options before any node is asked.
+      createQuery();
       ClusterClient cluster = target.createClient();
       // An evicted node is no member, and often has the most to tell.
       List<NodeAddress> addresses =
@@ -67,7 +88,7 @@ public final class RecordingsCommand {
               .map(
                   address ->
                       CompletableFuture.supplyAsync(
-                          () -> tryCollect(cluster.admin(), address, ageNanos), pool))
+                          () -> tryCollect(cluster.admin(), address), pool))
               .toList();
       pool.shutdown();
       long collectedCount = results.stream().filter(CompletableFuture::join).count();
@@ -83,13 +104,36 @@ public final class RecordingsCommand {
       return collectedCount > 0 ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
     }
 
-    private boolean tryCollect(AdminClient admin, NodeAddress address, String ageNanos) {
+    /** Turns clock times into ages, which mean the same on a node whose wall clock is wrong. */
+    private SegmentQuery createQuery() {
+      if (since != null && from != null) {
+        throw new BadInputException("--since and --from exclude each other");
+      }
+      WallClock now = new WallClock(Instant.now(), 0);
+      if (from != null && to != null && Period.isClockTime(from) == Period.isClockTime(to)) {
+        new Period(from, to).resolveFrom(now);
+      }
+      boolean isUnlimited = since == null && to != null;
+      long sinceNanos =
+          Durations.parseOption("--since", Objects.requireNonNullElse(since, "2h")).toNanos();
+      return new SegmentQuery(
+          from != null
+              ? parseLimit("--from", from, now)
+              : new SegmentQuery.Limit(isUnlimited ? 0 : -sinceNanos, !isUnlimited),
+          to != null ? parseLimit("--to", to, now) : new SegmentQuery.Limit(0, true));
+    }
+
+    private static SegmentQuery.Limit parseLimit(String name, String text, WallClock now) {
+      return new SegmentQuery.Limit(Period.parseTime(name, text, now), Period.isClockTime(text));
+    }
+
+    private boolean tryCollect(AdminClient admin, NodeAddress address) {
       try {
         FileTransfer.fetch(
             admin,
             address,
             Recorder.ADMIN_COMMAND,
-            ageNanos,
+            createQuery().format(),
             outputDirectory.resolve(address.toString().replace(':', '-')));
         return true;
       } catch (IOException e) {

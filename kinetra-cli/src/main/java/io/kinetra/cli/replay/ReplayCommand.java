@@ -2,6 +2,7 @@ package io.kinetra.cli.replay;
 
 import io.kinetra.api.Application;
 import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.trace.PeriodOptions;
 import io.kinetra.config.BadInputException;
 import io.kinetra.node.ApplicationLoader;
 import io.kinetra.node.storage.PrivateFiles;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -51,6 +53,8 @@ public final class ReplayCommand implements Callable<Integer> {
           "The nodes' actors, for recordings with recording.data_inputs. May be repeated.")
   List<Path> applicationJars = new ArrayList<>();
 
+  @Mixin PeriodOptions period;
+
   @Option(names = "--json", description = "Print the report as one JSON object.")
   boolean isJson;
 
@@ -61,7 +65,7 @@ public final class ReplayCommand implements Callable<Integer> {
     }
     List<Application> applications = loadApplications();
     PrintWriter err = spec.commandLine().getErr();
-    Replay replay = new Replay(directories, err::println);
+    Replay replay = new Replay(directories, period.getPeriod(), err::println);
     if (scenarioFile != null) {
       if (Files.notExists(scenarioFile)) {
         PrivateFiles.createFile(scenarioFile).close();
@@ -71,8 +75,9 @@ public final class ReplayCommand implements Callable<Integer> {
           "wrote "
               + scenarioFile
               + " with "
-              + replay.getInferredScenario().scenario().faults().size()
+              + replay.getInferredScenario().rerun().faults().size()
               + " faults");
+      replay.getInferredScenario().caveats().forEach(caveat -> err.println("warning: " + caveat));
     }
     if (outputDirectory == null) {
       replay.getWarnings().forEach(warning -> err.println("warning: " + warning));

@@ -5,8 +5,9 @@ import io.kinetra.cli.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.verify.history.TraceIndex;
 import io.kinetra.verify.report.ReportText;
+import io.kinetra.verify.trace.WallClock;
 import io.kinetra.viewer.explain.ActorExplainer;
-import io.kinetra.viewer.explain.ActorHistory;
+import io.kinetra.viewer.explain.ActorStory;
 import io.kinetra.viewer.explain.Chain;
 import io.kinetra.viewer.explain.NodeExplainer;
 import java.io.IOException;
@@ -30,10 +31,7 @@ final class ExplainCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin TraceInput input;
 
-  @Option(
-      names = "--actor",
-      paramLabel = "NAME",
-      description = "The actor's name, without its kind.")
+  @Option(names = "--actor", paramLabel = "NAME", description = "The actor, as NAME or KIND/NAME.")
   @Nullable String actorName;
 
   @Option(names = "--node", paramLabel = "N", description = "The node's index.")
@@ -45,13 +43,14 @@ final class ExplainCommand implements Callable<Integer> {
       throw new BadInputException("--actor and --node exclude each other");
     }
     TraceIndex index = input.openIndex();
+    WallClock clock = index.getTrace().getWallClock();
     List<Chain> chains;
     if (actorName != null) {
       chains = explainActor(index, actorName);
     } else {
       chains = node != null ? explainNode(index, node) : explainFirstProblem(index);
     }
-    spec.commandLine().getOut().print(Chain.format(chains));
+    spec.commandLine().getOut().print(Chain.format(chains, clock));
     return ExitStatus.SUCCESS;
   }
 
@@ -82,14 +81,8 @@ final class ExplainCommand implements Callable<Integer> {
   }
 
   private static List<Chain> explainActor(TraceIndex index, String name) {
-    ActorHistory history = ActorHistory.read(index, name);
-    if (history.activations().isEmpty()) {
-      throw new BadInputException(
-          "the trace has no actor with name="
-              + ReportText.escape(name)
-              + "; 'trace export --types actor' lists the names");
-    }
-    return ActorExplainer.explain(index, history);
+    TraceInput.readActor(index, name);
+    return ActorExplainer.explain(index, ActorStory.read(index, name));
   }
 
   private static List<Chain> explainNode(TraceIndex index, int nodeIndex) {

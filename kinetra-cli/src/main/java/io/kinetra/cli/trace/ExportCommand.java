@@ -1,17 +1,22 @@
 package io.kinetra.cli.trace;
 
 import io.kinetra.cli.ExitStatus;
+import io.kinetra.verify.history.ActorEvents;
+import io.kinetra.verify.trace.ActorSelector;
 import io.kinetra.verify.trace.EventFields;
 import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.Trace;
 import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.verify.trace.TraceReader;
+import io.kinetra.verify.trace.WallClock;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,6 +46,14 @@ final class ExportCommand implements Callable<Integer> {
       description = "Print only the events at these nodes.")
   Set<Integer> nodes = new TreeSet<>();
 
+  @Option(
+      names = "--actor",
+      paramLabel = "NAME",
+      description = "Print only the events of this actor, as NAME or KIND/NAME.")
+  @Nullable String actorName;
+
+  @Mixin PeriodOptions period;
+
   @Option(names = "--from-ns", paramLabel = "TIME", description = "The first time_ns to print.")
   long fromNanos = Long.MIN_VALUE / 2;
 
@@ -50,14 +63,20 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
-    TraceReader reader = Trace.open(input.directories).readFrom(fromNanos);
+    Trace trace = Trace.open(input.directories);
+    WallClock clock = trace.getWallClock();
+    long lastNanos = Math.min(toNanos, period.getPeriod().resolveTo(clock));
+    Predicate<TraceEvent> actorFilter =
+        actorName == null ? event -> true : createActorFilter(actorName);
+    TraceReader reader = trace.readFrom(Math.max(fromNanos, period.getPeriod().resolveFrom(clock)));
     StringBuilder lines = new StringBuilder();
     for (TraceEvent event = reader.readNext();
-        event != null && event.getTimeNanos() <= toNanos;
+        event != null && event.getTimeNanos() <= lastNanos;
         event = reader.readNext()) {
       if (types.contains(EventFields.getExportedType(event))
-          && (nodes.isEmpty() || nodes.contains(event.getNode()))) {
-        lines.append(EventFields.formatJson(event)).append('\n');
+          && (nodes.isEmpty() || nodes.contains(event.getNode()))
+          && actorFilter.test(event)) {
+        lines.append(EventFields.formatJson(EventFields.describe(event, clock))).append('\n');
       }
       if (lines.length() >= FLUSH_LENGTH) {
         out.append(lines);
@@ -69,5 +88,9 @@ final class ExportCommand implements Callable<Integer> {
     }
     out.append(lines);
     return ExitStatus.SUCCESS;
+  }
+
+  private Predicate<TraceEvent> createActorFilter(String name) throws IOException {
+    return new ActorEvents(new ActorSelector(name), TraceInput.readActor(input.openIndex(), name));
   }
 }

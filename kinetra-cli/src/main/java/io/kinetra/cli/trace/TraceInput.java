@@ -1,7 +1,11 @@
 package io.kinetra.cli.trace;
 
+import io.kinetra.config.BadInputException;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.report.ReportText;
+import io.kinetra.verify.trace.ActorSelector;
+import io.kinetra.verify.trace.TraceEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,5 +28,19 @@ final class TraceInput {
   TraceIndex openIndex() throws IOException {
     return RunChecker.openIndex(
         directories, () -> spec.commandLine().getErr().println("kinetra: indexing the trace"));
+  }
+
+  /**
+   * Returns the indexed events of the actor, or throws {@link BadInputException} if it has none.
+   */
+  static List<TraceEvent> readActor(TraceIndex index, String name) {
+    List<TraceEvent> events = index.readActor(new ActorSelector(name));
+    if (events.isEmpty()) {
+      throw new BadInputException(
+          "the trace has no actor with name="
+              + ReportText.escape(name)
+              + "; 'trace export --types actor' lists the names");
+    }
+    return events;
   }
 }

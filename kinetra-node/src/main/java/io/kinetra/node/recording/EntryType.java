@@ -41,7 +41,9 @@ public enum EntryType {
   APPLICATION_FAILURE,
   DATAGRAM_REJECTED,
   /** The activations that run at the beginning of a segment, each as in {@link #ACTOR}. */
-  RUNNING_ACTORS;
+  RUNNING_ACTORS,
+  /** How many messages lately ended at this node, and in how many nanoseconds. */
+  REQUEST_COUNT;
 
   static final List<EntryType> ALL = List.of(values());
 }

@@ -52,9 +52,11 @@ public final class EventDecoder {
         }
       }
       case RUNNING_ACTORS -> {
+        events.setBaseline(true);
         while (isAfterGap && reader.getRemaining() > 0) {
           decodeActor(nowNanos, reader);
         }
+        events.setBaseline(false);
       }
       case ACTOR -> decodeActor(nowNanos, reader);
       case ROUTE ->

@@ -12,6 +12,7 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,13 @@ import org.jspecify.annotations.Nullable;
  * index and stays valid when another build reorders them. {@link EventDecoder} is the inverse.
  */
 public class EventEncoder implements EventSink {
+  /** Keeps a storm of failures from slowing the loop and overwriting the ring. */
+  private static final int MAX_STACK_TRACES_PER_SECOND = 20;
+
   private final EntrySink sink;
   private final WireWriter payload = new WireWriter();
+  private long stackTracePeriodNanos;
+  private int stackTraceCount;
 
   public EventEncoder(EntrySink sink) {
     this.sink = sink;
@@ -83,7 +89,18 @@ public class EventEncoder implements EventSink {
 
   @Override
   public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
-    sink.append(EntryType.APPLICATION_FAILURE, payload.clear().writeString(subject));
+    payload.clear().writeString(subject);
+    if (nowNanos - stackTracePeriodNanos >= TimeUnit.SECONDS.toNanos(1)) {
+      stackTracePeriodNanos = nowNanos;
+      stackTraceCount = 0;
+    }
+    boolean hasStackTrace = stackTraceCount++ < MAX_STACK_TRACES_PER_SECOND;
+    sink.append(
+        EntryType.APPLICATION_FAILURE,
+        payload.writeString(
+            hasStackTrace
+                ? StackTraces.format(failure)
+                : failure.getClass().getName() + " (stack trace not recorded)"));
   }
 
   @Override

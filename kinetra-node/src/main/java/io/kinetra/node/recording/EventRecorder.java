@@ -2,6 +2,7 @@ package io.kinetra.node.recording;
 
 import io.kinetra.api.StopReason;
 import io.kinetra.core.DataLoop;
+import io.kinetra.core.DataStatus;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
@@ -15,10 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Records the data loop's activations, routes and failures, and its datagrams on request. */
 final class EventRecorder implements LoopObserver, EventSink {
+  private static final long COUNT_PERIOD_NANOS = 5_000_000_000L;
+
   private final EntryLog log;
   private final EventEncoder encoder;
   private final boolean hasDatagrams;
   private final WireWriter payload = new WireWriter();
+  private long countStartNanos;
+  private long requestCount;
 
   EventRecorder(EntryLog log, boolean hasDatagrams) {
     this.hasDatagrams = hasDatagrams;
@@ -28,6 +33,7 @@ final class EventRecorder implements LoopObserver, EventSink {
 
   @Override
   public void onStart(long nowNanos, NodeIdentity identity, Config config, byte[] hint) {
+    countStartNanos = nowNanos;
     log.start(nowNanos, identity, config, payload.clear());
   }
 
@@ -58,6 +64,9 @@ final class EventRecorder implements LoopObserver, EventSink {
   @Override
   public void onPollComplete(long nowNanos, Loop loop) {
     log.advanceTo(nowNanos);
+    if (nowNanos - countStartNanos >= COUNT_PERIOD_NANOS) {
+      writeRequestCount(nowNanos, ((DataLoop) loop).getStatus());
+    }
     if (log.isRotationDue()) {
       log.rotate();
       encoder.writeBaseline((DataLoop) loop);
@@ -95,5 +104,21 @@ final class EventRecorder implements LoopObserver, EventSink {
   public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
     log.advanceTo(nowNanos);
     encoder.onApplicationFailure(nowNanos, subject, failure);
+  }
+
+  /**
+   * Over a whole cluster, the handled, refused and unanswered messages are those that were sent.
+   */
+  private void writeRequestCount(long nowNanos, DataStatus status) {
+    long total =
+        status.handledCount() + status.routing().refusedCount() + status.routing().unknownCount();
+    log.append(
+        EntryType.REQUEST_COUNT,
+        payload
+            .clear()
+            .writeVarLong(total - requestCount)
+            .writeVarLong(nowNanos - countStartNanos));
+    requestCount = total;
+    countStartNanos = nowNanos;
   }
 }

@@ -6,4 +6,7 @@ import io.kinetra.core.event.EventSink;
 public interface RecordedEventSink extends EventSink {
   /** Takes the role of {@link #onView}. */
   default void onRecordedView(long nowNanos, RecordedView view) {}
+
+  /** Brackets the events that describe the state after missing entries, and no change. */
+  default void setBaseline(boolean isInBaseline) {}
 }

@@ -1,7 +1,6 @@
 package io.kinetra.replay.infer;
 
 import io.kinetra.core.CoreConfigKeys;
-import io.kinetra.core.config.Config;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.ProcessHistory;
 import io.kinetra.replay.merge.ProcessSurvey;
@@ -22,16 +21,18 @@ import java.util.stream.Stream;
 /**
  * The scenario that the recordings show.
  *
+ * @param scenario with periods of steady loss or delay; it labels the replay's trace
+ * @param rerun with the loss and delay of each link in each second; it is written to the file
  * @param originNanos the replay's time at scenario time 0
+ * @param caveats what {@code rerun} assumes where the recordings are silent
  */
-public record InferredScenario(Scenario scenario, long originNanos) {
+public record InferredScenario(
+    Scenario scenario, Scenario rerun, long originNanos, List<String> caveats) {
   /** A node whose first lease comes later than this was added to a running cluster. */
   private static final long FORMATION_NANOS = 60 * Observations.SECOND;
 
-  private static final int MIN_ACTOR_COUNT = 100;
-  private static final double REQUEST_RATE = 50;
-  private static final double LOOKUP_RATE = 1;
-  private static final double ZIPF_EXPONENT = 0.8;
+  /** The requests per second and node for recordings that did not count them. */
+  private static final double PLACEHOLDER_RATE = 50;
 
   public static InferredScenario infer(ClusterHistory history) {
     long originNanos =
@@ -42,45 +43,64 @@ public record InferredScenario(Scenario scenario, long originNanos) {
             .max()
             .orElse(0);
     long durationNanos = Faults.roundLength(history.endNanos() - originNanos);
-    List<Fault> faults =
-        Stream.of(
-                ProcessFaultInference.infer(history, originNanos),
-                inferNetworkFaults(Observations.collect(history, originNanos)))
-            .flatMap(List::stream)
-            .filter(fault -> fault.atNanos() < durationNanos)
-            .sorted(Comparator.comparingLong(Fault::atNanos))
-            .toList();
-    long actorCount =
-        history.processes().stream()
-            .filter(process -> process.endNanos() == ProcessSurvey.NEVER)
-            .mapToLong(ProcessHistory::actorCount)
-            .sum();
-    WorkloadSpec workload =
-        new WorkloadSpec(
-            (int) Math.max(MIN_ACTOR_COUNT, actorCount),
-            0,
-            REQUEST_RATE,
-            LOOKUP_RATE,
-            ZIPF_EXPONENT,
-            WorkloadSpec.NONE.payloadBytes(),
-            0,
-            0);
-    Config config = history.processes().get(0).process().readConfig(CoreConfigKeys.ALL);
-    ClusterSpec cluster = new ClusterSpec(history.addresses().size(), history.getMachineCount());
-    return new InferredScenario(
+    List<Fault> processFaults = ProcessFaultInference.infer(history, originNanos);
+    NetworkFaults network = NetworkFaults.infer(Observations.collect(history, originNanos));
+    List<String> caveats = new ArrayList<>();
+    for (String type : network.averagedTypes()) {
+      caveats.add(
+          "the scenario averages the "
+              + type
+              + " over periods, since each link's would take over "
+              + LinkSchedule.MAX_FAULT_COUNT
+              + " faults; choose a shorter period with --from and --to");
+    }
+    Scenario scenario =
         new Scenario(
-            "recorded", 1, durationNanos, cluster, NetworkSpec.DEFAULT, config, workload, faults),
-        originNanos);
+            "recorded",
+            1,
+            durationNanos,
+            new ClusterSpec(history.addresses().size(), history.getMachineCount()),
+            NetworkSpec.DEFAULT,
+            history.processes().get(0).process().readConfig(CoreConfigKeys.ALL),
+            inferWorkload(history, caveats),
+            mergeFaults(processFaults, network.periods(), durationNanos));
+    return new InferredScenario(
+        scenario,
+        scenario.withFaults(mergeFaults(processFaults, network.schedule(), durationNanos)),
+        originNanos,
+        caveats);
   }
 
-  /** Explains the sharpest evidence first, because each step sets its datagrams aside. */
-  static List<Fault> inferNetworkFaults(Observations observations) {
-    List<Fault> faults = new ArrayList<>(PartitionInference.infer(observations));
-    for (Symptom symptom : Symptom.values()) {
-      faults.addAll(NodeFaultInference.infer(observations, symptom));
-      faults.addAll(NetworkFaultInference.infer(observations, symptom));
+  private static List<Fault> mergeFaults(
+      List<Fault> first, List<Fault> second, long durationNanos) {
+    return Stream.concat(first.stream(), second.stream())
+        .filter(fault -> fault.atNanos() < durationNanos)
+        .sorted(Comparator.comparingLong(Fault::atNanos))
+        .toList();
+  }
+
+  private static WorkloadSpec inferWorkload(ClusterHistory history, List<String> caveats) {
+    long actorCount = 0;
+    long requestCount = 0;
+    long countedNanos = 0;
+    for (ProcessHistory process : history.processes()) {
+      actorCount += process.endNanos() == ProcessSurvey.NEVER ? process.actorCount() : 0;
+      requestCount += process.requestCount();
+      countedNanos += process.countedNanos();
     }
-    return faults;
+    if (countedNanos == 0) {
+      caveats.add(
+          "the scenario's request rate is a placeholder, since the recordings did not count requests");
+    }
+    double rate =
+        countedNanos == 0
+            ? PLACEHOLDER_RATE
+            : Math.round(1e11 * requestCount / countedNanos) / 100.0;
+    // Requests need a name to go to.
+    return WorkloadSpec.NONE.toBuilder()
+        .setActorCount((int) Math.max(1, actorCount))
+        .setRequestRate(rate)
+        .build();
   }
 
   /** Returns the scenario file, with comments on what is inferred and which node is which. */
@@ -101,11 +121,13 @@ public record InferredScenario(Scenario scenario, long originNanos) {
     return String.format(
             Locale.ROOT,
             """
-            # Inferred from recordings; time 0 is %.3f s of their replay. The faults are measured.
-            # The request rates are placeholders, because recordings hold no actor traffic.
+            # Inferred from recordings; time 0 is %s, or %.3f s of their replay.
+            # The faults, the number of actors and the mean request rate are measured.
             """,
+            history.wallClock().format(originNanos),
             originNanos / 1e9)
-        + ScenarioWriter.write(scenario)
+        + caveats.stream().map(caveat -> "# But " + caveat + ".\n").collect(Collectors.joining())
+        + ScenarioWriter.write(rerun)
         + nodes;
   }
 }

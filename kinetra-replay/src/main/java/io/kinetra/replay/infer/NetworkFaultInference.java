@@ -3,6 +3,7 @@ package io.kinetra.replay.infer;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.Selection;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -28,15 +29,19 @@ final class NetworkFaultInference {
     int secondCount = observations.getSecondCount();
     totalsBefore = new long[secondCount + 1];
     affectedBefore = new long[secondCount + 1];
-    for (int second = 0; second < secondCount; second++) {
-      int[] indexes = selectMeasurable(second, second + 1);
-      totalsBefore[second + 1] = totalsBefore[second] + indexes.length;
-      affectedBefore[second + 1] =
-          affectedBefore[second]
-              + IntStream.of(indexes)
-                  .filter(index -> symptom.isAffected(observations, index))
-                  .count();
-    }
+    IntStream.range(0, secondCount)
+        .parallel()
+        .forEach(
+            second -> {
+              int[] indexes = selectMeasurable(second, second + 1);
+              totalsBefore[second + 1] = indexes.length;
+              affectedBefore[second + 1] =
+                  IntStream.of(indexes)
+                      .filter(index -> symptom.isAffected(observations, index))
+                      .count();
+            });
+    Arrays.parallelPrefix(totalsBefore, Long::sum);
+    Arrays.parallelPrefix(affectedBefore, Long::sum);
   }
 
   static List<Fault> infer(Observations observations, Symptom symptom) {

@@ -3,11 +3,13 @@ package io.kinetra.replay.infer;
 import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.DatagramLog;
 import io.kinetra.replay.merge.ProcessHistory;
+import io.kinetra.replay.source.Parallel;
 import io.kinetra.verify.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -26,7 +28,7 @@ final class Observations {
   private final LongArrayList times = new LongArrayList();
   private final LongArrayList latencies = new LongArrayList();
   private final IntArrayList links = new IntArrayList();
-  private final BitSet explained = new BitSet();
+  private BitSet explained = new BitSet();
 
   /** Creates an empty list for {@link #add}. */
   Observations(int nodeCount) {
@@ -36,25 +38,39 @@ final class Observations {
   /** Collects the datagrams from {@code originNanos} on, with times relative to it. */
   static Observations collect(ClusterHistory history, long originNanos) {
     Observations observations = new Observations(history.addresses().size());
-    for (ProcessHistory sender : history.processes()) {
-      for (int i = 0; i < sender.sent().getCount(); i++) {
-        long sentNanos = sender.clock().toRunTime(sender.sent().getLocalNanos(i));
-        int destination = history.nodes().findIndex(sender.sent().getPeer(i));
-        long receipt = sender.sent().getMatch(i);
-        boolean isLost = receipt == DatagramLog.NO_MATCH;
-        long endNanos = isLost ? sentNanos + LOSS_MARGIN_NANOS : history.getReceiveNanos(receipt);
-        if (sentNanos >= originNanos
-            && destination != NodeAddresses.NO_NODE
-            && destination != sender.node()
-            && sender.isListening(
-                sentNanos - LOSS_MARGIN_NANOS / 10, sentNanos + LOSS_MARGIN_NANOS / 10)
-            && history.findListener(destination, sentNanos - LOSS_MARGIN_NANOS, endNanos) != null) {
-          observations.add(
-              sentNanos - originNanos, sender.node(), destination, isLost, endNanos - sentNanos);
-        }
-      }
+    for (Observations part :
+        Parallel.mapLongestFirst(
+            history.processes(),
+            sender -> sender.sent().getCount(),
+            sender -> collectSent(history, sender, originNanos))) {
+      observations.times.addAll(part.times);
+      observations.latencies.addAll(part.latencies);
+      observations.links.addAll(part.links);
     }
     observations.sortByTime();
+    return observations;
+  }
+
+  private static Observations collectSent(
+      ClusterHistory history, ProcessHistory sender, long originNanos) {
+    Observations observations = new Observations(history.addresses().size());
+    for (int i = 0; i < sender.sent().getCount(); i++) {
+      long sentNanos = sender.clock().toRunTime(sender.sent().getLocalNanos(i));
+      int destination = sender.sent().getPeer(i);
+      long receipt = sender.sent().getMatch(i);
+      boolean isLost = receipt == DatagramLog.NO_MATCH;
+      long endNanos = isLost ? sentNanos + LOSS_MARGIN_NANOS : history.getReceiveNanos(receipt);
+      if (sentNanos >= originNanos
+          && destination != NodeAddresses.NO_NODE
+          && destination != sender.node()
+          && sender.isListening(
+              sentNanos - LOSS_MARGIN_NANOS / 10, sentNanos + LOSS_MARGIN_NANOS / 10)
+          && history.findListener(destination, sentNanos - LOSS_MARGIN_NANOS, endNanos) != null) {
+        observations.add(
+            sentNanos - originNanos, sender.node(), destination, isLost, endNanos - sentNanos);
+      }
+    }
+
     return observations;
   }
 
@@ -107,6 +123,11 @@ final class Observations {
     return times.getLong(index);
   }
 
+  /** Returns the source times the node count, plus the destination. */
+  int getLink(int index) {
+    return links.getInt(index);
+  }
+
   int getSource(int index) {
     return links.getInt(index) / nodeCount;
   }
@@ -125,6 +146,14 @@ final class Observations {
 
   boolean isUnexplained(int index) {
     return !explained.get(index);
+  }
+
+  /** Runs {@code step}, and then takes back whatever it marked as explained. */
+  <T> T explainTentatively(Supplier<T> step) {
+    BitSet before = (BitSet) explained.clone();
+    T result = step.get();
+    explained = before;
+    return result;
   }
 
   void explain(int index) {

@@ -3,7 +3,9 @@ package io.kinetra.replay.infer;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.FaultEffect;
 import io.kinetra.verify.scenario.Selection;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A way in which datagrams suffer, and the fault that reproduces it. */
 enum Symptom {
@@ -19,10 +21,18 @@ enum Symptom {
     }
 
     @Override
-    FaultEffect describe(Observations observations, int[] indexes, Selection from, Selection to) {
+    FaultEffect.Directed describe(
+        Observations observations, int[] indexes, Selection from, Selection to) {
       double rate =
           (double) IntStream.of(indexes).filter(observations::isLost).count() / indexes.length;
       return new FaultEffect.Loss(Math.round(rate * 1e3) / 1e3, 1, 0, from, to);
+    }
+
+    @Override
+    FaultEffect.@Nullable Directed describeSecond(Observations observations, int[] indexes) {
+      return IntStream.of(indexes).anyMatch(observations::isLost)
+          ? describe(observations, indexes, Selection.ALL, Selection.ALL)
+          : null;
     }
   },
 
@@ -41,7 +51,8 @@ enum Symptom {
     }
 
     @Override
-    FaultEffect describe(Observations observations, int[] indexes, Selection from, Selection to) {
+    FaultEffect.Directed describe(
+        Observations observations, int[] indexes, Selection from, Selection to) {
       long[] latencies =
           IntStream.of(indexes)
               .filter(index -> isAffected(observations, index))
@@ -56,6 +67,24 @@ enum Symptom {
           Faults.roundTime(jitterNanos),
           from,
           to);
+    }
+
+    @Override
+    FaultEffect.@Nullable Directed describeSecond(Observations observations, int[] indexes) {
+      LongSummaryStatistics latencies =
+          IntStream.of(indexes).mapToLong(observations::getLatencyNanos).summaryStatistics();
+      if (latencies.getAverage() < MIN_DELAY_NANOS) {
+        return null;
+      }
+      // A uniform jitter that keeps the mean and stays within the recorded range.
+      long meanNanos = (long) latencies.getAverage();
+      long radiusNanos =
+          Math.min(meanNanos - Math.max(0, latencies.getMin()), latencies.getMax() - meanNanos);
+      return new FaultEffect.Delay(
+          Faults.roundLength(meanNanos - radiusNanos),
+          Faults.roundTime(2 * radiusNanos),
+          Selection.ALL,
+          Selection.ALL);
     }
   };
 
@@ -74,8 +103,11 @@ enum Symptom {
 
   abstract boolean isAffected(Observations observations, int index);
 
-  abstract FaultEffect describe(
+  abstract FaultEffect.Directed describe(
       Observations observations, int[] indexes, Selection from, Selection to);
+
+  /** Returns what one link's datagrams of one second showed, or null if they did not suffer. */
+  abstract FaultEffect.@Nullable Directed describeSecond(Observations observations, int[] indexes);
 
   /** Returns the fault that spans the affected ones of {@code indexes}, which are in time order. */
   Fault createFault(Observations observations, int[] indexes, Selection from, Selection to) {

@@ -1,24 +1,25 @@
 package io.kinetra.replay.merge;
 
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.node.recording.SegmentHeader;
+import io.kinetra.replay.source.Parallel;
 import io.kinetra.replay.source.Warnings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates each process's offset and drift from the datagrams between processes. The fastest
  * datagram in each direction of a pair gives two simultaneous readings, as in NTP. A spanning tree
- * of the shortest round trips gives a first solution, and weighted least squares refines it. Wall
- * clocks only place groups of processes that never exchanged datagrams.
+ * of the shortest round trips gives a first solution, and weighted least squares refines it. The
+ * median wall clock of each group of processes that exchanged datagrams then gives the group Unix
+ * time.
  */
 final class ClockSolver {
   private static final long WINDOW_NANOS = 5_000_000_000L;
@@ -32,31 +33,37 @@ final class ClockSolver {
   private static final int SHORT_LOG_LENGTH = 1_000;
 
   /** {@code process} read {@code localNanos} when {@code peer} read {@code peerNanos}. */
-  private record Link(
-      int process, long localNanos, int peer, long peerNanos, long roundTripNanos) {}
+  private record Link(int process, long localNanos, int peer, long peerNanos, long roundTripNanos) {
+    @SuppressWarnings("ArgumentSelectionDefectChecker") // The ends are swapped on purpose.
+    Link reverse() {
+      return new Link(peer, peerNanos, process, localNanos, roundTripNanos);
+    }
+  }
 
-  private record WindowKey(int lower, int higher, long windowIndex) {}
+  private record WindowKey(int peer, long windowIndex) {}
 
-  /** The least receive time minus send time, from the lower process and to it. */
+  /** The least receive time minus send time, to the peer and from it. */
   private static final class Window {
     long forwardNanos = Long.MAX_VALUE;
     long backwardNanos = Long.MAX_VALUE;
-    long lowerLocalNanos;
+    long localNanos;
   }
 
   private final List<ProcessSurvey> surveys;
   private final Warnings warnings;
   private final List<List<Link>> linksByProcess = new ArrayList<>();
-  private final Map<Integer, ProcessClock> clocks = new HashMap<>();
+  private final @Nullable ProcessClock[] clocks;
   private final BitSet roots = new BitSet();
+  private final List<List<Integer>> groups = new ArrayList<>();
 
   private ClockSolver(List<ProcessSurvey> surveys, Warnings warnings) {
     this.surveys = surveys;
     this.warnings = warnings;
+    clocks = new ProcessClock[surveys.size()];
     surveys.forEach(unused -> linksByProcess.add(new ArrayList<>()));
   }
 
-  /** Returns a clock for each survey, such that the earliest entry of all is at time 0. */
+  /** Returns a clock for each survey, whose common time is Unix time. */
   static List<ProcessClock> solve(List<ProcessSurvey> surveys, Warnings warnings) {
     ClockSolver solver = new ClockSolver(surveys, warnings);
     solver.collectLinks();
@@ -68,62 +75,48 @@ final class ClockSolver {
           .filter(process -> !solver.roots.get(process))
           .forEach(solver::refineClock);
     }
-    long earliestNanos =
-        surveys.stream()
-            .mapToLong(
-                survey -> solver.getClock(survey.process.index()).toRunTime(survey.firstNanos))
-            .min()
-            .orElse(0);
-    return IntStream.range(0, surveys.size())
-        .mapToObj(process -> solver.getClock(process).shift(-earliestNanos))
-        .toList();
+    solver.groups.forEach(solver::followWallClocks);
+    return IntStream.range(0, surveys.size()).mapToObj(solver::getClock).toList();
+  }
+
+  private void followWallClocks(List<Integer> group) {
+    long[] skews =
+        group.stream()
+            .mapToLong(process -> getClock(process).measureSkewNanos(surveys.get(process)))
+            .sorted()
+            .toArray();
+    group.forEach(process -> clocks[process] = getClock(process).shift(skews[skews.length / 2]));
   }
 
   private void collectLinks() {
-    Map<WindowKey, Window> windows = new LinkedHashMap<>();
-    for (ProcessSurvey receiver : surveys) {
-      for (int i = 0; i < receiver.received.getCount(); i++) {
-        long send = receiver.received.getMatch(i);
-        ProcessSurvey sender =
-            send == DatagramLog.NO_MATCH
-                ? receiver
-                : surveys.get(DatagramLog.getProcessIndex(send));
-        if (sender != receiver && isSampled(sender, receiver)) {
-          addSample(
-              windows,
-              sender.process.index(),
-              sender.sent.getLocalNanos(DatagramLog.getIndex(send)),
-              receiver.process.index(),
-              receiver.received.getLocalNanos(i));
-        }
+    for (List<Link> links :
+        Parallel.mapLongestFirst(surveys, survey -> survey.sent.getCount(), this::findLinks)) {
+      for (Link link : links) {
+        linksByProcess.get(link.process()).add(link);
+        linksByProcess.get(link.peer()).add(link.reverse());
       }
     }
+  }
+
+  /** Returns the links of {@code survey} to the processes with a higher index. */
+  private List<Link> findLinks(ProcessSurvey survey) {
+    Map<WindowKey, Window> windows = new LinkedHashMap<>();
+    addSamples(windows, survey, true);
+    addSamples(windows, survey, false);
+    List<Link> links = new ArrayList<>();
     windows.forEach(
         (key, window) -> {
           if (window.forwardNanos != Long.MAX_VALUE && window.backwardNanos != Long.MAX_VALUE) {
-            long higherNanos =
-                window.lowerLocalNanos + (window.forwardNanos - window.backwardNanos) / 2;
-            long roundTripNanos = Math.abs(window.forwardNanos + window.backwardNanos);
-            linksByProcess
-                .get(key.lower())
-                .add(
-                    new Link(
-                        key.lower(),
-                        window.lowerLocalNanos,
-                        key.higher(),
-                        higherNanos,
-                        roundTripNanos));
-            linksByProcess
-                .get(key.higher())
-                .add(
-                    new Link(
-                        key.higher(),
-                        higherNanos,
-                        key.lower(),
-                        window.lowerLocalNanos,
-                        roundTripNanos));
+            links.add(
+                new Link(
+                    survey.process.index(),
+                    window.localNanos,
+                    key.peer(),
+                    window.localNanos + (window.forwardNanos - window.backwardNanos) / 2,
+                    Math.abs(window.forwardNanos + window.backwardNanos)));
           }
         });
+    return links;
   }
 
   private boolean isSampled(ProcessSurvey first, ProcessSurvey second) {
@@ -133,30 +126,36 @@ final class ClockSolver {
         || Math.min(first.sent.getCount(), second.sent.getCount()) < SHORT_LOG_LENGTH;
   }
 
-  private static void addSample(
-      Map<WindowKey, Window> windows,
-      int sender,
-      long sentNanos,
-      int receiver,
-      long receivedNanos) {
-    long lowerNanos = sender < receiver ? sentNanos : receivedNanos;
-    Window window =
-        windows.computeIfAbsent(
-            new WindowKey(
-                Math.min(sender, receiver), Math.max(sender, receiver), lowerNanos / WINDOW_NANOS),
-            unused -> new Window());
-    if (sender > receiver) {
-      window.backwardNanos = Math.min(window.backwardNanos, receivedNanos - sentNanos);
-    } else if (receivedNanos - sentNanos < window.forwardNanos) {
-      window.forwardNanos = receivedNanos - sentNanos;
-      window.lowerLocalNanos = lowerNanos;
+  private void addSamples(Map<WindowKey, Window> windows, ProcessSurvey survey, boolean isSent) {
+    DatagramLog log = isSent ? survey.sent : survey.received;
+    for (int i = 0; i < log.getCount(); i++) {
+      long match = log.getMatch(i);
+      int peer = DatagramLog.getProcessIndex(match);
+      if (match == DatagramLog.NO_MATCH
+          || peer <= survey.process.index()
+          || !isSampled(survey, surveys.get(peer))) {
+        continue;
+      }
+      long localNanos = log.getLocalNanos(i);
+      long peerNanos =
+          (isSent ? surveys.get(peer).received : surveys.get(peer).sent)
+              .getLocalNanos(DatagramLog.getIndex(match));
+      Window window =
+          windows.computeIfAbsent(
+              new WindowKey(peer, localNanos / WINDOW_NANOS), unused -> new Window());
+      if (!isSent) {
+        window.backwardNanos = Math.min(window.backwardNanos, localNanos - peerNanos);
+      } else if (peerNanos - localNanos < window.forwardNanos) {
+        window.forwardNanos = peerNanos - localNanos;
+        window.localNanos = localNanos;
+      }
     }
   }
 
   /** Prim's algorithm from {@code root}, unless an earlier tree has reached it. */
   private void growTree(ProcessSurvey root) {
     int rootIndex = root.process.index();
-    if (clocks.containsKey(rootIndex)) {
+    if (clocks[rootIndex] != null) {
       return;
     }
     if (!roots.isEmpty()) {
@@ -165,25 +164,23 @@ final class ClockSolver {
               + root.process.getAddress()
               + " to the others, so its wall clock places it");
     }
-    SegmentHeader header = root.process.getHeader();
     roots.set(rootIndex);
-    clocks.put(
-        rootIndex,
-        new ProcessClock(
-            header.startNanos(), header.startEpochMillis() * 1_000_000 - header.startNanos(), 0));
+    List<Integer> group = new ArrayList<>(List.of(rootIndex));
+    groups.add(group);
+    clocks[rootIndex] = new ProcessClock(root.firstNanos, 0, 0);
     PriorityQueue<Link> frontier =
         new PriorityQueue<>(Comparator.comparingLong(Link::roundTripNanos));
     frontier.addAll(linksByProcess.get(rootIndex));
     for (Link link = frontier.poll(); link != null; link = frontier.poll()) {
-      if (!clocks.containsKey(link.peer())) {
-        clocks.put(
-            link.peer(),
+      if (clocks[link.peer()] == null) {
+        group.add(link.peer());
+        clocks[link.peer()] =
             new ProcessClock(
                 link.peerNanos(),
                 getClock(link.process()).toRunTime(link.localNanos()) - link.peerNanos(),
-                0));
+                0);
         linksByProcess.get(link.peer()).stream()
-            .filter(next -> !clocks.containsKey(next.peer()))
+            .filter(next -> clocks[next.peer()] == null)
             .forEach(frontier::add);
       }
     }
@@ -215,15 +212,14 @@ final class ClockSolver {
     double drift =
         (sumXy - sumX * sumY / weightSum)
             / (sumXx - sumX * sumX / weightSum + 1 / (TYPICAL_DRIFT * TYPICAL_DRIFT));
-    clocks.put(
-        process,
+    clocks[process] =
         new ProcessClock(
             clock.anchorNanos(),
             clock.offsetNanos() + Math.round((sumY - drift * sumX) / weightSum),
-            drift));
+            drift);
   }
 
   private ProcessClock getClock(int process) {
-    return Objects.requireNonNull(clocks.get(process));
+    return Objects.requireNonNull(clocks[process]);
   }
 }

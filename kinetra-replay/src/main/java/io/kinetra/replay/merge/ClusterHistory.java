@@ -5,7 +5,11 @@ import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.RecordingSet;
 import io.kinetra.replay.source.Warnings;
 import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.Period;
+import io.kinetra.verify.trace.WallClock;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +27,34 @@ public record ClusterHistory(
     List<List<ProcessHistory>> processesByNode,
     long endNanos,
     long clockErrorNanos,
+    WallClock wallClock,
     Warnings warnings) {
 
   /** Reads all entries once and aligns the processes. */
   public static ClusterHistory build(RecordingSet recordings) {
     return new HistoryBuilder(recordings).build();
+  }
+
+  /**
+   * Reads only the segments that {@code period} needs. The ends of the recordings first show by how
+   * much each machine's wall clock is off.
+   */
+  public static ClusterHistory build(RecordingSet recordings, Period period) {
+    if (period.isWhole()) {
+      return build(recordings);
+    }
+    Map<NodeAddress, Long> skewsByAddress = new HashMap<>();
+    for (List<ProcessHistory> processes :
+        build(recordings.selectLastSegments()).processesByNode()) {
+      processes.forEach(
+          process -> skewsByAddress.put(process.process().getAddress(), process.wallSkewNanos()));
+    }
+    return build(
+        recordings.selectPeriod(
+            period,
+            process ->
+                process.computeWallOffsetNanos()
+                    - skewsByAddress.getOrDefault(process.getAddress(), 0L)));
   }
 
   /** Returns the process of {@code node} that listened throughout the period, or null. */

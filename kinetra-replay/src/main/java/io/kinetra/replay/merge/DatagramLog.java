@@ -1,11 +1,12 @@
 package io.kinetra.replay.merge;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.recording.RecordedDatagram;
+import io.kinetra.verify.trace.NodeAddresses;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /** The control datagrams that one process sent, or received, in order and without their content. */
 public final class DatagramLog {
@@ -13,8 +14,8 @@ public final class DatagramLog {
   public static final long NO_MATCH = -1;
 
   private final LongArrayList times = new LongArrayList();
-  private final ObjectArrayList<NodeAddress> peers = new ObjectArrayList<>();
-  private final LongArrayList hashes = new LongArrayList();
+  private final IntArrayList peers = new IntArrayList();
+  private final IntArrayList hashes = new IntArrayList();
   private final LongArrayList matches = new LongArrayList();
 
   /** Returns the reference to datagram {@code index} of a process. */
@@ -30,14 +31,23 @@ public final class DatagramLog {
     return (int) reference;
   }
 
-  void add(long localNanos, NodeAddress destination, RecordedDatagram datagram) {
+  void add(long localNanos, int peer, RecordedDatagram datagram) {
     times.add(localNanos);
-    peers.add(datagram.peer());
+    peers.add(peer);
     hashes.add(
-        Hashing.komihash5_0()
-                .hashBytesToLong(datagram.buffer(), datagram.offset(), datagram.length())
-            + destination.getDigest());
-    matches.add(NO_MATCH);
+        (int)
+            Hashing.komihash5_0()
+                .hashBytesToLong(datagram.buffer(), datagram.offset(), datagram.length()));
+  }
+
+  /** Ends the additions, and replaces each peer by the node at its index in {@code nodes}. */
+  void finish(int[] nodes) {
+    times.trim();
+    peers.trim();
+    hashes.trim();
+    peers.replaceAll((IntUnaryOperator) peer -> nodes[peer]);
+    matches.size(times.size());
+    clearMatches();
   }
 
   public int getCount() {
@@ -48,9 +58,9 @@ public final class DatagramLog {
     return times.getLong(index);
   }
 
-  /** Returns the address at the other end. */
-  public NodeAddress getPeer(int index) {
-    return peers.get(index);
+  /** Returns the node at the other end, or {@link NodeAddresses#NO_NODE}. */
+  public int getPeer(int index) {
+    return peers.getInt(index);
   }
 
   /** Returns a reference to the same datagram in the other end's log, or {@link #NO_MATCH}. */
@@ -58,9 +68,9 @@ public final class DatagramLog {
     return matches.getLong(index);
   }
 
-  /** Returns a hash of the content and the destination. */
-  long getHash(int index) {
-    return hashes.getLong(index);
+  /** Returns a hash of the content. */
+  int getHash(int index) {
+    return hashes.getInt(index);
   }
 
   void clearMatches() {

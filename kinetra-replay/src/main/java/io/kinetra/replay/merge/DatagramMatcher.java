@@ -1,31 +1,39 @@
 package io.kinetra.replay.merge;
 
-import io.kinetra.core.model.NodeAddress;
+import io.kinetra.replay.source.Parallel;
+import io.kinetra.verify.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs each received control datagram with the sent one that has the same ends and content. */
 final class DatagramMatcher {
+  private interface Chooser {
+    long chooseSend(long receipt, LongArrayList candidates);
+  }
 
   private final List<ProcessSurvey> surveys;
-  private final Map<NodeAddress, LongArrayList> receiptsBySource = new HashMap<>();
-  private final Map<NodeAddress, List<ProcessSurvey>> surveysByAddress;
+  private final List<List<ProcessSurvey>> surveysByNode = new ArrayList<>();
+  private final List<LongArrayList> receiptsBySource = new ArrayList<>();
 
-  DatagramMatcher(List<ProcessSurvey> surveys) {
+  DatagramMatcher(List<ProcessSurvey> surveys, int nodeCount) {
     this.surveys = surveys;
-    this.surveysByAddress =
-        surveys.stream().collect(Collectors.groupingBy(survey -> survey.process.getAddress()));
+    for (int node = 0; node < nodeCount; node++) {
+      surveysByNode.add(new ArrayList<>());
+      receiptsBySource.add(new LongArrayList());
+    }
     for (ProcessSurvey survey : surveys) {
+      surveysByNode.get(survey.node).add(survey);
       for (int i = 0; i < survey.received.getCount(); i++) {
-        receiptsBySource
-            .computeIfAbsent(survey.received.getPeer(i), unused -> new LongArrayList())
-            .add(DatagramLog.createReference(survey.process.index(), i));
+        if (survey.received.getPeer(i) != NodeAddresses.NO_NODE) {
+          receiptsBySource
+              .get(survey.received.getPeer(i))
+              .add(DatagramLog.createReference(survey.process.index(), i));
+        }
       }
     }
   }
@@ -67,57 +75,52 @@ final class DatagramMatcher {
         sendTime);
   }
 
-  private interface Chooser {
-    long chooseSend(long receipt, LongArrayList candidates);
-  }
-
   private void matchEach(Chooser chooser, @Nullable LongUnaryOperator sendTime) {
-    surveysByAddress.entrySet().parallelStream()
-        .forEach(
-            source -> {
-              Long2ObjectOpenHashMap<LongArrayList> sendsByHash = indexSends(source.getValue());
-              if (sendTime != null && source.getValue().size() > 1) {
-                sendsByHash
-                    .values()
-                    .forEach(
-                        sends ->
-                            sends.sort(
-                                (left, right) ->
-                                    Long.compare(
-                                        sendTime.applyAsLong(left), sendTime.applyAsLong(right))));
-              }
-              for (long receipt :
-                  receiptsBySource
-                      .getOrDefault(source.getKey(), new LongArrayList())
-                      .toLongArray()) {
-                DatagramLog received = surveys.get(DatagramLog.getProcessIndex(receipt)).received;
-                LongArrayList candidates =
-                    sendsByHash.get(received.getHash(DatagramLog.getIndex(receipt)));
-                long send =
-                    candidates == null
-                        ? DatagramLog.NO_MATCH
-                        : chooser.chooseSend(receipt, candidates);
-                received.setMatch(DatagramLog.getIndex(receipt), send);
-                if (send != DatagramLog.NO_MATCH) {
-                  surveys
-                      .get(DatagramLog.getProcessIndex(send))
-                      .sent
-                      .setMatch(DatagramLog.getIndex(send), receipt);
-                }
-              }
-            });
+    Parallel.mapLongestFirst(
+        IntStream.range(0, surveysByNode.size()).boxed().toList(),
+        source -> receiptsBySource.get(source).size(),
+        source -> {
+          matchSource(source, chooser, sendTime);
+          return source;
+        });
   }
 
-  private static Long2ObjectOpenHashMap<LongArrayList> indexSends(List<ProcessSurvey> senders) {
-    Long2ObjectOpenHashMap<LongArrayList> sendsByHash = new Long2ObjectOpenHashMap<>();
-    for (ProcessSurvey sender : senders) {
+  private void matchSource(int source, Chooser chooser, @Nullable LongUnaryOperator sendTime) {
+    Long2ObjectOpenHashMap<LongArrayList> sendsByKey = new Long2ObjectOpenHashMap<>();
+    for (ProcessSurvey sender : surveysByNode.get(source)) {
       for (int i = 0; i < sender.sent.getCount(); i++) {
-        sendsByHash
-            .computeIfAbsent(sender.sent.getHash(i), unused -> new LongArrayList(1))
+        sendsByKey
+            .computeIfAbsent(
+                createKey(sender.sent.getPeer(i), sender.sent.getHash(i)),
+                unused -> new LongArrayList(1))
             .add(DatagramLog.createReference(sender.process.index(), i));
       }
     }
-    return sendsByHash;
+    if (sendTime != null && surveysByNode.get(source).size() > 1) {
+      for (LongArrayList sends : sendsByKey.values()) {
+        sends.sort(
+            (left, right) -> Long.compare(sendTime.applyAsLong(left), sendTime.applyAsLong(right)));
+      }
+    }
+    for (long receipt : receiptsBySource.get(source).toLongArray()) {
+      ProcessSurvey receiver = surveys.get(DatagramLog.getProcessIndex(receipt));
+      int index = DatagramLog.getIndex(receipt);
+      LongArrayList candidates =
+          sendsByKey.get(createKey(receiver.node, receiver.received.getHash(index)));
+      long send =
+          candidates == null ? DatagramLog.NO_MATCH : chooser.chooseSend(receipt, candidates);
+      receiver.received.setMatch(index, send);
+      if (send != DatagramLog.NO_MATCH) {
+        surveys
+            .get(DatagramLog.getProcessIndex(send))
+            .sent
+            .setMatch(DatagramLog.getIndex(send), receipt);
+      }
+    }
+  }
+
+  private static long createKey(int destination, int hash) {
+    return (long) destination << Integer.SIZE | Integer.toUnsignedLong(hash);
   }
 
   private boolean isMatched(long send) {

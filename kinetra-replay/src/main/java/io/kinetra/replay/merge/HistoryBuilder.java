@@ -1,16 +1,22 @@
 package io.kinetra.replay.merge;
 
+import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.recording.OutputEncoder;
+import io.kinetra.replay.source.Parallel;
+import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.RecordingSet;
 import io.kinetra.replay.source.Warnings;
 import io.kinetra.verify.scenario.DiskState;
 import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.WallClock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -25,6 +31,8 @@ final class HistoryBuilder {
   /** The least error that is assumed for the clocks. */
   private static final long MIN_CLOCK_ERROR_NANOS = 1_000_000;
 
+  private static final long MAX_UNREPORTED_SKEW_NANOS = 1_000_000_000;
+
   /** The last hints that a process stored may not have reached its disk. */
   private static final int RECENT_HINT_COUNT = 2;
 
@@ -32,28 +40,53 @@ final class HistoryBuilder {
   private final List<ProcessSurvey> surveys;
   private final List<ProcessClock> clocks;
   private final long clockErrorNanos;
+  private final long originUnixNanos;
   private final List<NodeAddress> addresses;
   private final NodeAddresses nodes;
   private final List<List<ProcessSurvey>> surveysByNode = new ArrayList<>();
 
   HistoryBuilder(RecordingSet recordings) {
     warnings = recordings.warnings();
-    surveys =
-        recordings.processes().parallelStream()
-            .map(process -> ProcessSurvey.read(process, warnings))
-            .toList();
-    DatagramMatcher matcher = new DatagramMatcher(surveys);
-    matcher.matchUnique();
-    clocks = ClockSolver.solve(surveys, warnings);
-    clockErrorNanos = measureClockError();
-    matcher.matchByTime(clocks, clockErrorNanos);
+    surveys = surveyPeriod(recordings);
     addresses = listAddresses();
     nodes = new NodeAddresses(addresses.toArray(new NodeAddress[0]));
+    surveys.parallelStream().forEach(survey -> survey.numberNodes(nodes));
+    DatagramMatcher matcher = new DatagramMatcher(surveys, addresses.size());
+    matcher.matchUnique();
+    List<ProcessClock> unixClocks = ClockSolver.solve(surveys, warnings);
+    originUnixNanos =
+        surveys.stream()
+            .mapToLong(
+                survey -> unixClocks.get(survey.process.index()).toRunTime(survey.firstNanos))
+            .min()
+            .orElseThrow();
+    clocks = unixClocks.stream().map(clock -> clock.shift(-originUnixNanos)).toList();
+    clockErrorNanos =
+        surveys.parallelStream().mapToLong(this::measureClockError).max().orElseThrow();
+    matcher.matchByTime(clocks, clockErrorNanos);
     addresses.forEach(unused -> surveysByNode.add(new ArrayList<>()));
     surveys.stream()
         .sorted(Comparator.comparingLong(survey -> toRunTime(survey, survey.firstNanos)))
-        .forEach(
-            survey -> surveysByNode.get(nodes.findIndex(survey.process.getAddress())).add(survey));
+        .forEach(survey -> surveysByNode.get(survey.node).add(survey));
+  }
+
+  /** Leaves out the processes that ended before the selected period, which no header shows. */
+  private static List<ProcessSurvey> surveyPeriod(RecordingSet recordings) {
+    List<ProcessSurvey> surveys =
+        Parallel.mapLongestFirst(
+                recordings.processes(),
+                RecordedProcess::computeLength,
+                process -> ProcessSurvey.read(process, recordings.warnings()))
+            .stream()
+            .filter(ProcessSurvey::isInPeriod)
+            .toList();
+    if (surveys.isEmpty()) {
+      throw new BadInputException("the recordings hold nothing between --from and --to");
+    }
+    for (int index = 0; index < surveys.size(); index++) {
+      surveys.get(index).process = surveys.get(index).process.withIndex(index);
+    }
+    return surveys;
   }
 
   ClusterHistory build() {
@@ -89,7 +122,26 @@ final class HistoryBuilder {
         processesByNode,
         lastTimes[lastTimes.length - 1],
         clockErrorNanos,
+        measureWallClock(processes),
         warnings);
+  }
+
+  /** Takes the error from the machines' disagreement, and names each node that is far off. */
+  private WallClock measureWallClock(List<ProcessHistory> processes) {
+    Map<Integer, Long> skewsByMachine = new TreeMap<>();
+    for (ProcessHistory process : processes) {
+      skewsByMachine.put(
+          process.process().getHeader().process().machineId(), process.wallSkewNanos());
+      if (Math.abs(process.wallSkewNanos()) > MAX_UNREPORTED_SKEW_NANOS) {
+        warnings.add(
+            String.format(
+                Locale.ROOT,
+                "the wall clock of node %d differs from the median by %+.0f s, and so do the times in its log",
+                process.node(),
+                process.wallSkewNanos() / 1e9));
+      }
+    }
+    return WallClock.estimate(originUnixNanos, skewsByMachine.values(), clockErrorNanos);
   }
 
   /** Follows the seed list, which gives a socket run's nodes their indexes in that run. */
@@ -98,7 +150,6 @@ final class HistoryBuilder {
     for (ProcessSurvey survey : surveys) {
       seen.add(survey.process.getAddress());
       seen.addAll(survey.memberAddresses);
-      survey.memberAddresses.clear();
     }
     Stream<NodeAddress> seeds =
         surveys.get(0).process.getHeader().process().seeds().stream().filter(seen::contains);
@@ -110,7 +161,7 @@ final class HistoryBuilder {
     long[] times = new long[surveys.size()];
     for (ProcessSurvey receiver : surveys) {
       for (int i = 0; i < receiver.received.getCount(); i++) {
-        int node = nodes.findIndex(receiver.received.getPeer(i));
+        int node = receiver.received.getPeer(i);
         if (node != NodeAddresses.NO_NODE
             && receiver.received.getMatch(i) == DatagramLog.NO_MATCH) {
           noteUnmatchedReceipt(times, node, receiver, receiver.received.getLocalNanos(i));
@@ -145,7 +196,7 @@ final class HistoryBuilder {
     boolean hasEnded =
         position + 1 < siblings.size()
             || survey.hasLeft
-            || aliveNanos < horizonNanos - CRASH_SILENCE_NANOS;
+            || (!survey.isCut && aliveNanos < horizonNanos - CRASH_SILENCE_NANOS);
     List<Interval> gaps = new ArrayList<>(toRunTimes(survey, survey.gaps));
     if (aliveNanos - recordedEndNanos > CRASH_SILENCE_NANOS) {
       gaps.add(new Interval(recordedEndNanos, aliveNanos));
@@ -175,8 +226,10 @@ final class HistoryBuilder {
         position == 0 ? DiskState.INTACT : inferDisk(siblings.get(position - 1), survey),
         toRunTimes(survey, survey.pauses),
         gaps,
-        survey.kindNames,
-        survey.actorCount);
+        survey.actorCount,
+        survey.requestCount,
+        survey.countedNanos,
+        clocks.get(survey.process.index()).measureSkewNanos(survey) - originUnixNanos);
   }
 
   private static DiskState inferDisk(ProcessSurvey predecessor, ProcessSurvey survey) {
@@ -189,18 +242,16 @@ final class HistoryBuilder {
   }
 
   /** Returns twice the most by which a datagram seems to arrive before it was sent. */
-  private long measureClockError() {
+  private long measureClockError(ProcessSurvey receiver) {
     long errorNanos = MIN_CLOCK_ERROR_NANOS;
-    for (ProcessSurvey receiver : surveys) {
-      for (int i = 0; i < receiver.received.getCount(); i++) {
-        long send = receiver.received.getMatch(i);
-        if (send != DatagramLog.NO_MATCH) {
-          ProcessSurvey sender = surveys.get(DatagramLog.getProcessIndex(send));
-          long earlyNanos =
-              toRunTime(sender, sender.sent.getLocalNanos(DatagramLog.getIndex(send)))
-                  - toRunTime(receiver, receiver.received.getLocalNanos(i));
-          errorNanos = Math.max(errorNanos, 2 * earlyNanos);
-        }
+    for (int i = 0; i < receiver.received.getCount(); i++) {
+      long send = receiver.received.getMatch(i);
+      if (send != DatagramLog.NO_MATCH) {
+        ProcessSurvey sender = surveys.get(DatagramLog.getProcessIndex(send));
+        long earlyNanos =
+            toRunTime(sender, sender.sent.getLocalNanos(DatagramLog.getIndex(send)))
+                - toRunTime(receiver, receiver.received.getLocalNanos(i));
+        errorNanos = Math.max(errorNanos, 2 * earlyNanos);
       }
     }
     return errorNanos;

@@ -11,6 +11,12 @@ public record ProcessClock(long anchorNanos, long offsetNanos, double drift) {
     return localNanos + offsetNanos + Math.round((localNanos - anchorNanos) * drift);
   }
 
+  /** Returns how far the wall clock of the surveyed process was ahead of the common time. */
+  long measureSkewNanos(ProcessSurvey survey) {
+    long localNanos = survey.firstNanos + (survey.lastNanos - survey.firstNanos) / 2;
+    return localNanos + survey.process.computeWallOffsetNanos() - toRunTime(localNanos);
+  }
+
   ProcessClock shift(long nanos) {
     return new ProcessClock(anchorNanos, offsetNanos + nanos, drift);
   }

@@ -3,7 +3,6 @@ package io.kinetra.replay.merge;
 import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.verify.scenario.DiskState;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The life of one recorded process, in the common time.
@@ -13,6 +12,8 @@ import java.util.Set;
  * @param endNanos when it ended, or {@link ProcessSurvey#NEVER} if it outlived the recordings
  * @param drainNanos when its graceful stop began, or {@link ProcessSurvey#NEVER}
  * @param disk what it found at its start, compared with what its predecessor stored
+ * @param requestCount the messages that it handled or gave up on during {@code countedNanos}
+ * @param wallSkewNanos how far its wall clock was ahead of the median one
  */
 public record ProcessHistory(
     RecordedProcess process,
@@ -30,8 +31,10 @@ public record ProcessHistory(
     DiskState disk,
     List<Interval> pauses,
     List<Interval> gaps,
-    Set<String> kindNames,
-    long actorCount) {
+    long actorCount,
+    long requestCount,
+    long countedNanos,
+    long wallSkewNanos) {
 
   /** Returns whether the process ran, unpaused and recorded, throughout the period. */
   public boolean isListening(long fromNanos, long untilNanos) {

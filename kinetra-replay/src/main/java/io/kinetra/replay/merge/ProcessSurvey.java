@@ -3,6 +3,7 @@ package io.kinetra.replay.merge;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
@@ -10,6 +11,7 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.recording.ControlValues;
 import io.kinetra.node.recording.Entry;
+import io.kinetra.node.recording.EntryType;
 import io.kinetra.node.recording.EventDecoder;
 import io.kinetra.node.recording.OutputEncoder;
 import io.kinetra.node.recording.RecordedDatagram;
@@ -17,13 +19,14 @@ import io.kinetra.node.recording.RecordedEventSink;
 import io.kinetra.replay.source.EntryStream;
 import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.Warnings;
+import io.kinetra.verify.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import it.unimi.dsi.fastutil.objects.ObjectSet;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one pass over a process's entries shows. All times are on the process's own clock. */
@@ -39,15 +42,16 @@ public final class ProcessSurvey {
    */
   private static final long MAX_UNFLUSHED_NANOS = 1_000_000_000;
 
-  final RecordedProcess process;
+  RecordedProcess process;
   final DatagramLog sent = new DatagramLog();
   final DatagramLog received = new DatagramLog();
   final List<Interval> pauses = new ArrayList<>();
   final List<Interval> gaps = new ArrayList<>();
-  final ObjectSet<NodeAddress> memberAddresses = new ObjectOpenHashSet<>();
-  final Set<String> kindNames = new TreeSet<>();
+  final Set<NodeAddress> memberAddresses = new HashSet<>();
+
+  int node;
   long firstNanos = NEVER;
-  long lastNanos;
+  long lastNanos = Long.MIN_VALUE;
   long firstLeaseNanos = NEVER;
   long drainNanos = NEVER;
   boolean hasLeft;
@@ -55,6 +59,15 @@ public final class ProcessSurvey {
   long initialHintHash = OutputEncoder.hashHint(new byte[0]);
   final LongArrayList storedHintHashes = new LongArrayList();
   long actorCount;
+  long requestCount;
+  long countedNanos;
+
+  /** Whether its recording goes on after the selected period. */
+  boolean isCut;
+
+  /** The addresses in the datagram logs, which hold their indexes until the nodes are numbered. */
+  private final Map<NodeAddress, Integer> peerIndexes = new LinkedHashMap<>();
+
   private long deadlineNanos = NEVER;
   private long lastControlNanos = NEVER;
 
@@ -67,46 +80,81 @@ public final class ProcessSurvey {
     for (Channel channel : Channel.values()) {
       try (EntryStream entries = new EntryStream(process, channel, warnings)) {
         survey.readLoop(channel, entries);
+        survey.isCut |= entries.isCut();
       }
     }
     return survey;
+  }
+
+  void numberNodes(NodeAddresses nodes) {
+    node = nodes.findIndex(process.getAddress());
+    int[] peers = peerIndexes.keySet().stream().mapToInt(nodes::findIndex).toArray();
+    sent.finish(peers);
+    received.finish(peers);
+    peerIndexes.clear();
+    memberAddresses.clear();
+  }
+
+  /** Returns whether it has an entry in the selected period. */
+  boolean isInPeriod() {
+    return firstNanos != NEVER;
   }
 
   private void readLoop(Channel channel, EntryStream entries) {
     EventDecoder decoder = new EventDecoder(new Events());
     long previousNanos = NEVER;
     for (Entry entry = entries.peek(); entry != null; entries.advance(), entry = entries.peek()) {
-      long nowNanos = entry.getTimeNanos();
-      if (entries.isAfterGap() && previousNanos != NEVER) {
-        gaps.add(new Interval(previousNanos, nowNanos));
-      } else if (channel == Channel.CONTROL
-          && nowNanos - deadlineNanos > MIN_PAUSE_NANOS
-          && nowNanos - previousNanos > MIN_PAUSE_NANOS) {
-        // The process stopped somewhere between its last entry and its deadline.
-        pauses.add(
-            new Interval((previousNanos + Math.max(previousNanos, deadlineNanos)) / 2, nowNanos));
+      boolean isInPeriod = entry.getTimeNanos() >= process.fromNanos();
+      long nowNanos = Math.max(entry.getTimeNanos(), process.fromNanos());
+      if (isInPeriod && previousNanos != NEVER) {
+        noteSilence(channel, entries.isAfterGap(), previousNanos, nowNanos);
       }
       try {
         decoder.decode(entry, entries.isAfterGap());
-        if (channel == Channel.CONTROL) {
+        if (channel == Channel.CONTROL && (isInPeriod || entry.getType() == EntryType.DEADLINE)) {
           readControlEntry(entry);
+        } else if (isInPeriod && entry.getType() == EntryType.REQUEST_COUNT) {
+          WireReader counts = entry.openPayload();
+          requestCount += counts.readVarLong();
+          countedNanos += counts.readVarLong();
         }
       } catch (MalformedMessageException e) {
         entries.reportMalformedEntry(e);
       }
-      previousNanos = nowNanos;
-      if (channel == Channel.CONTROL || firstNanos == NEVER) {
-        firstNanos = Math.min(firstNanos, nowNanos);
+      if (isInPeriod && (channel == Channel.CONTROL || firstNanos == NEVER)) {
+        firstNanos = Math.min(firstNanos, Math.min(previousNanos, nowNanos));
       }
+      previousNanos = nowNanos;
       lastNanos = Math.max(lastNanos, nowNanos);
     }
     if (channel == Channel.CONTROL) {
       lastControlNanos = previousNanos;
     } else if (previousNanos != NEVER
+        && isInPeriod()
         && (lastControlNanos == NEVER || previousNanos - lastControlNanos > MAX_UNFLUSHED_NANOS)) {
       gaps.add(
           new Interval(lastControlNanos == NEVER ? firstNanos : lastControlNanos, previousNanos));
     }
+  }
+
+  private void noteSilence(Channel channel, boolean isGap, long previousNanos, long nowNanos) {
+    if (isGap) {
+      gaps.add(new Interval(previousNanos, nowNanos));
+    } else if (channel == Channel.CONTROL
+        && nowNanos - deadlineNanos > MIN_PAUSE_NANOS
+        && nowNanos - previousNanos > MIN_PAUSE_NANOS) {
+      // The process stopped somewhere between its last entry and its deadline.
+      pauses.add(
+          new Interval((previousNanos + Math.max(previousNanos, deadlineNanos)) / 2, nowNanos));
+    }
+  }
+
+  private void addDatagram(DatagramLog log, Entry entry) {
+    RecordedDatagram datagram = RecordedDatagram.read(entry);
+    log.add(
+        entry.getTimeNanos(),
+        peerIndexes.computeIfAbsent(datagram.peer(), unused -> peerIndexes.size()),
+        datagram);
   }
 
   private void readControlEntry(Entry entry) {
@@ -116,11 +164,8 @@ public final class ProcessSurvey {
         hasStart = true;
         initialHintHash = OutputEncoder.hashHint(entry.openPayload().readBytes());
       }
-      case DATAGRAM -> received.add(nowNanos, process.getAddress(), RecordedDatagram.read(entry));
-      case SEND -> {
-        RecordedDatagram datagram = RecordedDatagram.read(entry);
-        sent.add(nowNanos, datagram.peer(), datagram);
-      }
+      case DATAGRAM -> addDatagram(received, entry);
+      case SEND -> addDatagram(sent, entry);
       case DEADLINE -> deadlineNanos = nowNanos + entry.openPayload().readSignedVarLong();
       case COMMAND -> {
         if (ControlValues.isDrain(entry)) {
@@ -148,7 +193,7 @@ public final class ProcessSurvey {
 
     @Override
     public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
-      firstLeaseNanos = Math.min(firstLeaseNanos, nowNanos);
+      firstLeaseNanos = Math.min(firstLeaseNanos, Math.max(nowNanos, process.fromNanos()));
     }
 
     @Override
@@ -160,7 +205,7 @@ public final class ProcessSurvey {
         int generation,
         ActorEvent event,
         @Nullable StopReason stopReason) {
-      kindNames.add(kindName);
+
       actorCount += event == ActorEvent.STARTED ? 1 : stopReason != null ? -1 : 0;
     }
   }

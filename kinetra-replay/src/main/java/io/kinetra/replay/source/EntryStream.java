@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class EntryStream implements AutoCloseable {
   private final Iterator<Segment> segments;
   private final Warnings warnings;
+  private final long toNanos;
   private @Nullable Segment segment;
   private @Nullable SegmentReader reader;
   private @Nullable Entry next;
@@ -22,6 +23,7 @@ public final class EntryStream implements AutoCloseable {
   public EntryStream(RecordedProcess process, Channel channel, Warnings warnings) {
     this.segments = process.getSegments(channel).iterator();
     this.warnings = warnings;
+    this.toNanos = process.toNanos();
   }
 
   /** Returns the next entry without consuming it, or null at the end. */
@@ -33,10 +35,15 @@ public final class EntryStream implements AutoCloseable {
           closeSegment();
         }
       }
-      return next;
+      return isCut() ? null : next;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns whether the stream has ended at the selected period's end, before the recording's. */
+  public boolean isCut() {
+    return next != null && next.getTimeNanos() > toNanos;
   }
 
   /** Returns whether entries are missing immediately before the one that {@link #peek} returned. */

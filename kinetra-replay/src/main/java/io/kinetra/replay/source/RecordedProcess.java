@@ -5,6 +5,7 @@ import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.recording.SegmentHeader;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.LoggerFactory;
 
@@ -13,8 +14,14 @@ import org.slf4j.LoggerFactory;
  *
  * @param index its position in {@link RecordingSet#processes}
  * @param segments those of both loops, each loop's in order
+ * @param fromNanos the time on its own clock before which entries only establish its state
+ * @param toNanos the time on its own clock after which entries are not read
  */
-public record RecordedProcess(int index, List<Segment> segments) {
+public record RecordedProcess(int index, List<Segment> segments, long fromNanos, long toNanos) {
+  RecordedProcess(int index, List<Segment> segments) {
+    this(index, segments, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
   /** Returns one of its headers; all have the same identity and settings. */
   public SegmentHeader getHeader() {
     return segments.get(0).header();
@@ -30,6 +37,35 @@ public record RecordedProcess(int index, List<Segment> segments) {
 
   public List<Segment> getSegments(Channel channel) {
     return segments.stream().filter(segment -> segment.header().channel() == channel).toList();
+  }
+
+  public RecordedProcess withIndex(int newIndex) {
+    return new RecordedProcess(newIndex, segments, fromNanos, toNanos);
+  }
+
+  public long computeLength() {
+    return segments.stream().mapToLong(Segment::length).sum();
+  }
+
+  /** Returns what its wall clock read, in Unix nanoseconds, minus what its monotonic clock read. */
+  public long computeWallOffsetNanos() {
+    long[] offsets = segments.stream().mapToLong(Segment::getWallOffsetNanos).sorted().toArray();
+    return offsets[offsets.length / 2];
+  }
+
+  /** Returns the process with the segments that a period of its own clock needs; perhaps none. */
+  RecordedProcess selectPeriod(int newIndex, long firstNanos, long lastNanos) {
+    List<Segment> selected = new ArrayList<>();
+    for (int i = 0; i < segments.size(); i++) {
+      SegmentHeader header = segments.get(i).header();
+      SegmentHeader next = i + 1 < segments.size() ? segments.get(i + 1).header() : null;
+      boolean isSuperseded =
+          next != null && next.channel() == header.channel() && next.startNanos() <= firstNanos;
+      if (!isSuperseded && header.startNanos() <= lastNanos) {
+        selected.add(segments.get(i));
+      }
+    }
+    return new RecordedProcess(newIndex, selected, firstNanos, lastNanos);
   }
 
   /** Returns its configuration, without the settings that this build does not accept. */

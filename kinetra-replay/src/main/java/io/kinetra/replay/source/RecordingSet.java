@@ -2,10 +2,13 @@ package io.kinetra.replay.source;
 
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.transport.Channel;
 import io.kinetra.node.recording.ProcessHeader;
 import io.kinetra.node.recording.SegmentReader;
 import io.kinetra.node.recording.SegmentWriter;
 import io.kinetra.node.storage.FileTrees;
+import io.kinetra.verify.trace.Period;
+import io.kinetra.verify.trace.WallClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All recorded processes below some directories, however the files are arranged there. */
@@ -31,17 +36,18 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
       if (!Files.isDirectory(directory)) {
         throw new BadInputException(directory + " is not a directory");
       }
-      for (Path file : FileTrees.listFiles(directory.toRealPath())) {
-        Segment segment =
-            file.toString().endsWith(SegmentWriter.EXTENSION) ? readSegment(file, warnings) : null;
-        if (segment != null) {
-          ProcessHeader process = segment.header().process();
-          segmentsByProcess
-              .computeIfAbsent(
-                  new ProcessKey(process.address(), process.id()), unused -> new ArrayList<>())
-              .add(segment);
-        }
-      }
+      FileTrees.listFiles(directory.toRealPath()).parallelStream()
+          .filter(file -> file.toString().endsWith(SegmentWriter.EXTENSION))
+          .flatMap(file -> Stream.ofNullable(readSegment(file, warnings)))
+          .forEachOrdered(
+              segment -> {
+                ProcessHeader process = segment.header().process();
+                segmentsByProcess
+                    .computeIfAbsent(
+                        new ProcessKey(process.address(), process.id()),
+                        unused -> new ArrayList<>())
+                    .add(segment);
+              });
     }
     if (segmentsByProcess.isEmpty()) {
       throw new BadInputException(
@@ -63,13 +69,61 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
     return new RecordingSet(List.copyOf(processes), warnings);
   }
 
+  /**
+   * Returns only what a period needs, without reading any entry.
+   *
+   * @param offsetNanos gives the amount to add to a process's monotonic clock for Unix time
+   */
+  public RecordingSet selectPeriod(Period period, ToLongFunction<RecordedProcess> offsetNanos) {
+    long originNanos =
+        processes.stream()
+            .mapToLong(
+                process -> process.getHeader().startNanos() + offsetNanos.applyAsLong(process))
+            .min()
+            .orElseThrow();
+    WallClock clock = new WallClock(WallClock.toInstant(originNanos), 0);
+    long fromNanos = period.resolveFrom(clock);
+    long toNanos = period.resolveTo(clock);
+    List<RecordedProcess> selected = new ArrayList<>();
+    for (RecordedProcess process : processes) {
+      long offset = offsetNanos.applyAsLong(process) - originNanos;
+      RecordedProcess part =
+          process.selectPeriod(
+              selected.size(),
+              fromNanos == Long.MIN_VALUE ? fromNanos : fromNanos - offset,
+              toNanos == Long.MAX_VALUE ? toNanos : toNanos - offset);
+      if (!part.segments().isEmpty()) {
+        selected.add(part);
+      }
+    }
+    return new RecordingSet(selected, warnings);
+  }
+
+  /** Returns the end of each control loop's recording; those of running nodes are simultaneous. */
+  public RecordingSet selectLastSegments() {
+    List<RecordedProcess> selected = new ArrayList<>();
+    for (RecordedProcess process : processes) {
+      List<Segment> segments = process.getSegments(Channel.CONTROL);
+      int first = segments.size() - 1;
+      // A segment that has only just begun may share no instant with the other nodes' last ones.
+      if (first > 0 && segments.get(first).length() < segments.get(first - 1).length() / 2) {
+        first--;
+      }
+      if (first >= 0) {
+        selected.add(
+            new RecordedProcess(selected.size(), segments.subList(first, segments.size())));
+      }
+    }
+    return new RecordingSet(selected, new Warnings());
+  }
+
   private static @Nullable Segment readSegment(Path file, Warnings warnings) {
     try (SegmentReader reader = SegmentReader.open(file)) {
       if (reader.readEntry() == null) {
         warnings.add("torn file " + file + ": it holds no entry");
         return null;
       }
-      return new Segment(file, reader.getBuildId(), reader.getHeader());
+      return new Segment(file, Files.size(file), reader.getBuildId(), reader.getHeader());
     } catch (IOException e) {
       warnings.add("unreadable file " + file + ": " + e.getMessage());
       return null;
@@ -83,7 +137,7 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
             Comparator.comparing((Segment segment) -> segment.header().channel())
                 .thenComparingLong(segment -> segment.header().firstEntryIndex()));
     segments.stream()
-        .sorted(Comparator.comparingLong(segment -> -segment.file().toFile().length()))
+        .sorted(Comparator.comparingLong(segment -> -segment.length()))
         .forEach(sorted::add);
     return List.copyOf(sorted);
   }

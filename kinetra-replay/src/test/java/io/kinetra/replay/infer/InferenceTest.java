@@ -48,7 +48,7 @@ class InferenceTest {
       observations.add(
           nowNanos, source, destination, isLost, 300_000 + conditions.get(source).getDelayNanos());
     }
-    return InferredScenario.inferNetworkFaults(observations).stream()
+    return NetworkFaults.infer(observations).periods().stream()
         .sorted(Comparator.comparingLong(Fault::atNanos))
         .toList();
   }

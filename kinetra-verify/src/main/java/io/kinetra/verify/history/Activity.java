@@ -5,7 +5,7 @@ public enum Activity {
   SUSPICIONS,
   DEATHS,
   VIEWS,
-  /** Activations that were suspended, resumed or told that they lost. */
+  /** Starts, suspensions, resumptions and ends of activations. */
   ACTOR_CHANGES,
   FAILED_REQUESTS;
 

@@ -2,16 +2,17 @@ package io.kinetra.verify.history;
 
 import com.github.luben.zstd.Zstd;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.trace.ActorName;
 import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RequestResult;
 import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.verify.trace.TraceWriter;
+import io.kinetra.verify.trace.WorkloadNames;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedOutputStream;
@@ -27,6 +28,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,6 +156,13 @@ public final class IndexBuilder implements AutoCloseable {
           append(keys.getNodeKey(event.getNode()), event);
         }
       }
+      case CALLER, STEP, EXCEPTION -> {
+        String name = Objects.requireNonNull(ActorName.find(event)).name();
+        append(keys.getNameKey(new Records.Name(WorkloadNames.NO_ID, name)), event);
+        if (event.getType() == EventType.EXCEPTION) {
+          append(keys.getNodeKey(event.getNode()), event);
+        }
+      }
       case LOOKUP, HANDLED, DATAGRAM, PROBE, ROUTE, TELL, STATE, LOAD, VIOLATION -> {}
     }
   }
@@ -179,7 +188,7 @@ public final class IndexBuilder implements AutoCloseable {
 
   private void addActor(Records.ActorChange change) {
     append(keys.getNameKey(change.name()), event);
-    if (change.event() != ActorEvent.STARTED && change.event() != ActorEvent.STOPPED) {
+    if (!change.wasRunning()) {
       count(Activity.ACTOR_CHANGES);
     }
   }

@@ -23,7 +23,7 @@ record IndexSummary(
   /** The bytes "KIDX", which follow the summary's offset, length and the format version. */
   static final int MAGIC = 0x5844494B;
 
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int TRAILER_LENGTH = Long.BYTES + 3 * Integer.BYTES;
   static final ObjectMapper MAPPER = new ObjectMapper();
 }

@@ -1,6 +1,8 @@
 package io.kinetra.verify.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.verify.trace.ActorSelector;
+import io.kinetra.verify.trace.BlockScan;
 import io.kinetra.verify.trace.FileRanges;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.Trace;
@@ -102,18 +104,21 @@ public final class TraceIndex {
     return read(keys.getSubjectKey(node), event -> true);
   }
 
-  /** Returns the transitions of all activations of the name. */
-  public List<TraceEvent> readActor(String name) {
-    return read(
-        keys.getNameKey(new Records.Name(WorkloadNames.NO_ID, name)),
-        event -> Records.ActorChange.read(event).name().format().equals(name));
+  /** Returns the transitions, players, steps and exceptions of all activations of the actor. */
+  public List<TraceEvent> readActor(ActorSelector actor) {
+    return actor.listNames().stream()
+        .map(name -> keys.getNameKey(new Records.Name(WorkloadNames.NO_ID, name)))
+        .distinct()
+        .flatMap(key -> read(key, actor::matches).stream())
+        .sorted(Comparator.comparingLong(TraceEvent::getTimeNanos))
+        .toList();
   }
 
   public int getBucketCount() {
     return keys.getBucketCount();
   }
 
-  /** Returns the transitions of one bucket's names. */
+  /** Returns the same for one bucket's names. */
   public List<TraceEvent> readBucket(int bucket) {
     return read(keys.getBucketKey(bucket), event -> true);
   }
@@ -123,13 +128,19 @@ public final class TraceIndex {
    * empty.
    */
   public TraceReader readFrom(long timeNanos, BitSet nodes) {
+    return trace.readFrom(timeNanos, source -> hasAnyNode(source, nodes));
+  }
+
+  /** Prepares a parallel search of the same streams. */
+  public BlockScan scan(long fromNanos, long toNanos, BitSet nodes) {
+    return trace.scan(fromNanos, toNanos, source -> hasAnyNode(source, nodes));
+  }
+
+  private boolean hasAnyNode(int source, BitSet nodes) {
     List<long[]> nodesBySource = summary.nodesBySource();
-    return trace.readFrom(
-        timeNanos,
-        source ->
-            nodes.isEmpty()
-                || (source < nodesBySource.size()
-                    && BitSet.valueOf(nodesBySource.get(source)).intersects(nodes)));
+    return nodes.isEmpty()
+        || (source < nodesBySource.size()
+            && BitSet.valueOf(nodesBySource.get(source)).intersects(nodes));
   }
 
   private List<TraceEvent> read(int key, Predicate<TraceEvent> filter) {

@@ -2,6 +2,7 @@ package io.kinetra.verify.trace;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.verify.scenario.DiskState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -24,8 +25,12 @@ public final class EventFields {
 
   /** Returns the event as one line of JSON. */
   public static String formatJson(TraceEvent event) {
+    return formatJson(describe(event));
+  }
+
+  public static String formatJson(Map<String, Object> fields) {
     try {
-      return MAPPER.writeValueAsString(describe(event));
+      return MAPPER.writeValueAsString(fields);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
@@ -37,15 +42,29 @@ public final class EventFields {
   }
 
   public static Map<String, Object> describe(TraceEvent event) {
+    return describe(event, null);
+  }
+
+  /** Adds {@code wall_time} unless {@code clock} is null. */
+  public static Map<String, Object> describe(TraceEvent event, @Nullable WallClock clock) {
     EventFields result = new EventFields();
-    result.put("time_ns", event.getTimeNanos()).put("type", getExportedType(event));
+    result.put("time_ns", event.getTimeNanos());
+    result.put("wall_time", clock == null ? null : clock.format(event.getTimeNanos()));
+    result.put("type", getExportedType(event));
     result.putNode("node", event.getNode()).putBody(event);
     return result.fields;
   }
 
   private EventFields putBody(TraceEvent event) {
     return switch (event.getType()) {
-      case PROCESS -> put("event", Records.readProcessEvent(event));
+      case PROCESS ->
+          put("event", Records.readProcessEvent(event))
+              .put(
+                  "disk",
+                  Records.readStartDisk(event) == DiskState.INTACT
+                      ? null
+                      : Records.readStartDisk(event))
+              .putWasRunning(Records.wasRunning(event));
       case FAULT -> putFault(Records.FaultMarker.read(event));
       case MEMBER -> putMember(Records.MemberChange.read(event));
       case VIEW -> putView(Records.ViewChange.read(event));
@@ -60,11 +79,39 @@ public final class EventFields {
       case PROBE -> putProbe(Records.Probe.read(event));
       case ROUTE -> putRoute(Records.Route.read(event));
       case GAP -> putGap(Records.Gap.read(event));
+      case CALLER -> putCaller(ActorCaller.read(event));
+      case STEP -> putStep(event.getNode(), ActorStep.read(event));
+      case EXCEPTION ->
+          putName(ActorException.read(event).actor())
+              .put("stack_trace", ActorException.read(event).stackTrace());
       case NOTE, FAILURE -> put("text", Records.readNote(event));
       case STATE -> putState(event.getNode(), StateChange.read(event));
       case LOAD -> putLoad(LoadSample.read(event));
       case VIOLATION -> putViolation(LocalViolation.read(event));
     };
+  }
+
+  private EventFields putWasRunning(boolean wasRunning) {
+    return wasRunning ? put("was_running", true) : this;
+  }
+
+  private EventFields putName(ActorName actor) {
+    return put("name", actor.name()).put("kind", actor.kindName());
+  }
+
+  private EventFields putCaller(ActorCaller caller) {
+    return putName(caller.actor())
+        .putActivation(caller.host(), caller.fencingToken())
+        .put("player", caller.player());
+  }
+
+  private EventFields putStep(int node, ActorStep step) {
+    putName(step.actor()).putActivation(node, step.fencingToken()).put("index", step.index());
+    put("input", step.input())
+        .put("outputs", step.outputs())
+        .put(step.isWholeState() ? "state" : "changes", step.changes());
+    put("exception", step.exception().isEmpty() ? null : step.exception());
+    return put("difference", step.difference().isEmpty() ? null : step.difference());
   }
 
   private EventFields putFault(Records.FaultMarker fault) {
@@ -96,7 +143,9 @@ public final class EventFields {
         .put("kind", change.kindName())
         .putActivation(node, change.fencingToken());
     put("generation", change.generation()).put("fencing_token", change.fencingToken());
-    return put("event", change.event()).put("reason", change.stopReason());
+    return put("event", change.event())
+        .put("reason", change.stopReason())
+        .putWasRunning(change.wasRunning());
   }
 
   private EventFields putLookup(Records.Lookup lookup) {
@@ -134,7 +183,7 @@ public final class EventFields {
     datagram.tryReadHeader(header);
     put("generation", header.getGeneration()).put("refutation", header.getRefutation());
     put("size", datagram.size()).put("reason", datagram.getReason());
-    if (datagram.payload().getRemaining() < datagram.size() || datagram.size() == 0) {
+    if (!datagram.hasPayload()) {
       return put("messages", List.of()).put("is_payload_omitted", true);
     }
     return put("messages", datagram.describeMessages());

@@ -33,5 +33,11 @@ public enum EventType {
   /** The counters and histograms of one second of a node's load; see {@link LoadSample}. */
   LOAD,
   /** A violation that a handler or a caller found by itself; see {@link LocalViolation}. */
-  VIOLATION
+  VIOLATION,
+  /** A player's first answer from an activation; see {@link ActorCaller}. */
+  CALLER,
+  /** One re-executed input of an activation; see {@link ActorStep}. */
+  STEP,
+  /** A recorded exception from application code; see {@link ActorException}. */
+  EXCEPTION
 }

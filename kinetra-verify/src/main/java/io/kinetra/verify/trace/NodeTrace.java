@@ -30,6 +30,7 @@ public final class NodeTrace implements EventSink {
   private final Channel channel;
   private final NodeAddresses addresses;
   private final LongUnaryOperator toRunTime;
+  private NameSample sample = NameSample.ALL;
 
   /**
    * Creates the adapter.
@@ -47,6 +48,11 @@ public final class NodeTrace implements EventSink {
     this.channel = channel;
     this.addresses = addresses;
     this.toRunTime = toRunTime;
+  }
+
+  /** Leaves out the route changes of the names outside {@code newSample}. */
+  public void setSample(NameSample newSample) {
+    sample = newSample;
   }
 
   public int getNode() {
@@ -206,10 +212,26 @@ public final class NodeTrace implements EventSink {
     writer.commit();
   }
 
+  /** Records that the events of an activation begin here, although it started earlier. */
+  public void recordRunningActor(
+      long nowNanos, String kindName, ActorKey key, long fencingToken, int generation) {
+    WireWriter body =
+        writeName(begin(EventType.ACTOR, nowNanos), key)
+            .writeLong(fencingToken)
+            .writeVarLong(generation);
+    body.writeByte(ActorEvent.STARTED.ordinal())
+        .writeByte(0)
+        .writeString(kindName)
+        .writeBoolean(true);
+    writer.commit();
+  }
+
   @Override
   public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
-    writeAddress(writeName(begin(EventType.ROUTE, nowNanos), key), host);
-    writer.commit();
+    if (sample.contains(key)) {
+      writeAddress(writeName(begin(EventType.ROUTE, nowNanos), key), host);
+      writer.commit();
+    }
   }
 
   @Override

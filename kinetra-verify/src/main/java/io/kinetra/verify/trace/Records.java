@@ -10,6 +10,7 @@ import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.verify.scenario.DiskState;
 import io.kinetra.verify.trace.legacy.LegacyDatagrams;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -40,6 +41,20 @@ public final class Records {
 
   public static ProcessEvent readProcessEvent(TraceEvent event) {
     return event.openBody().readChoice(PROCESS_EVENTS);
+  }
+
+  /** Returns whether a process's start only marks where its recording begins. */
+  public static boolean wasRunning(TraceEvent processEvent) {
+    return processEvent.openBody().getRemaining() > 2;
+  }
+
+  /** Returns the data directory that a starting process found. */
+  public static DiskState readStartDisk(TraceEvent processEvent) {
+    WireReader body = processEvent.openBody();
+    body.skip(1);
+    return body.getRemaining() == 0
+        ? DiskState.INTACT
+        : body.readChoice(List.of(DiskState.values()));
   }
 
   public static RunPhase readPhase(TraceEvent event) {
@@ -181,14 +196,19 @@ public final class Records {
     }
   }
 
-  /** A transition of an activation on the event's node. */
+  /**
+   * A transition of an activation on the event's node.
+   *
+   * @param wasRunning whether a start only marks where the recording of the activation begins
+   */
   public record ActorChange(
       Name name,
       long fencingToken,
       int generation,
       ActorEvent event,
       @Nullable StopReason stopReason,
-      String kindName) {
+      String kindName,
+      boolean wasRunning) {
     public static ActorChange read(TraceEvent event) {
       WireReader body = event.openBody();
       Name name = Name.read(body);
@@ -202,7 +222,8 @@ public final class Records {
           generation,
           transition,
           reason == 0 ? null : STOP_REASONS.get(reason - 1),
-          body.getRemaining() == 0 ? WorkloadNames.KIND_NAME : body.readString());
+          body.getRemaining() == 0 ? WorkloadNames.KIND_NAME : body.readString(),
+          body.getRemaining() > 0);
     }
   }
 
@@ -326,8 +347,13 @@ public final class Records {
       };
     }
 
-    /** Returns the fields of each message in the payload, which must be complete and not empty. */
-    List<Map<String, Object>> describeMessages() {
+    /** Returns whether more than the header was stored. */
+    public boolean hasPayload() {
+      return size > 0 && payload.getRemaining() >= size;
+    }
+
+    /** Returns the fields of each message; it requires {@link #hasPayload}. */
+    public List<Map<String, Object>> describeMessages() {
       byte[] buffer = payload.getBuffer();
       return StoredHeader.isLegacy(payload)
           ? LegacyDatagrams.describeMessages(

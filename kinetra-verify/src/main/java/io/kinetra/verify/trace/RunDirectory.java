@@ -13,11 +13,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a run's output: {@code manifest.json}, and under {@code trace/} one {@code .ktr}
@@ -32,6 +35,8 @@ public record RunDirectory(Path path) {
           .enable(SerializationFeature.INDENT_OUTPUT)
           .build();
 
+  private record StoredWallClock(String origin, long errorNanos) {}
+
   /** Creates the directory with its manifest, and removes the trace of an earlier run from it. */
   public static RunDirectory create(Path path, RunManifest manifest) throws IOException {
     RunDirectory directory = new RunDirectory(path);
@@ -43,6 +48,7 @@ public record RunDirectory(Path path) {
       }
     }
     Files.deleteIfExists(directory.getHistoryPath());
+    Files.deleteIfExists(directory.getWallClockPath());
     directory.writeManifest(manifest);
     return directory;
   }
@@ -108,6 +114,30 @@ public record RunDirectory(Path path) {
           .sorted()
           .toList();
     }
+  }
+
+  /** Stores the clock time of a replay. */
+  public void writeWallClock(WallClock clock) throws IOException {
+    MAPPER.writeValue(
+        getWallClockPath().toFile(),
+        new StoredWallClock(clock.origin().toString(), clock.errorNanos()));
+  }
+
+  /** Returns null for a replay by release 0.1.0. */
+  @Nullable WallClock readWallClock() throws IOException {
+    if (!Files.exists(getWallClockPath())) {
+      return null;
+    }
+    try {
+      StoredWallClock stored = MAPPER.readValue(getWallClockPath().toFile(), StoredWallClock.class);
+      return new WallClock(Instant.parse(String.valueOf(stored.origin())), stored.errorNanos());
+    } catch (JsonProcessingException | DateTimeParseException e) {
+      throw new BadInputException(getWallClockPath() + " is malformed", e);
+    }
+  }
+
+  public Path getWallClockPath() {
+    return path.resolve("wall-clock.json");
   }
 
   /** Returns the file of the derived index that the viewer and {@code trace explain} read. */

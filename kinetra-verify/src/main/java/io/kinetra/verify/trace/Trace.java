@@ -1,6 +1,7 @@
 package io.kinetra.verify.trace;
 
 import io.kinetra.config.BadInputException;
+import io.kinetra.core.codec.MalformedMessageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,11 +12,30 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The stored streams of one run, from one directory or from one per machine. It is immutable. */
 public final class Trace {
   /** A stream, and the index of its directory's manifest. */
-  record Source(StreamFile file, int hostPosition, long clockOffsetNanos) {}
+  record Source(StreamFile file, int hostPosition, long clockOffsetNanos) {
+    /** Every machine records the faults; only the first one's count. */
+    boolean isCopy(TraceEvent event) {
+      return hostPosition > 0
+          && event.getNode() == NodeAddresses.NO_NODE
+          && event.getType() != EventType.FAILURE;
+    }
+
+    /**
+     * Refuses a damaged record, except in a tail, which after a power loss may hold pages of
+     * different ages.
+     */
+    void requireTail(StreamFile.Block block, MalformedMessageException damage) {
+      if (block.compressedLength() != 0) {
+        throw new BadInputException(
+            file.getPath() + " has a damaged record: " + damage.getMessage());
+      }
+    }
+  }
 
   /** The file of a finished run that lacks the events from {@code timeNanos} on. */
   public record TornFile(Path path, long timeNanos) {}
@@ -27,6 +47,8 @@ public final class Trace {
   private final List<Source> sources = new ArrayList<>();
 
   private final List<TornFile> tornFiles = new ArrayList<>();
+
+  private @Nullable WallClock wallClock;
 
   private Trace() {}
 
@@ -51,7 +73,19 @@ public final class Trace {
     for (Part part : parts) {
       trace.addDirectory(part.directory(), part.manifest());
     }
+    trace.wallClock =
+        switch (trace.getManifest().transport()) {
+          case RunManifest.SOCKETS ->
+              StartTimes.measureWallClock(trace.directories, trace.manifests);
+          case RunManifest.REPLAY -> trace.directories.get(0).readWallClock();
+          default -> null;
+        };
     return trace;
+  }
+
+  /** Returns the clock time of a real run or a replay; a simulated run has none. */
+  public @Nullable WallClock getWallClock() {
+    return wallClock;
   }
 
   /** Returns the manifest of the first machine. */
@@ -110,10 +144,16 @@ public final class Trace {
 
   /** The same for the streams whose index {@code isSelected} accepts. */
   public TraceReader readFrom(long timeNanos, IntPredicate isSelected) {
-    return new TraceReader(
-        IntStream.range(0, sources.size()).filter(isSelected).mapToObj(sources::get).toList(),
-        timeNanos,
-        null);
+    return new TraceReader(selectSources(isSelected), timeNanos, null);
+  }
+
+  /** Prepares a parallel search of those streams from {@code fromNanos} up to {@code toNanos}. */
+  public BlockScan scan(long fromNanos, long toNanos, IntPredicate isSelected) {
+    return new BlockScan(selectSources(isSelected), fromNanos, toNanos);
+  }
+
+  private List<Source> selectSources(IntPredicate isSelected) {
+    return IntStream.range(0, sources.size()).filter(isSelected).mapToObj(sources::get).toList();
   }
 
   private void addDirectory(RunDirectory directory, RunManifest manifest) throws IOException {

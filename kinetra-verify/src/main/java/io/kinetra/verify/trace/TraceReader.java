@@ -1,6 +1,5 @@
 package io.kinetra.verify.trace;
 
-import io.kinetra.config.BadInputException;
 import io.kinetra.core.codec.MalformedMessageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -77,22 +76,16 @@ public final class TraceReader {
       try {
         do {
           while (event.advance()) {
-            boolean isCopy =
-                source.hostPosition() > 0
-                    && event.getNode() == NodeAddresses.NO_NODE
-                    && event.getType() != EventType.FAILURE;
-            if (event.getTimeNanos() >= startNanos && !isCopy) {
+
+            if (event.getTimeNanos() >= startNanos && !source.isCopy(event)) {
               return true;
             }
           }
         } while (loadBlock());
         return false;
       } catch (MalformedMessageException e) {
-        if (source.file().getBlocks().get(nextBlockIndex - 1).compressedLength() == 0) {
-          return false; // After a power loss, a tail may hold pages of different ages.
-        }
-        throw new BadInputException(
-            source.file().getPath() + " has a damaged record: " + e.getMessage());
+        source.requireTail(source.file().getBlocks().get(nextBlockIndex - 1), e);
+        return false;
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -4,6 +4,7 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.verify.scenario.DiskState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,25 @@ public class TraceWriter {
 
   public void recordProcess(long timeNanos, int node, ProcessEvent event) {
     begin(EventType.PROCESS, timeNanos, node).writeByte(event.ordinal());
+    commit();
+  }
+
+  /** Records that the events of a process begin here, although it started earlier. */
+  public void recordRunningProcess(long timeNanos, int node) {
+    begin(EventType.PROCESS, timeNanos, node)
+        .writeByte(ProcessEvent.START.ordinal())
+        .writeByte(DiskState.INTACT.ordinal())
+        .writeBoolean(true);
+    commit();
+  }
+
+  /** Records the start of a process on a data directory in the state {@code disk}. */
+  public void recordStart(long timeNanos, int node, DiskState disk) {
+    WireWriter body =
+        begin(EventType.PROCESS, timeNanos, node).writeByte(ProcessEvent.START.ordinal());
+    if (disk != DiskState.INTACT) {
+      body.writeByte(disk.ordinal());
+    }
     commit();
   }
 

@@ -1,15 +1,21 @@
 package io.kinetra.viewer.explain;
 
+import io.kinetra.api.StopReason;
 import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.verify.trace.WorkloadNames;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Explains each change of a name's owner, with one chain for each activation. */
+/**
+ * Explains each change of a name's owner, with a chain for each activation and one for the callers.
+ */
 public final class ActorExplainer {
   /** How long after a crash the steps that free the host's names are looked for. */
   private static final long AFTERMATH_NANOS = 20_000_000_000L;
@@ -18,27 +24,42 @@ public final class ActorExplainer {
   private final List<TraceEvent> overview;
   private final ActorHistory history;
 
-  private ActorExplainer(TraceIndex index, ActorHistory history) {
+  private final ActorStory story;
+
+  private ActorExplainer(TraceIndex index, ActorStory story) {
     this.index = index;
-    this.history = history;
+    this.story = story;
+    history = story.history();
     overview = index.readOverview();
   }
 
-  public static List<Chain> explain(TraceIndex index, ActorHistory history) {
-    ActorExplainer explainer = new ActorExplainer(index, history);
-    return IntStream.range(0, history.activations().size())
-        .mapToObj(explainer::explainActivation)
-        .toList();
+  public static List<Chain> explain(TraceIndex index, ActorStory story) {
+    ActorExplainer explainer = new ActorExplainer(index, story);
+    return story.events().isEmpty()
+        ? List.of()
+        : Stream.concat(
+                IntStream.range(0, story.history().activations().size())
+                    .mapToObj(explainer::explainActivation),
+                Stream.of(CallerExplainer.explainCallers(index, story)))
+            .toList();
+  }
+
+  /** Returns the activation that held the name once {@code activation} no longer ran, if any. */
+  private ActorHistory.@Nullable Activation findSuccessor(ActorHistory.Activation activation) {
+    return history.activations().stream()
+        .filter(
+            other ->
+                !activation.ending().equals("open")
+                    && !other.equals(activation)
+                    && other.isSameActor(activation))
+        .filter(other -> other.findRunningEndNanos() > activation.findRunningEndNanos())
+        .findFirst()
+        .orElse(null);
   }
 
   private Chain explainActivation(int position) {
     ActorHistory.Activation activation = history.activations().get(position);
-    ActorHistory.Activation successor =
-        history.activations().stream()
-            .skip(position + 1L)
-            .filter(later -> later.kindName().equals(activation.kindName()))
-            .findFirst()
-            .orElse(null);
+    ActorHistory.Activation successor = findSuccessor(activation);
     Set<Step> steps = new LinkedHashSet<>();
     activation
         .events()
@@ -60,7 +81,8 @@ public final class ActorExplainer {
                   ? Long.MAX_VALUE
                   : Math.max(endNanos, successor.lifetime().startNanos()));
     }
-    if (successor != null) {
+    steps.addAll(CallerExplainer.describeActivation(story, position));
+    if (successor != null && history.activations().indexOf(successor) > position) {
       TraceEvent start = successor.events().get(0);
       steps.add(Step.of(start, Step.Kind.ACTOR, "the successor: " + EventText.describe(start)));
     }
@@ -83,14 +105,15 @@ public final class ActorExplainer {
         "Activation "
             + (position + 1)
             + " of "
-            + history.name()
+            + activation.name()
             + (activation.kindName().equals(WorkloadNames.KIND_NAME)
                 ? ""
                 : " (kind " + activation.kindName() + ")")
             + ", on node "
             + activation.host()
             + ": "
-            + summarize(position, successor),
+            + summarize(position, successor)
+            + CallerExplainer.listPlayers(story, position),
         steps.stream().sorted(Step.ORDER).toList());
   }
 
@@ -123,15 +146,40 @@ public final class ActorExplainer {
         switch (activation.ending()) {
           case "crashed" -> "its host crashed";
           case "lost" -> "it lost the name";
-          case "stopped" -> "it stopped";
+          case "stopped" -> describeStop(activation);
           default -> "it lasted to the end of its node's run";
         };
-    boolean hasOverlap =
+    String overlaps =
         history.overlaps().stream()
-            .anyMatch(
-                overlap -> overlap.firstIndex() == position || overlap.secondIndex() == position);
+            .filter(
+                overlap -> overlap.firstIndex() == position || overlap.secondIndex() == position)
+            .map(overlap -> overlap.firstIndex() + overlap.secondIndex() - position)
+            .distinct()
+            .map(
+                other ->
+                    "; it overlapped with activation "
+                        + (other + 1)
+                        + " on node "
+                        + history.activations().get(other).host())
+            .collect(Collectors.joining());
+    if (successor == null) {
+      return ending + overlaps;
+    }
+    boolean isDuplicate = history.activations().indexOf(successor) < position;
     return ending
-        + (successor == null ? "" : "; the next owner was node " + successor.host())
-        + (hasOverlap ? "; it overlapped with another activation" : "");
+        + (isDuplicate
+            ? "; it was a duplicate, and the name stayed with node "
+            : "; the next owner was node ")
+        + successor.host()
+        + overlaps;
+  }
+
+  private static String describeStop(ActorHistory.Activation activation) {
+    StopReason reason =
+        Records.ActorChange.read(activation.events().get(activation.events().size() - 1))
+            .stopReason();
+    return reason == StopReason.MIGRATED
+        ? "it moved"
+        : reason == StopReason.FAILED ? "it failed" : "it stopped";
   }
 }

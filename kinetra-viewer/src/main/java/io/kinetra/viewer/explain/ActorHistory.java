@@ -3,6 +3,8 @@ package io.kinetra.viewer.explain;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.ActorSelector;
+import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.TraceEvent;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * All activations of one name, in the order of their starts. Those of different kinds are unrelated
@@ -29,6 +32,7 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
    */
   public record Activation(
       String kindName,
+      String name,
       int host,
       String fencingToken,
       Interval lifetime,
@@ -37,14 +41,39 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
       List<Interval> suspended,
       List<Interval> leases,
       List<Interval> gaps,
-      @JsonIgnore List<TraceEvent> events) {}
+      @JsonIgnore List<TraceEvent> events) {
+    boolean isSameActor(Activation other) {
+      return kindName.equals(other.kindName) && name.equals(other.name);
+    }
+
+    /** Returns when it last ran, which a frozen host reports only much later. */
+    long findRunningEndNanos() {
+      return running.isEmpty() ? lifetime.endNanos() : running.get(running.size() - 1).endNanos();
+    }
+  }
 
   /** An interval in which the activations at two indexes both ran. */
   public record Overlap(int firstIndex, int secondIndex, Interval interval) {}
 
+  /** Returns the index of the activation on {@code host} with the token, or -1. */
+  public int findActivation(int host, long fencingToken) {
+    String token = Long.toString(fencingToken);
+    return IntStream.range(0, activations.size())
+        .filter(
+            i ->
+                activations.get(i).host() == host
+                    && activations.get(i).fencingToken().equals(token))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Reads the activations of {@code name}, which may have the form {@code KIND/NAME}. */
   public static ActorHistory read(TraceIndex index, String name) {
     Map<String, List<TraceEvent>> eventsByActivation = new LinkedHashMap<>();
-    for (TraceEvent event : index.readActor(name)) {
+    for (TraceEvent event : index.readActor(new ActorSelector(name))) {
+      if (event.getType() != EventType.ACTOR) {
+        continue;
+      }
       String id =
           Records.formatActivation(event.getNode(), Records.ActorChange.read(event).fencingToken());
       eventsByActivation.computeIfAbsent(id, unused -> new ArrayList<>()).add(event);
@@ -88,6 +117,7 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
     Interval lifetime = new Interval(first.getTimeNanos(), endNanos);
     return new Activation(
         Records.ActorChange.read(first).kindName(),
+        Records.ActorChange.read(first).name().format(),
         first.getNode(),
         Long.toString(Records.ActorChange.read(first).fencingToken()),
         lifetime,
@@ -106,7 +136,7 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
       for (int second = first + 1;
           second < activations.size() && activations.get(second).lifetime().startNanos() < endNanos;
           second++) {
-        if (!activations.get(first).kindName().equals(activations.get(second).kindName())) {
+        if (!activations.get(first).isSameActor(activations.get(second))) {
           continue;
         }
         for (Interval running : activations.get(first).running()) {

@@ -1,5 +1,8 @@
 package io.kinetra.viewer.explain;
 
+import io.kinetra.verify.trace.ActorCaller;
+import io.kinetra.verify.trace.ActorException;
+import io.kinetra.verify.trace.ActorStep;
 import io.kinetra.verify.trace.EventFields;
 import io.kinetra.verify.trace.Impairment;
 import io.kinetra.verify.trace.NodeRanges;
@@ -23,12 +26,18 @@ import java.util.stream.IntStream;
 public final class EventText {
   private static final int MAX_LISTED_NODE_COUNT = 12;
 
+  private static final String ALREADY_RUNNING = "is already running when its recording begins";
+
   private EventText() {}
 
   public static String describe(TraceEvent event) {
     String node = "node " + event.getNode();
     return switch (event.getType()) {
-      case PROCESS -> node + describeProcess(Records.readProcessEvent(event));
+      case PROCESS ->
+          node
+              + (Records.wasRunning(event)
+                  ? " " + ALREADY_RUNNING
+                  : describeProcess(Records.readProcessEvent(event)));
       case FAULT -> describeFault(Records.FaultMarker.read(event));
       case CONDITION -> describeCondition(Records.Condition.read(event));
       case PHASE ->
@@ -42,6 +51,9 @@ public final class EventText {
       case ACTOR -> describeActor(event.getNode(), Records.ActorChange.read(event));
       case GAP -> "events of " + node + " are missing: " + Records.Gap.read(event).cause();
       case NOTE, FAILURE -> (event.getNode() < 0 ? "" : node + ": ") + Records.readNote(event);
+      case CALLER -> describeCaller(node, ActorCaller.read(event));
+      case STEP -> describeStep(ActorStep.read(event));
+      case EXCEPTION -> describeException(node, ActorException.read(event));
       case DATAGRAM -> describeDatagram(EventFields.describe(event));
       case LOOKUP, HANDLED, REQUEST, TELL, PROBE, ROUTE, STATE, LOAD, VIOLATION ->
           node + listFields(EventFields.describe(event));
@@ -122,6 +134,32 @@ public final class EventText {
         .collect(Collectors.joining(", "));
   }
 
+  private static String describeCaller(String gateway, ActorCaller caller) {
+    return "player "
+        + caller.player()
+        + ", at the gateway of "
+        + gateway
+        + ", first hears from the activation on node "
+        + caller.host();
+  }
+
+  private static String describeStep(ActorStep step) {
+    return "#"
+        + step.index()
+        + " "
+        + step.input()
+        + (step.outputs().isEmpty() ? "" : " → " + String.join("; ", step.outputs()))
+        + (step.difference().isEmpty() ? "" : " (differs from the recording)");
+  }
+
+  private static String describeException(String node, ActorException exception) {
+    return exception.actor()
+        + " on "
+        + node
+        + " threw "
+        + exception.stackTrace().lines().findFirst().orElse("");
+  }
+
   private static String describeProcess(ProcessEvent event) {
     return switch (event) {
       case START -> " starts";
@@ -178,7 +216,10 @@ public final class EventText {
   private static String describeActor(int node, Records.ActorChange change) {
     String action =
         switch (change.event()) {
-          case STARTED -> "starts with fencing token " + change.fencingToken();
+          case STARTED ->
+              (change.wasRunning() ? ALREADY_RUNNING + "," : "starts")
+                  + " with fencing token "
+                  + change.fencingToken();
           case SUSPENDED -> "is suspended";
           case RESUMED -> "resumes under generation " + change.generation();
           case LOST -> "is told that it lost, and stops";
@@ -217,7 +258,7 @@ public final class EventText {
         .collect(Collectors.joining(" ", ": ", ""));
   }
 
-  private static String describeNodes(BitSet nodes) {
+  static String describeNodes(BitSet nodes) {
     String ranges = NodeRanges.format(nodes);
     if (ranges.chars().filter(character -> character == ',').count() >= MAX_LISTED_NODE_COUNT) {
       return nodes.cardinality() + " nodes";

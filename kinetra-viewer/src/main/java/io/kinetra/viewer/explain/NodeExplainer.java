@@ -30,6 +30,10 @@ public final class NodeExplainer {
   private final int node;
   private final Interval window;
   private final List<Step> steps = new ArrayList<>();
+  private final List<Step> crashes = new ArrayList<>();
+
+  /** When a recording began in the middle of a process's life, with its state as events. */
+  private long baselineNanos = -1;
 
   private NodeExplainer(TraceIndex index, List<TraceEvent> overview, int node, Interval window) {
     this.index = index;
@@ -58,7 +62,17 @@ public final class NodeExplainer {
 
   private void addOwnEvent(TraceEvent event) {
     if (event.getType() == EventType.PROCESS) {
-      add(toFaultStep(event, EventText.describe(event)));
+      ProcessEvent change = Records.readProcessEvent(event);
+      boolean isFault = change != ProcessEvent.START && change != ProcessEvent.STOP;
+      Step step =
+          isFault
+              ? toFaultStep(event, EventText.describe(event))
+              : Step.of(event, Step.Kind.PROCESS, EventText.describe(event));
+      add(step);
+      baselineNanos = Records.wasRunning(event) ? event.getTimeNanos() : baselineNanos;
+      if (change == ProcessEvent.CRASH) {
+        crashes.add(step);
+      }
     } else if (event.getType() == EventType.GAP) {
       add(Step.of(event, Step.Kind.GAP, EventText.describe(event)));
     } else if (event.getType() == EventType.MEMBER
@@ -75,7 +89,12 @@ public final class NodeExplainer {
             Step.of(
                 event,
                 Step.Kind.VIEW,
-                "node " + node + " joins as generation " + change.generation()));
+                "node "
+                    + node
+                    + (event.getTimeNanos() == baselineNanos
+                        ? " is a member, as generation "
+                        : " joins as generation ")
+                    + change.generation()));
       } else {
         add(
             Step.of(
@@ -137,16 +156,7 @@ public final class NodeExplainer {
   }
 
   private void addAccusations() {
-    Map<List<Integer>, List<TraceEvent>> groups = new LinkedHashMap<>();
-    for (TraceEvent event : index.readAccusations(node)) {
-      Records.MemberChange change = Records.MemberChange.read(event);
-      groups
-          .computeIfAbsent(
-              List.of(change.generation(), change.refutation(), change.status().ordinal()),
-              unused -> new ArrayList<>())
-          .add(event);
-    }
-    for (List<TraceEvent> events : groups.values()) {
+    for (List<TraceEvent> events : groupAccusations()) {
       TraceEvent first = events.get(0);
       boolean isSuspicion = Records.MemberChange.read(first).isLive();
       String others =
@@ -164,6 +174,32 @@ public final class NodeExplainer {
         addEvidence(first);
       }
     }
+  }
+
+  /** Groups those of one incarnation and status that neither a silence nor a crash separates. */
+  private List<List<TraceEvent>> groupAccusations() {
+    List<List<TraceEvent>> groups = new ArrayList<>();
+    Map<List<Integer>, List<TraceEvent>> openGroups = new LinkedHashMap<>();
+    for (TraceEvent event : index.readAccusations(node)) {
+      Records.MemberChange change = Records.MemberChange.read(event);
+      List<Integer> key =
+          List.of(change.generation(), change.refutation(), change.status().ordinal());
+      List<TraceEvent> group = openGroups.get(key);
+      if (group == null
+          || isSeparated(group.get(group.size() - 1).getTimeNanos(), event.getTimeNanos())) {
+        group = new ArrayList<>();
+        groups.add(group);
+        openGroups.put(key, group);
+      }
+      group.add(event);
+    }
+    return groups;
+  }
+
+  private boolean isSeparated(long earlierNanos, long laterNanos) {
+    return laterNanos - earlierNanos > CHAIN_GAP_NANOS
+        || crashes.stream()
+            .anyMatch(crash -> earlierNanos < crash.timeNanos() && crash.timeNanos() <= laterNanos);
   }
 
   private void addRemoval(TraceEvent event) {
@@ -214,7 +250,8 @@ public final class NodeExplainer {
         List<Step> part = new ArrayList<>(steps.subList(first, i));
         first = i;
         // A short pause that nobody noticed changed nothing.
-        if (part.stream().anyMatch(step -> step.kind() != Step.Kind.FAULT)) {
+        if (part.stream()
+            .anyMatch(step -> step.kind() != Step.Kind.FAULT || crashes.contains(step))) {
           String title =
               "Node "
                   + node
@@ -273,19 +310,20 @@ public final class NodeExplainer {
         Provenance.isInferred(index, event));
   }
 
-  private static String summarize(List<Step> part) {
+  private String summarize(List<Step> part) {
     return part.stream()
-        .map(Step::kind)
         .map(
-            kind ->
-                switch (kind) {
+            step ->
+                switch (step.kind()) {
+                  case FAULT -> crashes.contains(step) ? "crashed" : "";
+                  case PROCESS -> "process changed";
                   case SUSPICION -> "suspected";
                   case VERDICT -> "marked dead";
                   case REFUTATION -> "refuted";
                   case VIEW -> "view changed";
                   case GAP -> "events missing";
                   case LEASE -> "lease changed";
-                  case FAULT, PROBE, ACTOR, OVERLAP -> "";
+                  case PROBE, ACTOR, OVERLAP, CALLER, EXCEPTION -> "";
                 })
         .filter(word -> !word.isEmpty())
         .distinct()

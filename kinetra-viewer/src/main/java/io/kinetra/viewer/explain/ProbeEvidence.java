@@ -18,6 +18,8 @@ final class ProbeEvidence {
   private static final List<String> ONE_WAY_TYPES =
       List.of("ack", "indirect_ack", "grant", "gossip", "poll_reply");
 
+  private static final List<String> ANSWER_TYPES = List.of("ack", "poll_reply");
+
   private final List<String> sentTypes = new ArrayList<>();
   private final List<String> fates = new ArrayList<>();
   private final List<String> reverseFates = new ArrayList<>();
@@ -27,7 +29,7 @@ final class ProbeEvidence {
   private ProbeEvidence() {}
 
   /**
-   * Returns the step for what {@code accuser} sent in {@code window} after it last heard from
+   * Returns the step for what {@code accuser} sent in {@code window} after the last answer from
    * {@code accused}.
    */
   static Optional<Step> find(TraceIndex index, int accuser, int accused, Interval window) {
@@ -48,7 +50,7 @@ final class ProbeEvidence {
           || !(isOutbound || (datagram.from() == accused && datagram.to() == accuser))) {
         continue;
       }
-      if (!isOutbound && datagram.event() == DatagramEvent.DELIVERED) {
+      if (!isOutbound && datagram.event() == DatagramEvent.DELIVERED && evidence.isAnswer(event)) {
         evidence = new ProbeEvidence();
       } else {
         evidence.add(event, datagram, isOutbound);
@@ -57,6 +59,12 @@ final class ProbeEvidence {
     return evidence.sentCount == 0
         ? Optional.empty()
         : Optional.of(evidence.toStep(accuser, accused, Provenance.isReplay(index)));
+  }
+
+  /** Under one-way loss the accused still sends its own probes and gossip, which answer nothing. */
+  private boolean isAnswer(TraceEvent delivery) {
+    List<String> types = EventText.listMessageTypes(EventFields.describe(delivery));
+    return types.isEmpty() ? fates.isEmpty() : types.stream().anyMatch(ANSWER_TYPES::contains);
   }
 
   private void add(TraceEvent event, Records.Datagram datagram, boolean isOutbound) {

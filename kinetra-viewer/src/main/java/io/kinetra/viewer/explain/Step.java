@@ -13,6 +13,7 @@ public record Step(long timeNanos, int node, Kind kind, String text, boolean isI
   /** The layers that a chain passes through, in causal order. */
   public enum Kind {
     FAULT,
+    PROCESS,
     GAP,
     PROBE,
     SUSPICION,
@@ -21,7 +22,9 @@ public record Step(long timeNanos, int node, Kind kind, String text, boolean isI
     VIEW,
     LEASE,
     ACTOR,
-    OVERLAP
+    OVERLAP,
+    CALLER,
+    EXCEPTION
   }
 
   static final Comparator<Step> ORDER =

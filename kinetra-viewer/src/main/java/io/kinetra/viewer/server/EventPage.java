@@ -38,38 +38,24 @@ record EventPage(List<Row> rows, long fromNanos, long toNanos) {
       String json,
       boolean isInferred) {}
 
-  /**
-   * Cuts the page from {@code events}, which are all of the list's from {@code fromNanos} to {@code
-   * toNanos}.
-   */
+  /** Cuts the page from {@code window}. */
   static EventPage cut(
-      TraceIndex index,
-      List<TraceEvent> events,
-      long timeNanos,
-      int ordinal,
-      long fromNanos,
-      long toNanos) {
-    int[] ordinals = new int[events.size()];
-    int position = 0;
-    for (int i = 0; i < events.size(); i++) {
-      long eventNanos = events.get(i).getTimeNanos();
-      ordinals[i] =
-          i > 0 && events.get(i - 1).getTimeNanos() == eventNanos ? ordinals[i - 1] + 1 : 0;
-      position +=
-          eventNanos < timeNanos || (eventNanos == timeNanos && ordinals[i] <= ordinal) ? 1 : 0;
-    }
+      TraceIndex index, SlotNames slots, EventWindow window, long timeNanos, int ordinal) {
+    List<TraceEvent> events = window.events();
+    int position = window.findPosition(timeNanos, ordinal);
     int first = Math.max(0, position - SIDE_ROW_COUNT);
     int limit = Math.min(events.size(), position + SIDE_ROW_COUNT);
     return new EventPage(
+        // Decoding moves an event's reader, and other requests share the cached events.
         IntStream.range(first, limit)
-            .mapToObj(i -> toRow(index, events.get(i), ordinals[i]))
+            .mapToObj(i -> toRow(index, slots, events.get(i).copy(), window.findOrdinal(i)))
             .toList(),
-        first > 0 ? events.get(first).getTimeNanos() + 1 : fromNanos,
-        limit < events.size() ? events.get(limit - 1).getTimeNanos() : toNanos);
+        first > 0 ? events.get(first).getTimeNanos() + 1 : window.fromNanos(),
+        limit < events.size() ? events.get(limit - 1).getTimeNanos() : window.toNanos());
   }
 
-  private static Row toRow(TraceIndex index, TraceEvent event, int ordinal) {
-    Map<String, Object> fields = EventFields.describe(event);
+  private static Row toRow(TraceIndex index, SlotNames slots, TraceEvent event, int ordinal) {
+    Map<String, Object> fields = EventFields.describe(event, index.getTrace().getWallClock());
     Object tone =
         Stream.of("status", "event", "result", "type")
             .map(fields::get)
@@ -83,7 +69,7 @@ record EventPage(List<Row> rows, long fromNanos, long toNanos) {
         String.valueOf(fields.get("type")),
         tone.toString(),
         EventText.describe(event),
-        EventFields.formatJson(event),
+        EventFields.formatJson(slots.addNodes(fields, event.getTimeNanos())),
         Provenance.isInferred(index, event));
   }
 }

@@ -2,11 +2,16 @@ package io.kinetra.viewer.server;
 
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.ActorName;
+import io.kinetra.verify.trace.ActorSelector;
+import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.verify.trace.WorkloadNames;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -17,13 +22,15 @@ final class NameSearch {
   private static final int MAX_RESULT_COUNT = 8;
   private static final int MAX_SCANNED_EVENT_COUNT = 300_000;
 
-  record Match(String name, long activationCount) {}
+  /** {@code isExact} says that the search text names this actor, with or without its kind. */
+  record Match(String name, long activationCount, boolean isExact) {}
 
   private NameSearch() {}
 
   /** Returns the exact match first, then those with the most activations. */
   static List<Match> find(TraceIndex index, String text) {
-    Map<String, Long> counts = new TreeMap<>();
+    ActorSelector selector = new ActorSelector(text);
+    Map<ActorName, Long> counts = new TreeMap<>(Comparator.comparing(ActorName::toString));
     int scannedCount = 0;
     for (int bucket = 0;
         bucket < index.getBucketCount() && scannedCount < MAX_SCANNED_EVENT_COUNT;
@@ -32,24 +39,33 @@ final class NameSearch {
       scannedCount += events.size();
       countActivations(events, text, counts);
     }
-    counts.remove(text);
-    countActivations(index.readActor(text), text, counts);
+    counts.keySet().removeIf(actor -> selector.matches(actor.kindName(), actor.name()));
+    countActivations(index.readActor(selector), text, counts);
     return counts.entrySet().stream()
-        .map(entry -> new Match(entry.getKey(), entry.getValue()))
+        .map(
+            entry ->
+                new Match(
+                    entry.getKey().kindName().equals(WorkloadNames.KIND_NAME)
+                        ? entry.getKey().name()
+                        : entry.getKey().toString(),
+                    entry.getValue(),
+                    selector.matches(entry.getKey().kindName(), entry.getKey().name())))
         .sorted(
-            Comparator.comparing((Match match) -> !match.name().equals(text))
+            Comparator.comparing((Match match) -> !match.isExact())
                 .thenComparing(match -> -match.activationCount()))
         .limit(MAX_RESULT_COUNT)
         .toList();
   }
 
   private static void countActivations(
-      List<TraceEvent> events, String text, Map<String, Long> counts) {
+      List<TraceEvent> events, String text, Map<ActorName, Long> counts) {
     for (TraceEvent event : events) {
-      Records.ActorChange change = Records.ActorChange.read(event);
-      String name = change.name().format();
-      if (name.contains(text)) {
-        counts.merge(name, change.event() == ActorEvent.STARTED ? 1L : 0L, Long::sum);
+      ActorName actor = Objects.requireNonNull(ActorName.find(event));
+      if (actor.toString().contains(text)) {
+        boolean isStart =
+            event.getType() == EventType.ACTOR
+                && Records.ActorChange.read(event).event() == ActorEvent.STARTED;
+        counts.merge(actor, isStart ? 1L : 0L, Long::sum);
       }
     }
   }

@@ -32,6 +32,14 @@ final class Query {
     return parseNumber(key, getText(key), max);
   }
 
+  long getTime() {
+    return getNumber("time", Long.MAX_VALUE / 4);
+  }
+
+  int getOrdinal() {
+    return (int) getNumber("ordinal", Integer.MAX_VALUE);
+  }
+
   int getNode() {
     return (int) getNumber("node", nodeCount - 1L);
   }

@@ -7,10 +7,13 @@ import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RunManifest;
 import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.verify.trace.WallClock;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the page loads once: the run's facts and everything that its timeline and map draw.
@@ -23,6 +26,7 @@ record RunOverview(
     int machineCount,
     boolean isExclusive,
     long clockErrorNanos,
+    @Nullable ClockTime wallClock,
     long endNanos,
     JsonNode report,
     long activityPeriodNanos,
@@ -36,6 +40,13 @@ record RunOverview(
    * node.
    */
   record Span(int index, String label, long startNanos, long endNanos) {}
+
+  /** The clock time at run time 0, split because a browser would round Unix nanoseconds. */
+  record ClockTime(long originSeconds, int originNanos, long errorNanos) {
+    static ClockTime of(Instant origin, long errorNanos) {
+      return new ClockTime(origin.getEpochSecond(), origin.getNano(), errorNanos);
+    }
+  }
 
   record ProcessChange(long timeNanos, int node, String event) {}
 
@@ -72,6 +83,7 @@ record RunOverview(
                 Records.formatConstant(Records.readProcessEvent(event))));
       }
     }
+    WallClock clock = index.getTrace().getWallClock();
     RunManifest manifest = index.getTrace().getManifest();
     return new RunOverview(
         manifest.transport(),
@@ -82,6 +94,7 @@ record RunOverview(
             .mapToLong(RunManifest::clockErrorNanos)
             .max()
             .orElse(0),
+        clock == null ? null : ClockTime.of(clock.origin(), clock.errorNanos()),
         index.getEndNanos(),
         index.getReport(),
         Activity.PERIOD_NANOS,

@@ -1,29 +1,37 @@
 package io.kinetra.viewer.server;
 
 import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.BlockScan;
 import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.verify.trace.TraceReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /**
  * Finds the events around a position that the index does not hold. It reads only the streams of the
- * chosen nodes, in growing slices of time, until the page is full or the work is spent.
+ * chosen nodes, on all cores and in growing slices of time, until the page is full or the time is
+ * up.
  */
 final class TraceScanner {
-  /** The events decoded in each direction: about 0.2 s of work. */
-  private static final long MAX_SCANNED_COUNT = 2_500_000;
+  /** How long each direction is searched. The page asks for the next page before it needs it. */
+  private static final long MAX_SEARCH_NANOS = 400_000_000;
 
   private static final long FIRST_SLICE_NANOS = 1_000_000;
+
+  /** Bounds how far one slice can overrun the search's time. */
+  private static final long MAX_SLICE_LENGTH =
+      (16L << 20) * Runtime.getRuntime().availableProcessors();
+
+  /** Bounds the memory of a slice in which every event matches. */
+  private static final int MAX_SLICE_EVENT_COUNT = 100_000;
 
   private final TraceIndex index;
   private final BitSet nodes;
   private final Predicate<TraceEvent> filter;
-  private long scannedCount;
 
   private TraceScanner(TraceIndex index, BitSet nodes, Predicate<TraceEvent> filter) {
     this.index = index;
@@ -59,55 +67,40 @@ final class TraceScanner {
         event -> nodes.isEmpty() || (event.getNode() >= 0 && nodes.get(event.getNode())));
   }
 
-  EventPage readPage(long timeNanos, int ordinal) {
+  EventWindow readWindow(long timeNanos) {
     List<TraceEvent> events = new ArrayList<>();
-    long toNanos = scanForward(timeNanos, events);
-    scannedCount = 0;
-    long fromNanos = timeNanos;
-    int laterCount = events.size();
-    for (long sliceNanos = FIRST_SLICE_NANOS;
-        fromNanos > 0
-            && events.size() - laterCount < EventPage.SIDE_ROW_COUNT
-            && scannedCount < MAX_SCANNED_COUNT / 2;
-        sliceNanos *= scannedCount < MAX_SCANNED_COUNT / 100 ? 8 : 2) {
-      long startNanos = Math.max(0, fromNanos - sliceNanos);
-      events.addAll(0, scanSlice(startNanos, fromNanos));
-      fromNanos = startNanos;
-    }
-    return EventPage.cut(index, events, timeNanos, ordinal, fromNanos, toNanos);
+    long fromNanos = search(timeNanos, -1, events);
+    events.addAll(index.scan(timeNanos, timeNanos + 1, nodes).listEvents(filter));
+    long toNanos = search(timeNanos + 1, 1, events);
+    return new EventWindow(events, fromNanos, toNanos);
   }
 
-  /** Returns the time before which all events were examined. */
-  private long scanForward(long startNanos, List<TraceEvent> events) {
-    TraceReader reader = index.readFrom(startNanos, nodes);
-    long previousNanos = startNanos;
-    int laterCount = 0;
-    for (TraceEvent event = reader.readNext(); event != null; event = reader.readNext()) {
-      boolean isDone =
-          laterCount >= EventPage.SIDE_ROW_COUNT || ++scannedCount >= MAX_SCANNED_COUNT;
-      if (isDone && event.getTimeNanos() > previousNanos) {
-        return event.getTimeNanos();
-      }
-      previousNanos = event.getTimeNanos();
-      if (filter.test(event)) {
-        events.add(event.copy());
-        laterCount += previousNanos > startNanos ? 1 : 0;
-      }
-    }
-    return index.getEndNanos() + 1;
-  }
-
-  private List<TraceEvent> scanSlice(long startNanos, long endNanos) {
-    List<TraceEvent> events = new ArrayList<>();
-    TraceReader reader = index.readFrom(startNanos, nodes);
-    for (TraceEvent event = reader.readNext();
-        event != null && event.getTimeNanos() < endNanos;
-        event = reader.readNext()) {
-      scannedCount++;
-      if (filter.test(event)) {
-        events.add(event.copy());
+  /** Adds the events on one side of {@code startNanos}, and returns the time that it reached. */
+  private long search(long startNanos, int direction, List<TraceEvent> events) {
+    long deadlineNanos = System.nanoTime() + MAX_SEARCH_NANOS;
+    long limitNanos = direction < 0 ? 0 : index.getEndNanos() + 1;
+    int fullCount = events.size() + EventPage.SIDE_ROW_COUNT;
+    long edgeNanos = startNanos;
+    long sliceNanos = FIRST_SLICE_NANOS;
+    while (direction * (limitNanos - edgeNanos) > 0
+        && events.size() < fullCount
+        && System.nanoTime() < deadlineNanos) {
+      long nextNanos =
+          edgeNanos + direction * Math.min(sliceNanos, Math.abs(limitNanos - edgeNanos));
+      BlockScan scan =
+          index.scan(Math.min(edgeNanos, nextNanos), Math.max(edgeNanos, nextNanos), nodes);
+      AtomicInteger matchCount = new AtomicInteger();
+      int maxCount = sliceNanos > FIRST_SLICE_NANOS ? MAX_SLICE_EVENT_COUNT : Integer.MAX_VALUE;
+      List<TraceEvent> found =
+          scan.listEvents(event -> filter.test(event) && matchCount.incrementAndGet() <= maxCount);
+      if (matchCount.get() > maxCount) {
+        sliceNanos = FIRST_SLICE_NANOS;
+      } else {
+        events.addAll(direction < 0 ? 0 : events.size(), found);
+        edgeNanos = nextNanos;
+        sliceNanos *= scan.computeLength() < MAX_SLICE_LENGTH / 4 ? 4 : 1;
       }
     }
-    return events;
+    return edgeNanos;
   }
 }

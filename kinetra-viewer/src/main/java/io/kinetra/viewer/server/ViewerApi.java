@@ -4,63 +4,95 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.verify.history.TraceIndex;
 import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.viewer.explain.ActorExplainer;
 import io.kinetra.viewer.explain.ActorHistory;
+import io.kinetra.viewer.explain.ActorStory;
 import io.kinetra.viewer.explain.Chain;
 import io.kinetra.viewer.explain.HostHistory;
 import io.kinetra.viewer.explain.NodeExplainer;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the page's requests with objects that are sent as JSON. It is thread-safe. */
 final class ViewerApi {
+  private static final int MAX_CACHED_ACTOR_COUNT = 4;
+
   private final TraceIndex index;
   private final List<TraceEvent> overview;
 
-  record ActorDetails(ActorHistory history, List<Chain> chains) {}
+  private final SlotNames slots;
+  private final RunOverview run;
+
+  /** The latest actors' stories, each of which may take a pass over the whole trace. */
+  private final Map<String, CompletableFuture<ActorTimeline>> timelines = new LinkedHashMap<>();
+
+  record ActorDetails(ActorHistory history, List<Chain> chains, long omittedCount) {}
 
   ViewerApi(TraceIndex index) {
     this.index = index;
     overview = index.readOverview();
+    slots = new SlotNames(overview);
+    run = RunOverview.build(index, overview);
   }
 
   /** Returns the answer of the endpoint {@code /api/NAME}, or null if there is no such endpoint. */
   @Nullable Object answer(String endpoint, @Nullable String rawQuery) {
     Query query = new Query(rawQuery, index.getTrace().getManifest().nodeCount());
     return switch (endpoint) {
-      case "run" -> RunOverview.build(index, overview);
+      case "run" -> run;
       case "observer" ->
           ObserverHistory.build(query.getNode(), HostHistory.read(index, query.getNode()));
       case "node" -> NodeExplainer.explain(index, query.getNode());
       case "actor" -> describeActor(query.getText("name"));
+      case "comparison" ->
+          getTimeline(query.getText("name")).compare(query.getTime(), query.getOrdinal());
       case "search" -> NameSearch.find(index, query.getText("text"));
-      case "events" -> readEvents(query);
+      case "events" ->
+          EventPage.cut(index, slots, readWindow(query), query.getTime(), query.getOrdinal());
       default -> null;
     };
   }
 
   private ActorDetails describeActor(String name) {
-    ActorHistory history = ActorHistory.read(index, name);
-    return new ActorDetails(history, ActorExplainer.explain(index, history));
+    ActorTimeline timeline = getTimeline(name);
+    return new ActorDetails(
+        timeline.story.history(), timeline.explain(index), timeline.story.omittedCount());
   }
 
-  private EventPage readEvents(Query query) {
-    long timeNanos = query.getNumber("time", Long.MAX_VALUE / 4);
-    int ordinal = (int) query.getNumber("ordinal", Integer.MAX_VALUE);
-    Function<List<TraceEvent>, EventPage> cut =
-        events -> EventPage.cut(index, events, timeNanos, ordinal, 0, index.getEndNanos() + 1);
+  private ActorTimeline getTimeline(String name) {
+    CompletableFuture<ActorTimeline> timeline;
+    synchronized (timelines) {
+      timeline = timelines.remove(name);
+      if (timeline == null || timeline.isCompletedExceptionally()) {
+        timeline =
+            CompletableFuture.supplyAsync(
+                () -> new ActorTimeline(ActorStory.read(index, name), index.getEndNanos()));
+      }
+      timelines.put(name, timeline);
+      if (timelines.size() > MAX_CACHED_ACTOR_COUNT) {
+        timelines.remove(timelines.keySet().iterator().next());
+      }
+    }
+    return timeline.join();
+  }
+
+  private EventWindow readWindow(Query query) {
+    long endNanos = index.getEndNanos() + 1;
     return switch (query.getText("list")) {
-      case "cluster" -> cut.apply(overview);
+      case "cluster" -> new EventWindow(overview, 0, endNanos);
       case "node" ->
-          cut.apply(
+          new EventWindow(
               index.readNode(query.getNode()).stream()
                   .filter(event -> event.getType() != EventType.LEASE)
-                  .toList());
-      case "actor" -> cut.apply(index.readActor(query.getText("name")));
+                  .toList(),
+              0,
+              endNanos);
+      case "actor" -> getTimeline(query.getText("name")).getWindow();
       case "messages" ->
-          TraceScanner.forDatagrams(index, query.getNodes()).readPage(timeNanos, ordinal);
-      case "all" -> TraceScanner.forAllEvents(index, query.getNodes()).readPage(timeNanos, ordinal);
+          TraceScanner.forDatagrams(index, query.getNodes()).readWindow(query.getTime());
+      case "all" -> TraceScanner.forAllEvents(index, query.getNodes()).readWindow(query.getTime());
       default ->
           throw new BadInputException(
               "list=" + query.getText("list") + " must be cluster, node, actor, messages or all");

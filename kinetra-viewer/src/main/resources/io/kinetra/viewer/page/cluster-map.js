@@ -1,6 +1,7 @@
 import { fetchJson } from "./api.js";
 import { beginDrawing, createHatching, getColor } from "./canvas.js";
-import { attachTooltip, createElement, getElement } from "./dom.js";
+import { attachInput, attachTooltip, createElement, getElement, setInput } from "./dom.js";
+import { parseNode } from "./parse.js";
 import { formatCount } from "./format.js";
 import { computeNodeStates, containsTime } from "./snapshot.js";
 
@@ -26,19 +27,26 @@ export class ClusterMap {
   constructor(store) {
     this.#store = store;
     const input = getElement("observer", HTMLInputElement);
-    input.addEventListener("change", () => store.update({ observer: input.valueAsNumber }));
-    this.#canvas.addEventListener("click", (event) => this.#select(event));
+    attachInput(input, (text) => store.update({ observer: parseNode(store.run, text) }));
+    let beforeClick = store.position;
+    this.#canvas.addEventListener("click", (event) => {
+      if (event.detail <= 1) {
+        beforeClick = store.position;
+        this.#select(event);
+      }
+    });
     this.#canvas.addEventListener("dblclick", (event) => {
       const observer = this.#findNode(event.offsetX, event.offsetY);
-      store.update(observer < 0 ? {} : { observer });
+      // The first click of the two has replaced the subject, and has made the history's entry.
+      store.update(observer < 0 ? {} : { ...beforeClick, observer }, false);
     });
     attachTooltip(this.#canvas, (x, y) => this.#describeNode(this.#findNode(x, y)));
     store.subscribe(async () => {
       const { observer } = store.position;
       if (observer !== this.#requestedObserver) {
         this.#requestedObserver = observer;
-        input.valueAsNumber = observer;
-        this.#canvas.ariaBusy = "true";
+        setInput(input, String(observer));
+        this.#clear(observer);
         const history = await fetchJson("observer", { node: observer });
         if (history.node === this.#requestedObserver) {
           this.#history = history;
@@ -47,6 +55,19 @@ export class ClusterMap {
       }
       this.#render();
     });
+  }
+
+  /**
+   * Removes the previous observer's table, which must not stand under another's number.
+   * @param {number} observer
+   */
+  #clear(observer) {
+    this.#history = undefined;
+    this.#states = [];
+    this.#canvas.ariaBusy = "true";
+    beginDrawing(this.#canvas);
+    getElement("map-counts", HTMLElement).replaceChildren();
+    getElement("observer-state", HTMLElement).textContent = `Loading the table of node ${observer}`;
   }
 
   /** @param {MouseEvent} event */
@@ -85,13 +106,15 @@ export class ClusterMap {
   /** @param {ObserverHistory} history */
   #describeObserver(history) {
     const { time } = this.#store.position;
-    const { process, isMissing } = this.#states[history.node];
+    const { process } = this.#states[history.node];
+    if (process === "not recorded") {
+      return "Not recorded at this time";
+    }
     const [, number, memberCount] = history.views.findLast((view) => view[0] <= time) ?? [0, 0, 0];
     return [
       number === 0 ? "No view" : `View ${number} of ${formatCount(memberCount, "member")}`,
       history.leases.some((lease) => containsTime(lease, time)) ? "leased" : "no lease",
       ...(process === "running" ? [] : [`${process}, so this is its last table`]),
-      ...(isMissing ? ["its events are missing here"] : []),
     ].join(" · ");
   }
 
@@ -157,7 +180,7 @@ export class ClusterMap {
         context.fillText(
           String(node),
           x + width / 2,
-          y + height * (state.process === "running" ? 0.5 : 0.33),
+          y + height * (hasProcessMark(state) ? 0.33 : 0.5),
         );
       }
       drawProcessMark(
@@ -185,10 +208,10 @@ export class ClusterMap {
     if (node < 0) {
       return "";
     }
-    const { status, incarnation, process, isMissing } = this.#states[node];
+    const { status, incarnation, process } = this.#states[node];
     const { nodeCount, machineCount } = this.#store.run;
     const machine = Math.floor((node * machineCount) / nodeCount);
-    return `node ${node} on machine ${machine}\nseen as ${status} ${incarnation}\nreally ${process}${isMissing ? "; its events are missing" : ""}`;
+    return `node ${node} on machine ${machine}\nseen as ${status} ${incarnation}\n${process === "not recorded" ? "its own state is not recorded" : `really ${process}`}`;
   }
 }
 
@@ -201,7 +224,7 @@ export class ClusterMap {
  * @param {number} radius
  */
 function drawProcessMark(context, state, x, y, radius) {
-  if (state.process === "running") {
+  if (!hasProcessMark(state)) {
     return;
   }
   context.beginPath();
@@ -211,4 +234,9 @@ function drawProcessMark(context, state, x, y, radius) {
   }
   context.lineWidth = 1.5;
   context.stroke();
+}
+
+/** @param {NodeState} state */
+function hasProcessMark({ process }) {
+  return process === "down" || process === "paused";
 }

@@ -41,14 +41,14 @@ export function createButton(className, onClick, ...children) {
 
 /**
  * Creates a line of a list of events or steps.
- * @param {{ time: string, kind: string, tone: string, text: string, mark: string }} content
+ * @param {{ time: string, clock: string, kind: string, tone: string, text: string, mark: string }} content
  * @param {() => void} onClick
  */
-export function createRow({ time, kind, tone, text, mark }, onClick) {
+export function createRow({ time, clock, kind, tone, text, mark }, onClick) {
   return createButton(
     "row",
     onClick,
-    createElement("time", "", time),
+    createElement("time", "", time, clock && createElement("small", "", clock)),
     createElement("span", `kind ${tone}`, kind),
     createElement("span", "", text, mark && createElement("span", "mark", mark)),
   );
@@ -87,4 +87,51 @@ export function showNotice(text) {
   const notice = getElement("notice", HTMLElement);
   notice.textContent = text;
   notice.hidden = !text;
+}
+
+/** @type {Map<string, string>} */
+const problems = new Map();
+
+/**
+ * Shows what is wrong with one input or request, until the same source reports an empty text.
+ * @param {string} source
+ * @param {string} text
+ */
+export function showProblem(source, text) {
+  text ? problems.set(source, text) : problems.delete(source);
+  const element = getElement("input-problems", HTMLElement);
+  element.textContent = [...problems.values()].join(" ");
+  element.hidden = problems.size === 0;
+}
+
+/**
+ * Passes each new value of `input` to `apply`, and shows the RangeError that refuses one.
+ * @param {HTMLInputElement} input
+ * @param {(text: string) => void} apply
+ */
+export function attachInput(input, apply) {
+  input.addEventListener("change", () => {
+    let problem = "";
+    try {
+      apply(input.value.trim());
+    } catch (error) {
+      if (!(error instanceof RangeError)) {
+        throw error;
+      }
+      problem = error.message;
+    }
+    input.ariaInvalid = String(problem !== "");
+    showProblem(input.id, problem);
+  });
+}
+
+/**
+ * Replaces the text of `input`, and with it any text that was refused.
+ * @param {HTMLInputElement} input
+ * @param {string} text
+ */
+export function setInput(input, text) {
+  input.value = text;
+  input.ariaInvalid = "false";
+  showProblem(input.id, "");
 }

@@ -1,12 +1,21 @@
 import { fetchJson } from "./api.js";
-import { createButton, createElement, createRow, getElement, revealChild } from "./dom.js";
-import { formatSeconds } from "./format.js";
+import {
+  attachInput,
+  createButton,
+  createElement,
+  createRow,
+  getElement,
+  revealChild,
+  setInput,
+} from "./dom.js";
+import { formatSeconds, formatTimeOfDay } from "./format.js";
+import { parseNodes } from "./parse.js";
 
 /** @import { Store } from "./store.js" */
 /** @import { EventPage, Row } from "./types.js" */
 
 /** The next page is fetched when this few rows remain, so that stepping does not wait for it. */
-const PREFETCH_ROW_COUNT = 40;
+const PREFETCH_ROW_COUNT = 70;
 
 /** Lists the events around the position, and steps through them. */
 export class EventList {
@@ -26,7 +35,7 @@ export class EventList {
   constructor(store) {
     this.#store = store;
     const nodes = getElement("nodes", HTMLInputElement);
-    nodes.addEventListener("change", () => store.update({ nodes: nodes.value }));
+    attachInput(nodes, (text) => store.update({ nodes: parseNodes(store.run, text).join(",") }));
     const tabs = [...getElement("lists", HTMLElement).querySelectorAll("button")];
     tabs.forEach((tab) =>
       tab.addEventListener("click", () => store.update({ list: tab.dataset.list })),
@@ -36,7 +45,7 @@ export class EventList {
       tabs.forEach((tab) => (tab.ariaPressed = String(tab.dataset.list === list)));
       nodes.hidden = list !== "messages" && list !== "all";
       if (document.activeElement !== nodes) {
-        nodes.value = store.position.nodes;
+        setInput(nodes, store.position.nodes);
       }
       this.#highlight();
       this.#loading ??= this.#load().finally(() => (this.#loading = undefined));
@@ -132,6 +141,7 @@ export class EventList {
       const mark = row.isInferred ? "inferred" : isMissing ? "missing" : "";
       const content = {
         time: formatSeconds(row.timeNanos, 6),
+        clock: formatTimeOfDay(this.#store.run, row.timeNanos),
         kind: row.type,
         tone: row.tone,
         text: row.text,
@@ -163,7 +173,10 @@ export class EventList {
     // Parsing would round 64-bit numbers, so the text is only broken into lines.
     details.textContent = details.hidden
       ? ""
-      : row.json.replaceAll('{"type"', '\n  {"type"').replaceAll(',"', ', "');
+      : row.json
+          .replaceAll('{"type"', '\n  {"type"')
+          .replaceAll(',"', ', "')
+          .replaceAll("\\n\\t", "\n    ");
     if (this.#elements.length > 0) {
       revealChild(this.#container, this.#elements[Math.max(0, index)]);
     }

@@ -56,14 +56,17 @@ function showFacts(run) {
     TRANSPORT_LABELS.get(run.transport),
     formatCount(run.nodeCount, "node"),
     run.isExclusive ? "exclusive" : "available",
-    `seed ${report.seed}`,
+    ...(run.transport === "replay" ? [] : [`seed ${report.seed}`]),
     ...(run.clockErrorNanos > 0
       ? [`times inferred to ±${formatSeconds(run.clockErrorNanos, 4)} s`]
       : []),
+    ...(run.wallClock ? [`clock time to ±${formatSeconds(run.wallClock.errorNanos, 4)} s`] : []),
   ].join(" · ");
   getElement("figures", HTMLElement).textContent = [
     `Worst detection ${report.detection_max_s.toFixed(1)} s`,
-    `failover ${report.failover_max_s.toFixed(1)} s`,
+    run.transport === "replay"
+      ? "failover not recorded"
+      : `failover ${report.failover_max_s.toFixed(1)} s`,
     `convergence ${report.convergence_max_s.toFixed(1)} s`,
     formatCount(report.false_death_count, "false death"),
   ].join(" · ");
@@ -73,9 +76,19 @@ function showFacts(run) {
   verdict.textContent =
     (report.violation_count > 0
       ? formatCount(report.violation_count, "violation")
-      : "No violation") + overlaps;
-  verdict.classList.add(report.violation_count > 0 ? "dead" : overlaps ? "overlap" : "alive");
-  showNotice(report.warnings.join("; "));
+      : report.verdict === "inconclusive"
+        ? "Inconclusive"
+        : "No violation") + overlaps;
+  verdict.classList.add(
+    report.violation_count > 0
+      ? "dead"
+      : overlaps
+        ? "overlap"
+        : report.verdict === "inconclusive"
+          ? "suspect"
+          : "alive",
+  );
+  showNotice([...report.inconclusive_reasons, ...report.warnings].join("; "));
 }
 
 /**

@@ -1,5 +1,6 @@
 import { fetchJson } from "./api.js";
 import { ClusterMap } from "./cluster-map.js";
+import { ComparisonPanel } from "./comparison.js";
 import { showNotice } from "./dom.js";
 import { EventList } from "./event-list.js";
 import { attachHeader } from "./header.js";
@@ -19,3 +20,4 @@ attachPlayback(store, new EventList(store));
 new Timeline(store);
 new ClusterMap(store);
 new SubjectPanel(store);
+new ComparisonPanel(store);

@@ -1,5 +1,6 @@
-import { getElement } from "./dom.js";
-import { SECOND, formatSeconds } from "./format.js";
+import { attachInput, getElement, setInput } from "./dom.js";
+import { formatClockTime, formatSeconds } from "./format.js";
+import { parseTime } from "./parse.js";
 
 /** @import { EventList } from "./event-list.js" */
 /** @import { Store } from "./store.js" */
@@ -49,7 +50,8 @@ export function attachPlayback(store, events) {
     const control = controls.find(({ key }) => key === event.key);
     const isTyping =
       event.target instanceof HTMLInputElement || event.target instanceof HTMLSelectElement;
-    if (control && !isTyping && !event.ctrlKey && !event.metaKey && !event.altKey) {
+    const isPressing = event.key === " " && event.target instanceof HTMLButtonElement;
+    if (control && !isTyping && !isPressing && !event.ctrlKey && !event.metaKey && !event.altKey) {
       event.preventDefault();
       control.act();
     }
@@ -57,10 +59,9 @@ export function attachPlayback(store, events) {
 
   const time = getElement("time", HTMLInputElement);
   time.addEventListener("focus", () => setPlaying(false));
-  time.addEventListener("change", () =>
-    store.seek(
-      Number.isFinite(Number(time.value)) ? Number(time.value) * SECOND : store.position.time,
-    ),
-  );
-  store.subscribe(() => (time.value = formatSeconds(store.position.time, 6)));
+  attachInput(time, (text) => store.seek(parseTime(store.run, text)));
+  store.subscribe(() => {
+    setInput(time, formatSeconds(store.position.time, 6));
+    getElement("clock", HTMLElement).textContent = formatClockTime(store.run, store.position.time);
+  });
 }

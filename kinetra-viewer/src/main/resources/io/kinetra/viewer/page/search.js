@@ -16,10 +16,10 @@ export function attachSearch(store) {
   const suggestions = getElement("suggestions", HTMLElement);
   let timerId = 0;
 
-  /** @type {(label: string, detail: string, changes: Parameters<Store["update"]>[0]) => HTMLElement} */
-  const createSuggestion = (label, detail, changes) =>
+  /** @type {(label: string, detail: string, isExact: boolean, changes: Parameters<Store["update"]>[0]) => HTMLElement} */
+  const createSuggestion = (label, detail, isExact, changes) =>
     createButton(
-      "",
+      isExact ? "exact" : "",
       () => {
         store.update(changes);
         /** @type {HTMLElement} */ (document.activeElement).blur();
@@ -31,23 +31,30 @@ export function attachSearch(store) {
 
   async function suggest() {
     clearTimeout(timerId);
-    const text = input.value;
+    const text = input.value.trim();
     const matches = await fetchJson("search", { text });
-    if (text !== input.value) {
+    if (text !== input.value.trim()) {
       return;
     }
     const node = Number(/^\s*(?:node\s*)?(\d+)\s*$/i.exec(text)?.[1] ?? NaN);
     const choices = [
       ...(node < store.run.nodeCount
-        ? [createSuggestion(`Node ${node}`, "", { node, actor: "", nodes: String(node) })]
+        ? [createSuggestion(`Node ${node}`, "", true, { node, actor: "", nodes: String(node) })]
         : []),
-      ...matches.map(({ name, activationCount }) =>
-        createSuggestion(name, formatCount(activationCount, "activation"), { actor: name }),
+      ...matches.map(({ name, activationCount, isExact }) =>
+        createSuggestion(name, formatCount(activationCount, "activation"), isExact, {
+          actor: name,
+          list: "actor",
+        }),
       ),
     ];
-    suggestions.replaceChildren(
-      ...(choices.length > 0 ? choices : [createElement("p", "muted", "No such actor or node.")]),
-    );
+    const hint =
+      node >= store.run.nodeCount
+        ? `There is no node ${node}.`
+        : choices.length === 0
+          ? "No such actor or node."
+          : "";
+    suggestions.replaceChildren(hint && createElement("p", "muted", hint), ...choices);
     suggestions.hidden = document.activeElement !== input;
   }
 
@@ -66,7 +73,11 @@ export function attachSearch(store) {
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     await suggest();
-    suggestions.querySelector("button")?.click();
+    // A part of a name, or a text with two meanings, leaves the choice to the user.
+    const exact = suggestions.querySelectorAll("button.exact");
+    if (exact.length === 1) {
+      /** @type {HTMLElement} */ (exact[0]).click();
+    }
   });
   addEventListener("keydown", (event) => {
     if (event.key === "/" && !(event.target instanceof HTMLInputElement)) {

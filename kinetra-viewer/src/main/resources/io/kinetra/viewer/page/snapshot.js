@@ -6,7 +6,7 @@ const STATUSES = ["alive", "suspect", "dead", "left"];
  * @typedef {object} NodeState
  * @property {string} status what the observer believed
  * @property {string} incarnation
- * @property {"running" | "paused" | "down"} process what was true
+ * @property {"running" | "paused" | "down" | "not recorded"} process what was true
  * @property {boolean} isMissing whether the node's own events are missing
  */
 
@@ -36,12 +36,17 @@ export function computeNodeStates(run, history, time) {
   );
   return Array.from({ length: run.nodeCount }, (_, node) => {
     const entry = table.get(node);
-    const event = processEvents.get(node) ?? (missing.has(node) ? "start" : "stop");
+    const event = processEvents.get(node) ?? "stop";
     return {
       status: entry ? STATUSES[entry[4]] : "unknown",
       incarnation: entry ? `(${entry[2]}, ${entry[3]})` : "",
-      process:
-        event === "pause" ? "paused" : event === "crash" || event === "stop" ? "down" : "running",
+      process: missing.has(node)
+        ? "not recorded"
+        : event === "pause"
+          ? "paused"
+          : event === "crash" || event === "stop"
+            ? "down"
+            : "running",
       isMissing: missing.has(node),
     };
   });

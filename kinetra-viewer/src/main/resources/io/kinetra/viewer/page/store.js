@@ -1,4 +1,6 @@
 import { encodeParameters } from "./api.js";
+import { showProblem } from "./dom.js";
+import { parseNode, parseNodes } from "./parse.js";
 
 /** @import { Position, Run } from "./types.js" */
 
@@ -6,6 +8,7 @@ import { encodeParameters } from "./api.js";
 export const LAST_ORDINAL = 2 ** 31 - 1;
 
 const LISTS = ["cluster", "node", "actor", "messages", "all"];
+const SELECTIONS = /** @type {const} */ (["observer", "node", "actor", "panel", "list", "nodes"]);
 const MIN_RANGE_NANOS = 1e6;
 
 /** Browsers limit how often a page may replace its address. */
@@ -21,7 +24,7 @@ export class Store {
   constructor(run) {
     this.run = run;
     this.position = this.#parseAddress();
-    addEventListener("hashchange", () => this.update(this.#parseAddress()));
+    addEventListener("hashchange", () => this.update(this.#parseAddress(), false));
     addEventListener("resize", () => this.update({}));
   }
 
@@ -31,9 +34,17 @@ export class Store {
     listener();
   }
 
-  /** @param {Partial<Position>} changes */
-  update(changes) {
-    this.position = this.#clamp({ ...this.position, ...changes });
+  /**
+   * @param {Partial<Position>} changes
+   * @param {boolean} isUndoable whether another subject, observer or list becomes an entry in the browser's history
+   */
+  update(changes, isUndoable = true) {
+    const next = this.#clamp({ ...this.position, ...changes });
+    if (isUndoable && SELECTIONS.some((key) => next[key] !== this.position[key])) {
+      history.replaceState(null, "", this.formatLink());
+      history.pushState(null, "", this.formatLink(next));
+    }
+    this.position = next;
     this.#listeners.forEach((listener) => listener());
     if (!this.#isAddressStale) {
       this.#isAddressStale = true;
@@ -65,8 +76,8 @@ export class Store {
     this.update({ from: center - (center - from) * factor, to: center + (to - center) * factor });
   }
 
-  formatLink() {
-    return `${location.origin}${location.pathname}#${encodeParameters({ ...this.position })}`;
+  formatLink(position = this.position) {
+    return `${location.origin}${location.pathname}#${encodeParameters({ ...position })}`;
   }
 
   /** @returns {Position} */
@@ -75,17 +86,32 @@ export class Store {
     /** @type {(key: string, fallback: number) => number} */
     const getNumber = (key, fallback) =>
       /^-?\d+$/.test(parameters.get(key) ?? "") ? Number(parameters.get(key)) : fallback;
-    return this.#clamp({
+    /** @type {string[]} */
+    const problems = [];
+    /** @type {<T>(key: string, parse: (run: Run, text: string) => T, fallback: T) => T} */
+    const getNodes = (key, parse, fallback) => {
+      const text = parameters.get(key) ?? String(fallback);
+      try {
+        return text === String(fallback) ? fallback : parse(this.run, text);
+      } catch (error) {
+        problems.push(`The link's ${key} is ignored. ${/** @type {Error} */ (error).message}`);
+        return fallback;
+      }
+    };
+    const position = this.#clamp({
       time: getNumber("time", this.run.faults[0]?.startNanos ?? this.run.endNanos),
       ordinal: getNumber("ordinal", LAST_ORDINAL),
       from: getNumber("from", 0),
       to: getNumber("to", this.run.endNanos),
-      observer: getNumber("observer", 0),
-      node: getNumber("node", -1),
+      observer: getNodes("observer", parseNode, 0),
+      node: getNodes("node", parseNode, -1),
       actor: parameters.get("actor") ?? "",
+      panel: parameters.get("panel") === "comparison" ? "comparison" : "chains",
       list: parameters.get("list") ?? "",
-      nodes: parameters.get("nodes") ?? "",
+      nodes: getNodes("nodes", parseNodes, []).join(","),
     });
+    showProblem("link", problems.join(" "));
+    return position;
   }
 
   /** @param {Position} position */
@@ -93,9 +119,7 @@ export class Store {
     const { endNanos, nodeCount } = this.run;
     const length = clamp(position.to - position.from, MIN_RANGE_NANOS, endNanos);
     const from = clamp(position.from, 0, endNanos - length);
-    const nodes = (position.nodes.match(/\d+/g) ?? [])
-      .map(Number)
-      .filter((node) => node < nodeCount);
+    const nodes = parseNodes(this.run, position.nodes);
     return {
       ...position,
       time: clamp(position.time, 0, endNanos),

@@ -1,7 +1,7 @@
 import { ActorChart } from "./actor-chart.js";
 import { fetchJson } from "./api.js";
 import { createElement, createRow, getElement, revealChild } from "./dom.js";
-import { formatCount, formatSeconds } from "./format.js";
+import { formatCount, formatSeconds, formatTimeOfDay } from "./format.js";
 
 /** @import { Store } from "./store.js" */
 /** @import { ActorHistory, Chain } from "./types.js" */
@@ -36,9 +36,12 @@ export class SubjectPanel {
     }
     this.#subjectKey = key;
     this.#container.ariaBusy = "true";
-    const { history, chains } = actor
+    this.#history = undefined;
+    this.#container.replaceChildren();
+    getElement("subject-title", HTMLElement).textContent = key;
+    const { history, chains, omittedCount } = actor
       ? await fetchJson("actor", { name: actor })
-      : { history: undefined, chains: await fetchJson("node", { node }) };
+      : { history: undefined, omittedCount: 0, chains: await fetchJson("node", { node }) };
     if (key === this.#subjectKey) {
       this.#history = history?.activations.length ? history : undefined;
       const detail = history
@@ -46,7 +49,12 @@ export class SubjectPanel {
         : "why its status changed";
       getElement("subject-title", HTMLElement).replaceChildren(
         key,
-        createElement("span", "muted", ` · ${detail}`),
+        createElement(
+          "span",
+          "muted",
+          ` · ${detail}`,
+          omittedCount > 0 ? `; the list omits ${formatCount(omittedCount, "request")}` : "",
+        ),
       );
       this.#showChains(chains, node);
       this.#container.ariaBusy = "false";
@@ -64,13 +72,20 @@ export class SubjectPanel {
       chains.length === 0 ? createElement("p", "muted", "The trace holds no such events.") : "",
     );
     for (const [index, chain] of chains.entries()) {
-      const subject = this.#history?.activations[index].host ?? node;
+      const subject = this.#history?.activations[index]?.host ?? node;
       this.#container.append(createElement("h3", "", chain.title));
       for (const step of chain.steps) {
         const kind = step.kind.toLowerCase();
         const mark = step.isInferred ? "inferred" : kind === "gap" ? "missing" : "";
         const element = createRow(
-          { time: formatSeconds(step.timeNanos), kind, tone: kind, text: step.text, mark },
+          {
+            time: formatSeconds(step.timeNanos),
+            clock: formatTimeOfDay(this.#store.run, step.timeNanos),
+            kind,
+            tone: kind,
+            text: step.text,
+            mark,
+          },
           () =>
             this.#store.seek(
               step.timeNanos,

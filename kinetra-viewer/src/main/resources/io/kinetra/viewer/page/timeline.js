@@ -1,6 +1,6 @@
 import { TimeScale, attachSeeking, beginDrawing, createHatching, getColor } from "./canvas.js";
 import { attachTooltip, getElement } from "./dom.js";
-import { formatSeconds } from "./format.js";
+import { formatClockTime, formatSeconds } from "./format.js";
 
 /** @import { Store } from "./store.js" */
 /** @import { Span } from "./types.js" */
@@ -53,6 +53,11 @@ export class Timeline {
       store.zoom(Math.exp(event.deltaY / 300), this.#createScale().toNanos(event.offsetX));
     });
     store.subscribe(() => this.#draw());
+  }
+
+  /** @param {number} lane */
+  #isRecorded(lane) {
+    return LANES[lane].series !== "failed_requests" || this.#store.run.transport !== "replay";
   }
 
   #createScale() {
@@ -133,6 +138,11 @@ export class Timeline {
     context.fillText(LANES[lane].label, 0, baseline - LANE_HEIGHT / 2);
     context.fillStyle = getColor("raised");
     context.fillRect(scale.left, baseline - 1, scale.right - scale.left, 1);
+    if (!this.#isRecorded(lane)) {
+      context.fillStyle = getColor("muted");
+      context.fillText("Not recorded", scale.left + 4, baseline - LANE_HEIGHT / 2);
+      return;
+    }
     const barCount = Math.max(0, Math.floor((scale.right - scale.left) / BAR_WIDTH));
     const counts = Array.from({ length: barCount }, (_, bar) =>
       this.#countEvents(scale, lane, scale.left + bar * BAR_WIDTH),
@@ -182,8 +192,10 @@ export class Timeline {
     const lane = Math.floor((y - FAULT_HEIGHT) / LANE_HEIGHT);
     const barX = x - ((x - scale.left) % BAR_WIDTH);
     return [
-      `${formatSeconds(scale.toNanos(x))} s`,
-      ...(lane in LANES ? [`${LANES[lane].label}: ${this.#countEvents(scale, lane, barX)}`] : []),
+      `${formatSeconds(scale.toNanos(x))} s ${formatClockTime(this.#store.run, scale.toNanos(x))}`,
+      ...(lane in LANES && this.#isRecorded(lane)
+        ? [`${LANES[lane].label}: ${this.#countEvents(scale, lane, barX)}`]
+        : []),
       ...faults.filter(isUnderPointer).map((fault) => `fault ${fault.index}: ${fault.label}`),
       ...gaps
         .filter(isUnderPointer)

@@ -30,6 +30,8 @@ export interface Report {
   convergence_max_s: number;
   false_death_count: number;
   warnings: string[];
+  verdict: string;
+  inconclusive_reasons: string[];
 }
 
 export interface Run {
@@ -38,6 +40,7 @@ export interface Run {
   machineCount: number;
   isExclusive: boolean;
   clockErrorNanos: number;
+  wallClock: { originSeconds: number; originNanos: number; errorNanos: number } | null;
   endNanos: number;
   report: Report;
   activityPeriodNanos: number;
@@ -105,12 +108,26 @@ export interface EventPage {
   toNanos: number;
 }
 
+export interface Column {
+  index: number;
+  host: number;
+  players: string[];
+  state: Record<string, string>;
+  changed: string[];
+  lines: { timeNanos: number; ordinal: number; type: string; text: string; isFuture: boolean }[];
+}
+export interface Comparison {
+  divergenceNanos: number;
+  columns: Column[];
+}
+
 export interface Responses {
   run: Run;
   observer: ObserverHistory;
   node: Chain[];
-  actor: { history: ActorHistory; chains: Chain[] };
-  search: { name: string; activationCount: number }[];
+  actor: { history: ActorHistory; chains: Chain[]; omittedCount: number };
+  comparison: Comparison;
+  search: { name: string; activationCount: number; isExact: boolean }[];
   events: EventPage;
 }
 
@@ -127,6 +144,8 @@ export interface Position {
   node: number;
   /** The explained actor, or the empty string. */
   actor: string;
+  /** Whether the actor's activations stand side by side, in place of its explanation. */
+  panel: "chains" | "comparison";
   list: string;
   /** The nodes of the message list, separated by commas. */
   nodes: string;

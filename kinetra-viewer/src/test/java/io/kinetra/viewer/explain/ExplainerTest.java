@@ -2,6 +2,7 @@ package io.kinetra.viewer.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.model.NodeAddress;
@@ -9,6 +10,7 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.check.TraceSession;
 import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.NodeTrace;
 import io.kinetra.verify.trace.ProcessEvent;
@@ -27,6 +29,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ExplainerTest {
+  private static final String SPLIT =
+      "config: {ownership.policy: available}\nfaults: [{at: 5s, for: 20s, type: partition, groups: [[0, 1, 2], [3, 4]]}]";
+
   @TempDir Path directory;
 
   @Test
@@ -34,19 +39,23 @@ class ExplainerTest {
     TraceIndex index =
         SimulatedRun.run(directory, "faults: [{at: 5s, type: pause, nodes: [3], length: 20s}]");
     ActorHistory history = findActorOfNode3(index);
-    Chain chain = ActorExplainer.explain(index, history).get(0);
+    Chain chain = ActorExplainer.explain(index, ActorStory.read(index, history.name())).get(0);
     assertThat(chain.title()).contains("on node 3: it lost the name; the next owner was node");
     assertThat(chain.steps().stream().map(Step::text).collect(Collectors.joining("\n")))
         .containsSubsequence(
             "node 3 is paused",
             "gets no answer",
             "suspect",
-            "dead",
             "without node 3",
             "the successor",
             "node 3 runs again",
             "is told that it lost")
         .containsSubsequence("the lease of node 3 expires", "the successor");
+    // A view may remove the node before any suspicion of it has expired.
+    assertThat(chain.has(Step.Kind.VERDICT))
+        .isEqualTo(
+            index.readAccusations(3).stream()
+                .anyMatch(event -> !Records.MemberChange.read(event).isLive()));
     assertThat(history.overlaps()).isEmpty();
     // The activation stops running at its lease's expiry, long before its frozen host can say so.
     assertThat(history.activations().get(0).running().get(0).endNanos())
@@ -56,7 +65,7 @@ class ExplainerTest {
   @Test
   void marksAnEndByCrashAsInferred() throws IOException {
     TraceIndex index = SimulatedRun.run(directory, "faults: [{at: 5s, type: crash, nodes: [3]}]");
-    assertThat(Chain.format(ActorExplainer.explain(index, findActorOfNode3(index))))
+    assertThat(explainActor(index, findActorOfNode3(index).name()))
         .containsSubsequence(
             "node 3 crashes",
             "ends with the process of node 3 [inferred]",
@@ -66,10 +75,7 @@ class ExplainerTest {
 
   @Test
   void findsTheOverlapsThatTheCheckerCounted() throws IOException {
-    TraceIndex index =
-        SimulatedRun.run(
-            directory,
-            "config: {ownership.policy: available}\nfaults: [{at: 5s, for: 20s, type: partition, groups: [[0, 1, 2], [3, 4]]}]");
+    TraceIndex index = SimulatedRun.run(directory, SPLIT);
     long overlapCount =
         readActors(index)
             .mapToLong(
@@ -82,7 +88,7 @@ class ExplainerTest {
     assertThat(overlapCount)
         .isPositive()
         .isEqualTo(index.getReport().path("overlap_count").asLong());
-    assertThat(Chain.format(NodeExplainer.explain(index, 3)))
+    assertThat(explainNode(index, 3))
         .contains("a partition between nodes 0-2 and nodes 3-4", "dropped (partition)");
   }
 
@@ -116,15 +122,90 @@ class ExplainerTest {
       assertThat(session.finish(10, 0).violations()).isEmpty();
     }
     TraceIndex index = RunChecker.openIndex(List.of(directory), () -> {});
-    assertThat(Chain.format(ActorExplainer.explain(index, ActorHistory.read(index, "42"))))
+    assertThat(explainActor(index, "42"))
         .contains("(kind match)", "(kind player)")
         .doesNotContain("successor", "overlap");
+    assertThat(explainActor(index, "match/42"))
+        .contains("(kind match)")
+        .doesNotContain("(kind player)");
   }
 
   @Test
   void escapesControlCharactersInNames() {
-    assertThat(Chain.format(List.of(new Chain("a\nb\u001b[2J", List.of()))))
+    assertThat(Chain.format(List.of(new Chain("a\nb\u001b[2J", List.of())), null))
         .isEqualTo("a\\x0ab\\x1b[2J\n");
+  }
+
+  @Test
+  void tellsWhatBecameOfEveryRequestForAName() throws IOException {
+    TraceIndex index = SimulatedRun.run(directory, SPLIT);
+    List<ActorStory> stories =
+        readActors(index).map(history -> ActorStory.read(index, history.name())).toList();
+
+    JsonNode requests = index.getReport().path("requests");
+    assertThat(
+            stories.stream()
+                .flatMap(story -> story.events().stream())
+                .filter(event -> event.getType() == EventType.REQUEST))
+        .hasSize(
+            requests.path("ok").asInt()
+                + requests.path("refused").asInt()
+                + requests.path("unknown").asInt());
+    assertThat(explainActor(index, "session/" + findActorOfNode3(index).name()))
+        .contains(
+            "Callers of", "answered by activation 1 on node 3", "answered by activation 2 on node")
+        .containsPattern("node [012]: \\d+ requests? (refused|unknown)");
+  }
+
+  @Test
+  void neverCallsALosingDuplicateTheNextOwner() throws IOException {
+    TraceIndex index = SimulatedRun.run(directory, SPLIT);
+    List<ActorHistory> histories =
+        readActors(index)
+            .filter(
+                history ->
+                    history.activations().size() == 2
+                        && history.activations().get(1).ending().equals("lost"))
+            .toList();
+
+    assertThat(histories).isNotEmpty();
+    for (ActorHistory history : histories) {
+      assertThat(explainActor(index, history.name()))
+          .doesNotContain("next owner", "successor")
+          .contains(
+              "it was a duplicate, and the name stayed with node "
+                  + history.activations().get(0).host());
+    }
+  }
+
+  @Test
+  void showsACrashThatFollowsEarlierSuspicions() throws IOException {
+    TraceIndex index =
+        SimulatedRun.run(
+            directory,
+            "faults: [{at: 1s, for: 39s, type: partition, groups: [[0, 1, 2], [3, 4]]}, {at: 30s, type: crash, nodes: [3]}]");
+
+    assertThat(explainNode(index, 3))
+        .containsSubsequence(
+            "marks node 3", "suspect", "node 3 crashes", "node 4 marks node 3", "suspect")
+        .containsPattern("process +node 3 starts");
+  }
+
+  @Test
+  void showsTheProbesThatOneWayLossDropped() throws IOException {
+    TraceIndex index =
+        SimulatedRun.run(directory, "faults: [{at: 5s, for: 10s, type: loss, rate: 1, to: [3]}]");
+
+    assertThat(explainNode(index, 3))
+        .containsPattern("probe +node \\d sends .*ping.* gets no answer: .*dropped \\(loss\\)");
+  }
+
+  private static String explainActor(TraceIndex index, String name) {
+    return Chain.format(ActorExplainer.explain(index, ActorStory.read(index, name)), null);
+  }
+
+  private static String explainNode(TraceIndex index, int node) {
+    return Chain.format(NodeExplainer.explain(index, node), null);
   }
 
   private static ActorHistory findActorOfNode3(TraceIndex index) {

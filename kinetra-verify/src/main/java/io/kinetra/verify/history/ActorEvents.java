@@ -1,0 +1,71 @@
+package io.kinetra.verify.history;
+
+import io.kinetra.core.transport.Channel;
+import io.kinetra.verify.trace.ActorName;
+import io.kinetra.verify.trace.ActorSelector;
+import io.kinetra.verify.trace.EventType;
+import io.kinetra.verify.trace.LocalViolation;
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.StateChange;
+import io.kinetra.verify.trace.TraceEvent;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Recognizes every event of one actor: also its requests, routes, handlers and datagrams. */
+public final class ActorEvents implements Predicate<TraceEvent> {
+  private final ActorSelector selector;
+  private final Set<ActorName> actors = new LinkedHashSet<>();
+  private final Set<String> activations = new TreeSet<>();
+  private final LongSet tokens = new LongOpenHashSet();
+  private final LongSet nameIds = new LongOpenHashSet();
+
+  /** Learns the actor's activations from its {@link TraceIndex#readActor indexed events}. */
+  public ActorEvents(ActorSelector selector, List<TraceEvent> indexedEvents) {
+    this.selector = selector;
+    for (TraceEvent event : indexedEvents) {
+      actors.add(Objects.requireNonNull(ActorName.find(event)));
+      if (event.getType() == EventType.ACTOR) {
+        Records.ActorChange change = Records.ActorChange.read(event);
+        tokens.add(change.fencingToken());
+        activations.add(Records.formatActivation(event.getNode(), change.fencingToken()));
+        nameIds.add(change.name().id());
+      }
+    }
+  }
+
+  @Override
+  public boolean test(TraceEvent event) {
+    return switch (event.getType()) {
+      case REQUEST -> nameIds.contains(Records.Request.read(event).nameId());
+      case LOOKUP -> nameIds.contains(Records.Lookup.read(event).nameId());
+      case ROUTE -> nameIds.contains(Records.Route.read(event).name().id());
+      case VIOLATION -> nameIds.contains(LocalViolation.read(event).nameId());
+      case HANDLED -> isActivation(event.getNode(), Records.Handled.read(event).fencingToken());
+      case STATE -> isActivation(event.getNode(), StateChange.read(event).fencingToken());
+      case NOTE ->
+          actors.stream().anyMatch(actor -> Records.readNote(event).startsWith(actor + " threw "));
+      case DATAGRAM -> isNamedIn(Records.Datagram.read(event));
+      default -> selector.matches(event);
+    };
+  }
+
+  private boolean isActivation(int node, long fencingToken) {
+    return tokens.contains(fencingToken)
+        && activations.contains(Records.formatActivation(node, fencingToken));
+  }
+
+  private boolean isNamedIn(Records.Datagram datagram) {
+    return datagram.channel() == Channel.DATA
+        && datagram.hasPayload()
+        && datagram.describeMessages().stream()
+            .anyMatch(
+                message ->
+                    actors.stream().anyMatch(actor -> actor.name().equals(message.get("name"))));
+  }
+}

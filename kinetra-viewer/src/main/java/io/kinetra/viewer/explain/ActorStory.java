@@ -1,0 +1,147 @@
+package io.kinetra.viewer.explain;
+
+import io.kinetra.verify.history.ActorEvents;
+import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.ActorCaller;
+import io.kinetra.verify.trace.ActorSelector;
+import io.kinetra.verify.trace.ActorStep;
+import io.kinetra.verify.trace.EventType;
+import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.RequestResult;
+import io.kinetra.verify.trace.TraceEvent;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/**
+ * Everything that a trace holds about one actor.
+ *
+ * @param events its transitions, players, steps, exceptions and requests, in time order
+ * @param omittedCount the requests that are left out of {@code events} for their number
+ * @param requests what became of each node's requests, in the order of the first of each kind
+ */
+public record ActorStory(
+    ActorHistory history, List<TraceEvent> events, long omittedCount, List<RequestGroup> requests) {
+  /** The answered requests, and the failed ones, are kept only up to this number each. */
+  private static final int MAX_REQUEST_COUNT = 200_000;
+
+  /**
+   * The requests of one node that ended alike.
+   *
+   * @param activation the index of the activation that answered, or -1
+   * @param outcome the result, with the reason of a refusal
+   */
+  public record RequestGroup(
+      int caller, int activation, String outcome, LongSummaryStatistics times) {}
+
+  private record GroupKey(int caller, int host, long fencingToken, String outcome) {}
+
+  /** One thread's share of the search. */
+  private static final class Tally {
+    final Map<GroupKey, LongSummaryStatistics> groups = new LinkedHashMap<>();
+    final List<TraceEvent> answered = new ArrayList<>();
+    final List<TraceEvent> failed = new ArrayList<>();
+
+    void add(TraceEvent event, AtomicLong[] keptCounts) {
+      Records.Request request = Records.Request.read(event);
+      String outcome =
+          Records.formatConstant(request.result())
+              + (request.refusal() == null
+                  ? ""
+                  : " (" + Records.formatConstant(request.refusal()) + ")");
+      groups
+          .computeIfAbsent(
+              new GroupKey(event.getNode(), request.host(), request.fencingToken(), outcome),
+              unused -> new LongSummaryStatistics())
+          .accept(event.getTimeNanos());
+      boolean isFailed =
+          request.result() == RequestResult.REFUSED || request.result() == RequestResult.UNKNOWN;
+      if (keptCounts[isFailed ? 1 : 0].incrementAndGet() <= MAX_REQUEST_COUNT) {
+        (isFailed ? failed : answered).add(event.copy());
+      }
+    }
+
+    void addAll(Tally other) {
+      other.groups.forEach(
+          (key, times) ->
+              groups.computeIfAbsent(key, unused -> new LongSummaryStatistics()).combine(times));
+      answered.addAll(other.answered);
+      failed.addAll(other.failed);
+    }
+  }
+
+  /**
+   * Requests are not indexed, so this searches the whole trace for them unless it is a replay's.
+   */
+  public static ActorStory read(TraceIndex index, String name) {
+    ActorSelector selector = new ActorSelector(name);
+    ActorHistory history = ActorHistory.read(index, name);
+    List<TraceEvent> events = new ArrayList<>(index.readActor(selector));
+    ActorEvents filter = new ActorEvents(selector, events);
+    AtomicLong[] keptCounts = {new AtomicLong(), new AtomicLong()};
+    Tally tally =
+        events.isEmpty() || Provenance.isReplay(index)
+            ? new Tally()
+            : index
+                .scan(0, index.getEndNanos() + 1, new BitSet())
+                .fold(
+                    event -> event.getType() == EventType.REQUEST && filter.test(event),
+                    Tally::new,
+                    (part, event) -> part.add(event, keptCounts),
+                    Tally::addAll);
+    long omittedCount = 0;
+    for (int i = 0; i < keptCounts.length; i++) {
+      if (keptCounts[i].get() > MAX_REQUEST_COUNT) {
+        omittedCount += keptCounts[i].get();
+      } else {
+        events.addAll(i == 0 ? tally.answered : tally.failed);
+      }
+    }
+    events.sort(Comparator.comparingLong(TraceEvent::getTimeNanos));
+    List<RequestGroup> requests = new ArrayList<>();
+    tally.groups.forEach(
+        (key, times) ->
+            requests.add(
+                new RequestGroup(
+                    key.caller(),
+                    history.findActivation(key.host(), key.fencingToken()),
+                    key.outcome(),
+                    times)));
+    requests.sort(Comparator.comparingLong(group -> group.times().getMin()));
+    return new ActorStory(history, events, omittedCount, requests);
+  }
+
+  /**
+   * Returns the index of the activation that {@code event} belongs to or was answered by, or -1.
+   */
+  public int findActivation(TraceEvent event) {
+    return switch (event.getType()) {
+      case ACTOR ->
+          history.findActivation(event.getNode(), Records.ActorChange.read(event).fencingToken());
+      case STEP -> history.findActivation(event.getNode(), ActorStep.read(event).fencingToken());
+      case CALLER ->
+          history.findActivation(
+              ActorCaller.read(event).host(), ActorCaller.read(event).fencingToken());
+      case REQUEST ->
+          history.findActivation(
+              Records.Request.read(event).host(), Records.Request.read(event).fencingToken());
+      default -> findLatestActivation(event.getNode(), event.getTimeNanos());
+    };
+  }
+
+  private int findLatestActivation(int host, long timeNanos) {
+    return IntStream.range(0, history.activations().size())
+        .filter(
+            i ->
+                history.activations().get(i).host() == host
+                    && history.activations().get(i).lifetime().startNanos() <= timeNanos)
+        .max()
+        .orElse(-1);
+  }
+}
