@@ -62,6 +62,25 @@ class ClusterCommandTest {
   }
 
   @Test
+  void continuesTheClusterOfUpWithOtherPortsAndFewerNodes() throws Exception {
+    String target = "--dir=" + directory;
+    List<JsonNode> reports = new ArrayList<>();
+    for (String nodes : List.of("--nodes=2", "--nodes=1")) {
+      try {
+        runCommand(ExitStatus.SUCCESS, "cluster", "up", nodes, "--base-port=0", target);
+        reports.add(
+            new ObjectMapper()
+                .readTree(runCommand(ExitStatus.SUCCESS, "cluster", "status", "--json", target)));
+      } finally {
+        runCommand(ExitStatus.SUCCESS, "cluster", "down", target);
+      }
+    }
+    assertThat(reports.get(1).path("cluster_id")).isEqualTo(reports.get(0).path("cluster_id"));
+    assertThat(reports.get(1).path("view_number").asInt())
+        .isGreaterThan(reports.get(0).path("view_number").asInt());
+  }
+
+  @Test
   void foundsAClusterOnceAndRecoversItAfterAMajorityIsGone() throws Exception {
     try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> {})) {
       List<KinetraNode> nodes = new ArrayList<>();
