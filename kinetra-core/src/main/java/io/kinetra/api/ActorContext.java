@@ -21,4 +21,17 @@ public interface ActorContext<M, R> extends ActorSystem {
 
   /** Stops this activation after the current callback and releases its name. */
   void stop();
+
+  /**
+   * Keeps messages in the mailbox until the result is cancelled, while timers and outcomes still
+   * run. If the activation ends meanwhile, they go to its successor or are refused. Call it, and
+   * cancel it, in this actor's own callbacks.
+   */
+  Cancellable holdMessages();
+
+  /**
+   * Makes a drain or another move wait, as it does for a reply that is owed, until the result is
+   * cancelled.
+   */
+  Cancellable holdMigration();
 }

@@ -7,13 +7,25 @@ import java.util.function.Supplier;
  * A family of actors with one message type. Names are unique within a kind.
  *
  * @param isActivatedOnDemand whether a message to a name without an owner starts an actor
+ * @param isParallel whether its actors may run at the same time as other application code
  */
 public record ActorKind<M, R>(
     String name,
     Codec<M> messageCodec,
     Codec<R> replyCodec,
     Supplier<? extends Actor<M, R>> factory,
-    boolean isActivatedOnDemand) {
+    boolean isActivatedOnDemand,
+    boolean isParallel) {
+
+  /** Defines a kind without parallel execution. */
+  public ActorKind(
+      String name,
+      Codec<M> messageCodec,
+      Codec<R> replyCodec,
+      Supplier<? extends Actor<M, R>> factory,
+      boolean isActivatedOnDemand) {
+    this(name, messageCodec, replyCodec, factory, isActivatedOnDemand, false);
+  }
 
   /** Defines a kind whose actors start only through {@link ActorSystem#create}. */
   public static <M, R> ActorKind<M, R> of(
@@ -26,7 +38,16 @@ public record ActorKind<M, R>(
 
   /** Returns this kind with activation by the first message, also after the host has failed. */
   public ActorKind<M, R> withActivationOnDemand() {
-    return new ActorKind<>(name, messageCodec, replyCodec, factory, true);
+    return new ActorKind<>(name, messageCodec, replyCodec, factory, true, isParallel);
+  }
+
+  /**
+   * Returns this kind with the promise that its actors, factory and codecs share no mutable state
+   * with any other code. Each actor still runs on one thread at a time, but a slow or busy one then
+   * runs on a thread of its own, and a stuck one does not end its node.
+   */
+  public ActorKind<M, R> withParallelExecution() {
+    return new ActorKind<>(name, messageCodec, replyCodec, factory, isActivatedOnDemand, true);
   }
 
   /**

@@ -1,17 +1,24 @@
 package io.kinetra.api;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * The operations available on the data loop. No callback runs inside the call that registered it.
- * Callbacks registered through an {@link ActorContext} run only while that activation runs: they
- * wait during a suspension and are discarded after a stop.
+ * The operations available to actors and to the tasks of a node. No callback runs inside the call
+ * that registered it. Callbacks registered through an {@link ActorContext} run only while that
+ * activation runs: they wait during a suspension and are discarded after a stop.
  */
 public interface ActorSystem {
-  /** Returns the node's monotonic time, which is virtual in the simulator. */
+  /**
+   * Returns the node's monotonic time, which is virtual in the simulator. For an actor it is the
+   * start of the running callback.
+   */
   long getNanoTime();
+
+  /** Returns the same moment on the node's wall clock, which can step; a replay reproduces it. */
+  Instant getWallTime();
 
   /** Returns a generator that is seeded in the simulator and reproduced by a replay. */
   RandomGenerator getRandom();
@@ -38,7 +45,9 @@ public interface ActorSystem {
    * Sends a one-way message, which is handled at most once and in order with the other messages
    * from this node to the same activation.
    *
-   * @return false if this node refused the message, which is then certainly not handled
+   * @return false if this node refused the message, which is then certainly not handled. An actor
+   *     of a parallel kind sends when its callback ends, so it does not learn of a full queue or a
+   *     dead host
    */
   <M> boolean tell(ActorRef<M, ?> target, M message);
 
@@ -64,11 +73,21 @@ public interface ActorSystem {
   /** Runs {@code task} once after {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable task);
 
+  /** Runs {@code task} once after {@code delay}. */
+  default Cancellable schedule(Duration delay, Runnable task) {
+    return schedule(delay.toNanos(), task);
+  }
+
   /**
    * Runs {@code tick} every {@code periodNanos} without drift. Periods that pass during a
    * suspension, pause or overload are reported to the next tick, never run in a burst.
    */
   Cancellable scheduleAtFixedRate(long periodNanos, Tick tick);
+
+  /** Like {@link #scheduleAtFixedRate(long, Tick)}. */
+  default Cancellable scheduleAtFixedRate(Duration period, Tick tick) {
+    return scheduleAtFixedRate(period.toNanos(), tick);
+  }
 
   /** Runs the effect's handler off the data loop and passes its result to {@code callback}. */
   <I, O> void runEffect(Effect<I, O> effect, I input, Consumer<Outcome<O>> callback);

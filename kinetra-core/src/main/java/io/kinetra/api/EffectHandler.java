@@ -5,4 +5,9 @@ package io.kinetra.api;
 public interface EffectHandler<I, O> {
   /** Returns the result; an exception reaches the caller as {@link Outcome.Unknown}. */
   O handle(I input) throws Exception;
+
+  /** Returns {@code handler}, which lets {@code addEffect} take a function that returns a stage. */
+  static <I, O> EffectHandler<I, O> ofAsync(AsyncEffectHandler<I, O> handler) {
+    return handler;
+  }
 }

@@ -1,5 +1,7 @@
 package io.kinetra.api;
 
+import org.jspecify.annotations.Nullable;
+
 /** The end of a request: a reply, a refusal, or no knowledge of whether it was handled. */
 public sealed interface Outcome<T> {
   /**
@@ -10,9 +12,41 @@ public sealed interface Outcome<T> {
    */
   record Ok<T>(T value, String host, long fencingToken) implements Outcome<T> {}
 
-  /** The request was certainly not handled, so it is safe to repeat. */
-  record Refused<T>(Refusal reason) implements Outcome<T> {}
+  /**
+   * The request was certainly not handled, so it is safe to repeat.
+   *
+   * @param detail an explanation for logs, or empty; refusals with the same reason are equal
+   */
+  record Refused<T>(Refusal reason, String detail) implements Outcome<T> {
+    public Refused(Refusal reason) {
+      this(reason, "");
+    }
 
-  /** The request may or may not have been handled. */
-  record Unknown<T>(String cause) implements Outcome<T> {}
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Refused<?> refused && refused.reason == reason;
+    }
+
+    @Override
+    public int hashCode() {
+      return reason.name().hashCode();
+    }
+
+    @Override
+    public String toString() {
+      return "Refused[reason=" + reason + (detail.isEmpty() ? "" : ", detail=" + detail) + "]";
+    }
+  }
+
+  /**
+   * The request may or may not have been handled.
+   *
+   * @param isFailure whether the actor or effect received it and failed, as {@code cause} says;
+   *     otherwise no answer came
+   */
+  record Unknown<T>(String cause, boolean isFailure) implements Outcome<T> {
+    public Unknown(String cause) {
+      this(cause, false);
+    }
+  }
 }

@@ -17,5 +17,7 @@ public enum Refusal {
   /** The codec could not encode or decode the message. */
   MALFORMED,
   /** The actor's factory or start callback threw an exception. */
-  START_FAILED
+  START_FAILED,
+  /** The name has harmed its host, so no node starts it for {@code actor.quarantine_duration}. */
+  QUARANTINED
 }

@@ -1,7 +1,22 @@
 package io.kinetra.api;
 
-/** The return path of one request. It is valid on the data loop while its activation runs. */
+/**
+ * The return path of one request. It is valid in its actor's callbacks while the activation runs.
+ */
 public interface Reply<R> {
   /** Completes the request. Further calls, and calls for a one-way message, have no effect. */
   void send(R value);
+
+  /**
+   * Ends the request now as an {@link Outcome.Unknown} failure with {@code cause}. The actor keeps
+   * running.
+   */
+  default void fail(String cause) {
+    throw new UnsupportedOperationException("this reply cannot fail; cause=" + cause);
+  }
+
+  /** Ends the request as {@link Outcome.Refused}, which promises that it has had no effect. */
+  default void refuse(Refusal reason, String detail) {
+    fail(detail);
+  }
 }

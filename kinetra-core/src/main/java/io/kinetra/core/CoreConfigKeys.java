@@ -4,6 +4,7 @@ import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.membership.MembershipConfig;
 import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.link.LinkConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class CoreConfigKeys {
     keys.addAll(ControlConfig.KEYS);
     keys.addAll(LinkConfig.KEYS);
     keys.addAll(DataConfig.KEYS);
+    keys.addAll(ExecutorConfig.KEYS);
     return List.copyOf(keys);
   }
 }

@@ -1,17 +1,24 @@
 package io.kinetra.core;
 
 import io.kinetra.api.ActorSystem;
-import io.kinetra.core.actor.ActorRuntime;
+import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.actor.Turn;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataOutput;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.ViewGate;
+import io.kinetra.core.data.hosting.ActorLoad;
+import io.kinetra.core.data.hosting.ActorRuntime;
+import io.kinetra.core.data.hosting.ExecutorDriver;
+import io.kinetra.core.data.hosting.ExecutorStatus;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.link.LinkListener;
 import io.kinetra.core.data.registry.Directory;
@@ -25,10 +32,9 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's data plane: links, routing, the registry and actors. Every input checks the lease first.
@@ -38,7 +44,9 @@ public final class DataLoop implements Loop {
 
   private final DataOutput output;
   private final LinkLayer links;
-  private final DataPlane plane;
+  private final EventSink events;
+  private final LoopTime time;
+  private final ClusterContext cluster;
   private final ViewGate viewGate;
   private final TransferQueue transfers;
   private final Directory directory;
@@ -46,41 +54,31 @@ public final class DataLoop implements Loop {
   private final ActorRuntime actors;
   private long nextProgressNanos;
 
-  /** Creates a loop for a driver on whose clock no time passes during an input. */
   public DataLoop(
       NodeIdentity identity,
-      Config config,
+      Config settings,
       ApplicationCatalog catalog,
       Transport transport,
       DataOutput output,
       EventSink events,
-      long nowNanos) {
-    this(identity, config, catalog, transport, output, events, () -> nowNanos, nowNanos);
-  }
-
-  /**
-   * Creates the loop; {@code clock} is the source of {@code nowNanos}, which it reads between
-   * handlers.
-   */
-  public DataLoop(
-      NodeIdentity identity,
-      Config config,
-      ApplicationCatalog catalog,
-      Transport transport,
-      DataOutput output,
-      EventSink events,
-      LongSupplier clock,
+      ExecutorDriver driver,
       long nowNanos) {
     this.output = output;
+    this.events = events;
+    Config config = MemoryLimits.applyTo(settings, driver.getMaxHeapBytes());
     Dispatcher dispatcher = new Dispatcher();
     links = new LinkLayer(identity, config, transport, dispatcher, events);
-    plane = new DataPlane(config, links, events, clock, nowNanos);
-    viewGate = new ViewGate(plane, dispatcher);
-    transfers = new TransferQueue(config, plane, output);
-    directory = new Directory(config, plane, transfers);
-    router = new Router(config, plane);
+    time = new LoopTime(nowNanos);
+    cluster = new ClusterContext(time, links);
+    DataSender sender = new DataSender(config, cluster, links);
+    viewGate = new ViewGate(cluster, dispatcher);
+    transfers = new TransferQueue(config, cluster, time, sender, output);
+    directory = new Directory(config, cluster, time, sender, transfers);
+    router = new Router(config, cluster, time, sender, events);
     actors =
-        new ActorRuntime(identity, config, catalog, plane, router, directory, transfers, output);
+        new ActorRuntime(
+            identity, config, catalog, driver, cluster, time, sender, events, router, directory,
+            transfers, output);
     nextProgressNanos = nowNanos;
   }
 
@@ -93,13 +91,13 @@ public final class DataLoop implements Loop {
   public void handleDatagram(
       long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     advanceTime(nowNanos);
-    links.handleDatagram(nowNanos, source, buffer, offset, length);
+    links.handleDatagram(time.getNowNanos(), source, buffer, offset, length);
   }
 
   /** Installs the next snapshot of the control loop. */
   public void handleClusterState(long nowNanos, ClusterState state) {
     advanceTime(nowNanos);
-    if (plane.getState().isMember() && state.generation() != plane.getState().generation()) {
+    if (cluster.getState().isMember() && state.generation() != cluster.getState().generation()) {
       installState(ClusterState.INITIAL);
     }
     installState(state);
@@ -109,6 +107,38 @@ public final class DataLoop implements Loop {
   public void handleEffectResult(long nowNanos, long effectId, EffectResult result) {
     advanceTime(nowNanos);
     actors.handleEffectResult(effectId, result);
+  }
+
+  /** Takes back a turn that {@link ExecutorDriver#startTurn} passed to another thread. */
+  public void handleTurn(long nowNanos, Turn turn) {
+    advanceTime(nowNanos);
+    actors.handleTurn(turn);
+  }
+
+  /**
+   * The first call of a thread that continues the loop, while the previous one is in {@link
+   * ExecutorDriver#runInline}.
+   */
+  public void handleTakeover(long nowNanos) {
+    actors.handleTakeover();
+    advanceTime(nowNanos);
+  }
+
+  /** Gives up a turn on another thread; {@code evidence} says where its handler is stuck. */
+  public void handleStuckTurn(long nowNanos, Turn turn, Throwable evidence) {
+    advanceTime(nowNanos);
+    actors.handleStuckTurn(turn, evidence);
+  }
+
+  /** Stops an activation that fills the heap, and quarantines its name. */
+  public void handleLeak(long nowNanos, Activation<?, ?> activation, Throwable evidence) {
+    advanceTime(nowNanos);
+    actors.handleLeak(activation, evidence);
+  }
+
+  /** Sets whether so little of the heap is free that no further actor may start. */
+  public void setHeapLow(boolean isHeapLow) {
+    actors.setHeapLow(isHeapLow);
   }
 
   /** Runs {@code task} on behalf of the node; the driver polls afterwards. */
@@ -125,10 +155,11 @@ public final class DataLoop implements Loop {
       output.sendCommand(new ControlCommand.ReportProgress());
     }
     router.expireRequests();
-    plane.getTimers().runDue(nowNanos);
+    time.getTimers().runDue(nowNanos);
     transfers.sendDue();
+    actors.runTurns();
     actors.poll();
-    links.poll(plane.getNowNanos());
+    links.poll(time.getNowNanos());
     // Messages to this node itself are delivered by the poll above, and may complete a fence.
     actors.poll();
     transfers.reportCompletion();
@@ -137,7 +168,7 @@ public final class DataLoop implements Loop {
   @Override
   public long getNextDeadlineNanos() {
     long deadline = Math.min(nextProgressNanos, links.getNextDeadlineNanos());
-    deadline = Math.min(deadline, plane.getTimers().getNextDeadlineNanos(plane.getNowNanos()));
+    deadline = Math.min(deadline, time.getTimers().getNextDeadlineNanos(time.getNowNanos()));
     deadline = Math.min(deadline, router.getNextDeadlineNanos());
     deadline = Math.min(deadline, transfers.getNextDeadlineNanos());
     return Math.min(deadline, actors.getNextDeadlineNanos());
@@ -149,24 +180,28 @@ public final class DataLoop implements Loop {
   }
 
   public DataStatus getStatus() {
+    ExecutorStatus executors = actors.getStatus();
     return new DataStatus(
         actors.getActorCount(),
-        actors.getHandledCount(),
+        executors.sumHandledCounts(),
         directory.getEntryCount(),
         actors.getPendingEffectCount(),
         router.getStatus(),
-        links.getStatus());
+        links.getStatus(),
+        executors);
   }
 
-  /**
-   * Returns the actor whose code is running, or null. Unlike other methods, any thread may call it.
-   */
-  public @Nullable String getRunningActorName() {
-    return actors.getRunningActorName();
+  /** Returns at most {@code count} actors, by descending handler time in the last few seconds. */
+  public List<ActorLoad> findHottestActors(int count) {
+    return actors.findHottestActors(count);
   }
 
-  DataPlane getPlane() {
-    return plane;
+  ClusterContext getCluster() {
+    return cluster;
+  }
+
+  LoopTime getTime() {
+    return time;
   }
 
   LinkLayer getLinks() {
@@ -182,15 +217,15 @@ public final class DataLoop implements Loop {
   }
 
   private void advanceTime(long nowNanos) {
-    plane.setNowNanos(nowNanos);
+    time.advanceTo(nowNanos);
     actors.checkLease();
   }
 
   private void installState(ClusterState state) {
-    ShardTable previous = plane.getShards();
-    plane.setState(state);
-    links.applyClusterState(plane.getNowNanos(), state);
-    if (!plane.getShards().equals(previous)) {
+    ShardTable previous = cluster.getShards();
+    cluster.installState(state);
+    links.applyClusterState(time.getNowNanos(), state);
+    if (!cluster.getShards().equals(previous)) {
       boolean hasLostShards = false;
       if (state.isMember()) {
         transfers.handleView(previous);
@@ -227,11 +262,11 @@ public final class DataLoop implements Loop {
 
     @Override
     public void onMessage(int slot, int senderRefutation, WireReader message) {
-      actors.refreshLease();
+
       try {
         MessageType type = message.readChoice(MessageType.VALUES);
         switch (type) {
-          case REPLY, REFUSED, FAILED, BOUNCE, FLUSHED, SYNC, SYNCED ->
+          case REPLY, REFUSED, FAILED, BOUNCE, FLUSH, FLUSHED, SYNC, SYNCED ->
               router.handleMessage(type, slot, senderRefutation, message);
           default -> {
             if (type.isViewStamped()) {
@@ -261,14 +296,12 @@ public final class DataLoop implements Loop {
     @Override
     public void onStalled(int slot) {
       router.handleStall(slot);
-      output.sendCommand(new ControlCommand.ProbePeer(plane.getView().getAddress(slot)));
+      output.sendCommand(new ControlCommand.ProbePeer(cluster.getView().getAddress(slot)));
     }
 
     private void rejectMalformed(int slot) {
-      plane
-          .getEvents()
-          .onDatagramRejected(
-              plane.getNowNanos(), plane.getView().getAddress(slot), RejectReason.MALFORMED);
+      events.onDatagramRejected(
+          time.getNowNanos(), cluster.getView().getAddress(slot), RejectReason.MALFORMED);
     }
   }
 }

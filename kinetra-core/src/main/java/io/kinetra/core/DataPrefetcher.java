@@ -31,7 +31,7 @@ public final class DataPrefetcher {
   /** Adds a datagram of any content, of whose messages only the first counts. */
   public void addDatagram(
       DataLoop loop, NodeAddress source, byte[] buffer, int offset, int length) {
-    links.addLink(loop.getLinks(), loop.getPlane().getView().findLastSlot(source));
+    links.addLink(loop.getLinks(), loop.getCluster().getView().findLastSlot(source));
     try {
       if (links.trySkipToMessage(reader.wrap(buffer, offset, length))) {
         addMessage(loop, reader);
@@ -43,9 +43,9 @@ public final class DataPrefetcher {
 
   /** Adds a message that the application is about to send to {@code key}. */
   public void addSend(DataLoop loop, ActorKey key) {
-    if (loop.getPlane().getState().isMember()) {
+    if (loop.getCluster().getState().isMember()) {
       int shard = ShardTable.getShard(key);
-      int slot = loop.getPlane().getShards().getPrimary(shard);
+      int slot = loop.getCluster().getShards().getPrimary(shard);
       links.addLink(loop.getLinks(), slot);
       routes.addSend(loop.getRouter(), shard, slot);
     }
@@ -54,7 +54,7 @@ public final class DataPrefetcher {
   /** Adds a call of {@link DataLoop#poll} at {@code timeNanos}. */
   public void addPoll(DataLoop loop, long timeNanos) {
     links.addDueLink(loop.getLinks(), timeNanos);
-    timerChecksum += loop.getPlane().getTimers().prefetchDueTimer(timeNanos);
+    timerChecksum += loop.getTime().getTimers().prefetchDueTimer(timeNanos);
   }
 
   /**

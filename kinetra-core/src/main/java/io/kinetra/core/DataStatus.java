@@ -1,5 +1,6 @@
 package io.kinetra.core;
 
+import io.kinetra.core.data.hosting.ExecutorStatus;
 import io.kinetra.core.data.link.LinkStatus;
 import io.kinetra.core.data.routing.RoutingStatus;
 
@@ -16,4 +17,5 @@ public record DataStatus(
     int directoryEntryCount,
     int pendingEffectCount,
     RoutingStatus routing,
-    LinkStatus links) {}
+    LinkStatus links,
+    ExecutorStatus executors) {}

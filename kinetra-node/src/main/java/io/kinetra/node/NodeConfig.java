@@ -40,15 +40,6 @@ public final class NodeConfig {
           512,
           1 << 24,
           "Calls from other threads that may wait for the data loop, rounded up to a power of two.");
-  public static final ConfigKey<Integer> EFFECT_THREAD_COUNT =
-      ConfigKey.ofInt("node.effect_thread_count", 8, 1, 1_024, "Effect handlers that run at once.");
-  public static final ConfigKey<Integer> EFFECT_QUEUE_CAPACITY =
-      ConfigKey.ofInt(
-          "node.effect_queue_capacity",
-          65_536,
-          1,
-          1 << 19,
-          "Effects that may wait for a thread; further ones fail.");
   public static final ConfigKey<Long> DRAIN_TIMEOUT =
       ConfigKey.ofDuration(
           "node.drain_timeout",
@@ -82,8 +73,6 @@ public final class NodeConfig {
           NATIVE_CIPHER,
           BATCH_INTERVAL,
           TASK_QUEUE_CAPACITY,
-          EFFECT_THREAD_COUNT,
-          EFFECT_QUEUE_CAPACITY,
           DRAIN_TIMEOUT,
           BLOCKED_LOOP_THRESHOLD,
           SEED_REFRESH_INTERVAL,

@@ -2,10 +2,12 @@ package io.kinetra.node;
 
 import io.kinetra.api.NodeEnvironment;
 import io.kinetra.api.Service;
+import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.lifecycle.Blocker;
 import io.kinetra.core.control.lifecycle.ControlOutput;
+import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -33,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -47,6 +48,8 @@ final class NodeRuntime {
   private static final Logger LOGGER = LoggerFactory.getLogger(KinetraNode.class);
   private static final long LOOP_JOIN_TIMEOUT_MILLIS = 2_000;
   private static final long ADMIN_EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long MAX_BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   final NodeSettings settings;
   final NodeIdentity identity;
@@ -69,13 +72,15 @@ final class NodeRuntime {
   volatile ClusterState clusterState = ClusterState.INITIAL;
   volatile boolean hasLeft;
 
+  /** Why the node drains by itself, after which it ends with a failure so that it is restarted. */
+  private volatile @Nullable Throwable drainCause;
+
   private final Deque<Closeable> resources;
   private final LogQueue logQueue;
   private final DrainMonitor drainMonitor = new DrainMonitor();
   private final @Nullable DataDirectory dataDirectory;
   private final @Nullable Recorder recorder;
   private final Thread controlThread;
-  private final Thread dataThread;
 
   static NodeRuntime start(NodeBuilder builder, NodeSettings settings) throws IOException {
     WarmUp.runOncePerProcess();
@@ -129,18 +134,19 @@ final class NodeRuntime {
             identity,
             config,
             catalog,
+            ActivationObserver.Factory.NONE,
             createEffectExecutor(),
-            this::submitCommand,
+            new DataOwner(),
             clock.getAsLong());
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     control =
         new ControlDriver(controlStack, identity, config, hint, new Output(), clock.getAsLong());
     controlThread = createLoopThread("kinetra-control", control::run);
-    dataThread = createLoopThread("kinetra-data", data::run);
+
     watchdog =
         new LoopWatchdog(
             dataStack.getEventLoop(),
-            dataThread,
+            data::getThread,
             data::getRunningActorName,
             config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD));
   }
@@ -167,12 +173,9 @@ final class NodeRuntime {
         recorder == null ? hooks : recorder.attach(channel, hooks));
   }
 
+  /** The data loop limits the calls of each effect, and so the threads. */
   private ExecutorService createEffectExecutor() {
-    ExecutorService executor =
-        DaemonThreads.createPool(
-            "effect",
-            config.get(NodeConfig.EFFECT_THREAD_COUNT),
-            new LinkedBlockingQueue<>(config.get(NodeConfig.EFFECT_QUEUE_CAPACITY)));
+    ExecutorService executor = Executors.newCachedThreadPool(DaemonThreads.createFactory("effect"));
     // Effects that the last actors started, such as a final checkpoint, get time to finish.
     resources.push(() -> DaemonThreads.shutDown(executor, 5));
     return executor;
@@ -207,7 +210,7 @@ final class NodeRuntime {
         settings.keyRing().get().getPrimary(),
         settings.seeds().getAddresses().size());
     controlThread.start();
-    dataThread.start();
+    data.start();
     Thread supervisor = new Thread(this::awaitStopRequest, "kinetra-node");
     // This thread keeps the JVM alive for as long as the node runs.
     supervisor.setDaemon(false);
@@ -219,7 +222,7 @@ final class NodeRuntime {
     ScheduledExecutorService monitor = createScheduler("monitor");
     scheduleTask(
         monitor,
-        watchdog::checkProgress,
+        this::superviseDataLoop,
         config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD) / LoopWatchdog.CHECKS_PER_THRESHOLD);
     scheduleTask(monitor, adminServer::closeExpiredConnections, ADMIN_EXPIRY_INTERVAL_NANOS);
     BlockerLog blockerLog = new BlockerLog(settings.identity().address().toString());
@@ -241,6 +244,19 @@ final class NodeRuntime {
       log.check(Blocker.NONE);
     } else {
       var unused = control.requestStatus().thenAcceptAsync(status -> log.check(status.blocker()));
+    }
+  }
+
+  private void superviseDataLoop() {
+    watchdog.checkProgress();
+    data.supervise();
+    if (watchdog.getBlockedNanos()
+        >= Math.max(MAX_BLOCKED_NANOS, config.get(ExecutorConfig.HANDLER_TIMEOUT) * 2)) {
+      stopRequest.completeExceptionally(
+          new IllegalStateException(
+              "the data loop has been blocked outside any actor for "
+                  + TimeUnit.NANOSECONDS.toSeconds(watchdog.getBlockedNanos())
+                  + "s"));
     }
   }
 
@@ -308,17 +324,18 @@ final class NodeRuntime {
   }
 
   boolean isLoopThread() {
-    return Thread.currentThread().equals(dataThread)
+    return Thread.currentThread().equals(data.getThread())
         || Thread.currentThread().equals(controlThread);
   }
 
   private void awaitStopRequest() {
-    Throwable failure = stopRequest.handle((unused, cause) -> cause).join();
+    Throwable failure =
+        stopRequest.handle((unused, cause) -> cause == null ? drainCause : cause).join();
     controlStack.getEventLoop().stop();
     dataStack.getEventLoop().stop();
     try {
       controlThread.join(LOOP_JOIN_TIMEOUT_MILLIS);
-      dataThread.join(LOOP_JOIN_TIMEOUT_MILLIS);
+      data.awaitStop(LOOP_JOIN_TIMEOUT_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -343,6 +360,27 @@ final class NodeRuntime {
         resource.close();
       } catch (IOException e) {
         LOGGER.warn("Cannot release a resource of the node", e);
+      }
+    }
+  }
+
+  private final class DataOwner implements DataDriver.Owner {
+    @Override
+    public void submitCommand(ControlCommand command) {
+      control.submitCommand(command);
+    }
+
+    @Override
+    public void fail(Throwable failure) {
+      stopRequest.completeExceptionally(failure);
+    }
+
+    @Override
+    public void drainAndFail(Throwable failure) {
+      if (drainCause == null) {
+        drainCause = failure;
+        LOGGER.warn("The node drains, because {}", failure.getMessage());
+        startDrain();
       }
     }
   }

@@ -54,6 +54,11 @@ final class WarmUp {
   private static final ActorKind<String, String> KIND =
       ActorKind.of("warm-up", Codecs.STRING, Codecs.STRING, Echo::new).withActivationOnDemand();
 
+  private static final ActorKind<String, String> PARALLEL_KIND =
+      ActorKind.of("warm-up-parallel", Codecs.STRING, Codecs.STRING, Echo::new)
+          .withActivationOnDemand()
+          .withParallelExecution();
+
   private static boolean hasRun;
 
   private final Queue<Runnable> inputs = new ArrayDeque<>();
@@ -115,7 +120,8 @@ final class WarmUp {
   }
 
   private ActorRef<String, String> drawTarget() {
-    return KIND.getRef(Integer.toString(random.nextInt(ACTOR_COUNT)));
+    int index = random.nextInt(ACTOR_COUNT);
+    return (index % 2 == 0 ? KIND : PARALLEL_KIND).getRef(Integer.toString(index));
   }
 
   private void countReply(Outcome<?> outcome) {
@@ -145,7 +151,8 @@ final class WarmUp {
     long hintCount;
 
     Node(NodeAddress address) {
-      ApplicationCatalog catalog = ApplicationCatalog.of(List.of(builder -> builder.addKind(KIND)));
+      ApplicationCatalog catalog =
+          ApplicationCatalog.of(List.of(builder -> builder.addKind(KIND).addKind(PARALLEL_KIND)));
       NodeIdentity identity =
           new NodeIdentity(address, address.getIpv4(), ADDRESSES, false, random.nextLong())
               .withProfile(catalog.createProfile(MemberProfile.DEFAULT_ROLES));
@@ -166,6 +173,7 @@ final class WarmUp {
               createTransport(address, node -> node.data),
               this,
               EventSink.NONE,
+              () -> nowNanos,
               nowNanos);
     }
 

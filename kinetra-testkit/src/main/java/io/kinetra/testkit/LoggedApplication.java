@@ -56,6 +56,7 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
         kind.messageCodec(),
         kind.replyCodec(),
         new LoggedActor.Factory<>(kind, node, log),
-        kind.isActivatedOnDemand());
+        kind.isActivatedOnDemand(),
+        kind.isParallel());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.config.BadInputException;
+import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.socket.HostPort;
 import java.io.IOException;
@@ -50,7 +51,7 @@ class SettingsTest {
     assertThat(settings.getList(Setting.SEEDS, HostPort::parse))
         .containsExactly(new HostPort("x", 7400), new HostPort("y", 1));
     assertThat(settings.getConfig().get(NodeConfig.DRAIN_TIMEOUT)).isEqualTo(60_000_000_000L);
-    assertThat(settings.getConfig().get(NodeConfig.EFFECT_THREAD_COUNT)).isEqualTo(3);
+    assertThat(settings.getConfig().get(ExecutorConfig.EFFECT_THREAD_COUNT)).isEqualTo(3);
   }
 
   @ParameterizedTest

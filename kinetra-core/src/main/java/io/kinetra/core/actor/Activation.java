@@ -5,281 +5,178 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorLocal;
 import io.kinetra.api.ActorRef;
-import io.kinetra.api.Outcome;
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
-import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.routing.Envelope;
-import io.kinetra.core.event.ActorEvent;
-import io.kinetra.core.event.EventSink;
-import io.kinetra.core.migration.HandOverRequest;
-import io.kinetra.core.migration.MovableActor;
-import io.kinetra.core.migration.MoveResult;
-import io.kinetra.core.migration.PendingStart;
-import java.util.ArrayDeque;
+import io.kinetra.core.random.SeededRandom;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One life of an actor on this node. Application code runs only through this class.
+ * One life of an actor, as its executor sees it. Every input passes through {@link #handleInput}
+ * and every output through {@link #emit}.
  *
- * <p>Transitions: NEW to RUNNING when registered and leased; RUNNING to SUSPENDED when the lease
- * lapses; SUSPENDED to RUNNING when registered and leased; any of these to STOPPED.
+ * <p>Transitions: NEW to RUNNING on a start; RUNNING to SUSPENDED and back; any of these to ENDED.
  */
-final class Activation<M, R> extends MovableActor implements ActorContext<M, R>, Scope {
-  private enum Phase {
-    NEW,
-    RUNNING,
-    SUSPENDED,
-    STOPPED
+public final class Activation<M, R> extends Scope implements ActorContext<M, R> {
+  private static final byte NEW = 0;
+  private static final byte RUNNING = 1;
+  private static final byte SUSPENDED = 2;
+  private static final byte ENDED = 3;
+
+  /** What most activations never need. An idle actor may take 256 bytes in all. */
+  private static final class Extras {
+    final List<ActorLocal> locals = new ArrayList<>(0);
+    @Nullable SeededRandom random;
+    @Nullable ActivationObserver observer;
+    @Nullable HandOver handOver;
+    int holdCount;
+    int messageHoldCount;
+
+    /** The requests whose handler returned without a reply, and when the last of them expires. */
+    int openReplyCount;
+
+    long replyDeadlineNanos;
   }
 
-  private final ActorRuntime runtime;
   private final ActorKind<M, R> kind;
+  private final ActivationRecord record;
   private @Nullable Actor<M, R> actor;
-  private @Nullable PendingStart pendingStart;
-  private @Nullable HandOver handOver;
+  private @Nullable Extras extras;
 
-  /** Callbacks that became due during a suspension. */
-  private @Nullable ArrayDeque<Runnable> backlog;
+  private int pendingCallCount;
 
-  private List<ActorLocal> locals = List.of();
-  private Phase phase = Phase.NEW;
+  private byte phase = NEW;
   private boolean canSend;
   private boolean isStopRequested;
-  private int pendingOutcomeCount;
 
-  /** The requests whose handler returned without a reply, and when the last of them expires. */
-  private int openReplyCount;
+  /** Whether a turn of this activation is running. */
+  boolean isInTurn;
 
-  private long replyDeadlineNanos;
-
-  Activation(
-      ActorRuntime runtime,
-      ActorKind<M, R> kind,
-      ActorKey key,
-      @Nullable PendingStart pendingStart) {
-    super(key);
-    this.runtime = runtime;
+  /** Creates an activation that runs no code before its {@link Input.Start}. */
+  public Activation(ActorKind<M, R> kind, ActivationRecord record, ActorExecutor serialExecutor) {
+    super(serialExecutor);
     this.kind = kind;
-    this.pendingStart = pendingStart;
+    this.record = record;
   }
 
-  ActorKind<M, R> getKind() {
+  public ActorKind<M, R> getKind() {
     return kind;
   }
 
-  @Override
-  public String getKindName() {
-    return kind.name();
+  public ActivationRecord getRecord() {
+    return record;
   }
 
-  @Override
-  public boolean isRunning() {
-    return phase == Phase.RUNNING;
+  public ActorKey getKey() {
+    return record.getKey();
   }
 
-  /** Returns whether a request or effect of this actor has no outcome yet. */
-  boolean isAwaitingOutcome() {
-    return pendingOutcomeCount > 0;
-  }
-
-  /** Returns whether a caller may still wait for a reply of this actor. */
-  boolean isOwingReply() {
-    return openReplyCount > 0 && runtime.plane.getNowNanos() < replyDeadlineNanos;
-  }
-
-  void addOpenReply(long timeoutNanos) {
-    openReplyCount++;
-    replyDeadlineNanos = Math.max(replyDeadlineNanos, runtime.plane.getNowNanos() + timeoutNanos);
-  }
-
-  void removeOpenReply() {
-    openReplyCount--;
-  }
-
-  /** Creates the actor; the activation is no longer running afterwards if that failed. */
-  void start(StartReason reason, byte @Nullable [] state) {
-    setPhase(Phase.RUNNING, ActorEvent.STARTED);
-    invoke(
-        () -> {
-          Actor<M, R> created =
-              Objects.requireNonNull(kind.factory().get(), "the factory returned null");
-          actor = created;
-          if (state != null) {
-            created.restoreState(state);
-          }
-          created.onStart(this, reason);
-        });
-  }
-
-  /** Runs the message handler; a request gets an answer at once if the handler throws. */
-  void deliver(M message, ReplyChannel<R> reply) {
-    runtime.setRunningActivation(this);
-    try {
-      getActor().onMessage(this, message, reply);
-      reply.handleReturn();
-    } catch (Throwable failure) {
-      reply.fail();
-      fail(failure);
-    }
-    finishCallback();
-  }
-
-  void suspend() {
-    if (phase == Phase.RUNNING) {
-      setPhase(Phase.SUSPENDED, ActorEvent.SUSPENDED);
-      invoke(() -> getActor().onSuspend(this));
-    }
-  }
-
-  /** Starts or resumes the actor if it is registered and the node is leased. */
-  void tryRun() {
-    runtime.plane.refreshTime();
-    if (!isRegistered() || !runtime.plane.isLeased()) {
-      return;
-    }
-    if (phase == Phase.NEW) {
-      PendingStart cause = Objects.requireNonNull(pendingStart);
-      start(cause.getReason(), cause.getState());
-      completeStart(isRunning() ? null : Refusal.START_FAILED);
-    } else if (phase == Phase.SUSPENDED) {
-      setPhase(Phase.RUNNING, ActorEvent.RESUMED);
-      invoke(() -> getActor().onResume(this));
-      ArrayDeque<Runnable> due = backlog;
-      backlog = null;
-      if (due != null) {
-        due.forEach(this::runCallback);
-      }
-    }
-  }
-
-  /** Drops the record unless it holds a suspended actor, which the next generation reclaims. */
-  void handleGenerationEnd() {
-    cancelHandOver();
-    if (phase != Phase.SUSPENDED) {
-      completeStart(Refusal.UNAVAILABLE);
-      runtime.registrar.release(this);
-    }
-  }
-
-  @Override
-  protected void requestHandOver(HandOverRequest request) {
-    handOver = new HandOver(this, runtime.plane, request);
-    runCallback(() -> {});
-  }
-
-  /** Stops the actor for a move; without a {@code state}, it is shut down. */
-  void completeHandOver(byte @Nullable [] state, @Nullable String loss) {
-    end(state == null ? StopReason.SHUTDOWN : StopReason.MIGRATED, null, state, loss);
-  }
-
-  void declineHandOver(MoveResult result) {
-    cancelHandOver();
-    reportDecline(result);
-  }
-
-  @Override
-  protected void deliverBuffered(int slot, Envelope envelope, WireReader payload) {
-    runtime.deliveries.dispatch(this, slot, envelope, payload);
-  }
-
-  @Override
-  protected @Nullable Object getHostedObject() {
+  /**
+   * Returns the actor, or null before its start and after its end. Like the next two methods, it is
+   * valid between inputs.
+   */
+  public @Nullable Actor<M, R> getActor() {
     return actor;
   }
 
-  @Override
-  protected void onGranted() {
-    if (isEnded()) {
-      runtime.registrar.release(this); // It stopped while its reclaim was outstanding.
-    } else {
-      tryRun();
-    }
+  public boolean isSuspended() {
+    return phase == SUSPENDED;
   }
 
-  @Override
-  protected void onDenied(@Nullable Owner winner) {
-    if (phase == Phase.NEW) {
-      completeStart(Refusal.ALREADY_EXISTS);
-    } else {
-      end(StopReason.LOST, winner);
-    }
+  public boolean isHoldingMessages() {
+    return extras != null && extras.messageHoldCount > 0;
   }
 
-  @Override
-  public ActorRuntime getRuntime() {
-    return runtime;
-  }
-
-  @Override
-  public boolean canSend() {
-    runtime.plane.refreshTime();
-    return canSend && runtime.plane.isLeased();
-  }
-
-  @Override
-  public boolean isEnded() {
-    return phase == Phase.STOPPED;
-  }
-
-  @Override
-  public void runCallback(Runnable callback) {
-    runtime.refreshLease();
-    if (phase == Phase.RUNNING) {
-      invoke(callback);
-    } else if (phase == Phase.SUSPENDED) {
-      backlog = backlog == null ? new ArrayDeque<>(2) : backlog;
-      backlog.add(callback);
-    }
-  }
-
-  @Override
-  public <T> Consumer<Outcome<T>> bindCallback(Consumer<Outcome<T>> callback) {
-    pendingOutcomeCount++;
-    return outcome -> {
-      pendingOutcomeCount--;
-      runCallback(() -> callback.accept(outcome));
-    };
+  /** Returns whether the actor awaits no outcome and owes no reply. */
+  public boolean isIdle() {
+    return !isAwaitingOutcome() && !isOwingReply();
   }
 
   @Override
   public ActorRef<M, R> getSelf() {
-    return new ActorRef<>(kind, getKey(), 0);
+    return new ActorRef<>(kind, record.getKey(), 0);
   }
 
   @Override
-  public <T extends ActorLocal> T getLocal(Class<T> type, Supplier<T> factory) {
-    for (ActorLocal local : locals) {
-      if (type.isInstance(local)) {
-        return type.cast(local);
-      }
+  public long getFencingToken() {
+    return record.getFencingToken();
+  }
+
+  @Override
+  public long getNanoTime() {
+    return executor.nowNanos;
+  }
+
+  @Override
+  public Instant getWallTime() {
+    return Instant.ofEpochSecond(0, executor.getWallNanos());
+  }
+
+  @Override
+  public SeededRandom getRandom() {
+    Extras state = getExtras();
+    if (state.random == null) {
+      long nameSeed =
+          SeededRandom.deriveSeed(executor.environment.randomSeed(), getKey().getHash());
+      state.random = new SeededRandom(SeededRandom.deriveSeed(nameSeed, getFencingToken()));
     }
-    T created = factory.get();
-    locals = Stream.concat(locals.stream(), Stream.of(created)).toList();
-    return created;
+    return state.random;
+  }
+
+  @Override
+  public boolean isReady() {
+    return executor.isReady();
   }
 
   @Override
   public void publish(R update) {
-    if (canSend()) {
-      runtime.subscriptions.publish(this, kind.replyCodec(), update);
+    if (!canSend) {
+      return;
+    }
+    Refusal refusal = encode(kind.replyCodec(), update);
+    if (refusal == null) {
+      emit(new Output.Publish(executor.takeEncoded()));
+    } else if (refusal != Refusal.OVERLOADED) {
+      throw new IllegalArgumentException("the update cannot be published: " + refusal);
     }
   }
 
   @Override
   public void stop() {
-    isStopRequested = true;
-    if (!equals(runtime.getRunningActivation())) {
-      runtime.plane.getTimers().defer(() -> runCallback(() -> {}));
+    if (isInTurn) {
+      isStopRequested = true;
+    } else {
+      emit(new Output.StopRequest());
     }
+  }
+
+  @Override
+  public Cancellable holdMessages() {
+    return startHold(1);
+  }
+
+  @Override
+  public Cancellable holdMigration() {
+    return startHold(0);
+  }
+
+  @Override
+  public <T extends ActorLocal> T getLocal(Class<T> type, Supplier<T> factory) {
+    for (ActorLocal local : getExtras().locals) {
+      if (type.isInstance(local)) {
+        return type.cast(local);
+      }
+    }
+    T created = factory.get();
+    getExtras().locals.add(created);
+    return created;
   }
 
   @Override
@@ -287,100 +184,219 @@ final class Activation<M, R> extends MovableActor implements ActorContext<M, R>,
     return getSelf().toString();
   }
 
-  private void cancelHandOver() {
-    if (handOver != null) {
-      handOver.cancel();
-      handOver = null;
+  boolean isEnded() {
+    return phase == ENDED;
+  }
+
+  @Override
+  boolean canSend() {
+    return canSend;
+  }
+
+  @Override
+  void addPendingCalls(int delta) {
+    pendingCallCount += delta;
+  }
+
+  boolean isAwaitingOutcome() {
+    return pendingCallCount > 0;
+  }
+
+  /**
+   * Returns whether a caller may still wait for a reply of this actor, or the actor holds back a
+   * move.
+   */
+  boolean isOwingReply() {
+    return extras != null
+        && (extras.holdCount > 0
+            || (extras.openReplyCount > 0 && executor.nowNanos < extras.replyDeadlineNanos));
+  }
+
+  void addOpenReply(long timeoutNanos) {
+    Extras state = getExtras();
+    state.openReplyCount++;
+    state.replyDeadlineNanos = Math.max(state.replyDeadlineNanos, executor.nowNanos + timeoutNanos);
+  }
+
+  void removeOpenReply() {
+    getExtras().openReplyCount--;
+  }
+
+  @Override
+  boolean emit(Output output) {
+    if (phase == ENDED && !isInTurn) {
+      return false;
+    }
+    boolean isAccepted = true;
+    if (isInTurn && (kind.isParallel() || !(output instanceof Output.Tell))) {
+      executor.addOutput(output);
+    } else {
+      checkThread();
+      isAccepted = executor.getPort().releaseNow(record, output);
+    }
+    if (extras != null && extras.observer != null) {
+      extras.observer.onOutput(output, isAccepted);
+    }
+    return isAccepted;
+  }
+
+  /** Runs the application code that {@code input} calls for. */
+  void handleInput(Input input) {
+    if (phase == NEW && input instanceof Input.Start) {
+      attachObserver();
+    }
+    ActivationObserver observer = extras == null ? null : extras.observer;
+    if (observer != null) {
+      observer.onInput(input, executor.nowNanos, executor.getWallNanos(), executor.isReady());
+    }
+    try {
+      if (input instanceof Input.Message message) {
+        handleMessage(message);
+      } else if (!tryRunCallback(input)) {
+        handleLifecycle(input);
+      }
+      if (isStopRequested) {
+        end(StopReason.FINISHED, null, null, null);
+      } else if (extras != null
+          && extras.handOver != null
+          && phase == RUNNING
+          && extras.handOver.poll(this)) {
+        extras.handOver = null;
+      }
+    } catch (Throwable failure) {
+      end(StopReason.FAILED, null, null, reportFailure(toString(), failure));
+    }
+    if (observer != null) {
+      observer.onInputHandled();
     }
   }
 
-  private Actor<M, R> getActor() {
-    return Objects.requireNonNull(actor);
+  private void attachObserver() {
+    ActivationObserver observer = executor.environment.observers().createObserver(this);
+    if (observer != null) {
+      getExtras().observer = observer;
+    }
   }
 
-  private void invoke(Runnable callback) {
-    runtime.setRunningActivation(this);
+  private void handleMessage(Input.Message message) {
+    ReplyChannel<R> reply = new ReplyChannel<>(this, message);
+    M value = tryDecode(kind.messageCodec(), message.getPayload());
+    if (value == null) {
+      reply.refuse(
+          Refusal.MALFORMED, "the host cannot decode the message: " + executor.codecFailure);
+      return;
+    }
+    try {
+      Objects.requireNonNull(actor).onMessage(this, value, reply);
+      reply.handleReturn();
+    } catch (Throwable failure) {
+      String cause = reportFailure(toString(), failure);
+      reply.fail(cause);
+      end(StopReason.FAILED, null, null, cause);
+    }
+  }
+
+  private void handleLifecycle(Input input) {
+    if (input instanceof Input.Start start) {
+      start(start);
+    } else if (input instanceof Input.Stop stop) {
+      end(stop.reason, stop.winner, null, null);
+    } else if (input instanceof HandOver handOver && !handOver.isFinished()) {
+      getExtras().handOver = handOver;
+    } else if (input instanceof Input.HandOverTimeout timeout && !timeout.handOver.isFinished()) {
+      timeout.handOver.isOverdue = true;
+      getExtras().handOver = timeout.handOver;
+    } else if (input instanceof Input.Suspend && phase == RUNNING) {
+      setPhase(SUSPENDED);
+      Objects.requireNonNull(actor).onSuspend(this);
+    } else if (input instanceof Input.Resume && phase == SUSPENDED) {
+      setPhase(RUNNING);
+      Objects.requireNonNull(actor).onResume(this);
+    }
+  }
+
+  private void start(Input.Start start) {
+    setPhase(RUNNING);
+    Actor<M, R> created = Objects.requireNonNull(kind.factory().get(), "the factory returned null");
+    actor = created;
+    if (start.state != null) {
+      created.restoreState(start.state);
+    }
+    created.onStart(this, start.reason);
+    if (!isStopRequested) {
+      emit(new Output.Started());
+    }
+  }
+
+  void end(
+      StopReason reason, @Nullable Owner winner, byte @Nullable [] state, @Nullable String cause) {
+    if (phase == ENDED) {
+      return;
+    }
+    phase = ENDED;
+    canSend &= reason != StopReason.LOST;
+    Actor<M, R> stopping = actor;
+    if (stopping != null) {
+      runStopCallback(() -> stopping.onStop(this, reason, winner));
+    }
+    for (int index = 0; extras != null && index < extras.locals.size(); index++) {
+      runStopCallback(extras.locals.get(index)::onStop);
+    }
+    canSend = false;
+    actor = null;
+    emit(new Output.Stopped(reason, state, cause));
+  }
+
+  private void runStopCallback(Runnable callback) {
     try {
       callback.run();
     } catch (Throwable failure) {
-      fail(failure);
+      reportFailure(toString(), failure);
     }
-    finishCallback();
   }
 
-  private void finishCallback() {
-    if (isStopRequested) {
-      end(StopReason.FINISHED, null);
-    } else if (handOver != null && isRunning()) {
-      handOver.poll(getActor());
-    }
-    runtime.setRunningActivation(null);
-  }
+  private Cancellable startHold(int messageHoldCount) {
+    checkOwnTurn();
+    Extras state = getExtras();
+    state.messageHoldCount += messageHoldCount;
+    state.holdCount++;
+    return new Cancellable() {
+      private boolean isCancelled;
 
-  private void fail(Throwable failure) {
-    runtime.plane.reportFailure(toString(), failure);
-    end(StopReason.FAILED, null);
-  }
-
-  private void end(StopReason reason, @Nullable Owner winner) {
-    end(reason, winner, null, null);
-  }
-
-  private void end(
-      StopReason reason, @Nullable Owner winner, byte @Nullable [] state, @Nullable String loss) {
-    if (isEnded()) {
-      return;
-    }
-    cancelHandOver();
-    phase = Phase.STOPPED;
-    canSend &= reason != StopReason.LOST;
-    backlog = null;
-    runtime.setRunningActivation(this);
-    try {
-      if (actor != null) {
-        actor.onStop(this, reason, winner);
+      @Override
+      public void cancel() {
+        if (!isCancelled && phase != ENDED) {
+          checkOwnTurn();
+          isCancelled = true;
+          state.messageHoldCount -= messageHoldCount;
+          state.holdCount--;
+        }
       }
-      locals.forEach(ActorLocal::onStop);
-    } catch (Throwable failure) {
-      runtime.plane.reportFailure(toString(), failure);
-    }
-    runtime.setRunningActivation(null);
-    canSend = false;
-    actor = null;
-    emitEvent(
-        runtime.plane.getEvents(),
-        reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED,
-        reason);
-    runtime.subscriptions.terminate(this);
-    if (!reportStop(state, loss) && isRegistered()) {
-      runtime.releases.add(this);
-    }
+    };
   }
 
-  private void completeStart(@Nullable Refusal refusal) {
-    PendingStart cause = pendingStart;
-    pendingStart = null;
-    if (cause != null && refusal != null) {
-      cause.onRefused(refusal);
-    } else if (cause != null) {
-      cause.onStarted(getFencingToken());
-    }
-  }
-
-  private void setPhase(Phase next, ActorEvent event) {
+  private void setPhase(byte next) {
     phase = next;
-    canSend = next == Phase.RUNNING;
-    emitEvent(runtime.plane.getEvents(), event, null);
+    canSend = next == RUNNING;
   }
 
-  void emitEvent(EventSink sink, ActorEvent event, @Nullable StopReason reason) {
-    sink.onActor(
-        runtime.plane.getNowNanos(),
-        kind.name(),
-        getKey(),
-        getFencingToken(),
-        runtime.getLastGeneration(),
-        event,
-        reason);
+  private Extras getExtras() {
+    if (extras == null) {
+      extras = new Extras();
+    }
+    return extras;
+  }
+
+  private void checkThread() {
+    if (kind.isParallel()) {
+      checkOwnTurn();
+    }
+  }
+
+  private void checkOwnTurn() {
+    if (!isInTurn) {
+      throw new IllegalStateException(
+          "the context of actor " + this + " was used outside that actor's callbacks");
+    }
   }
 }

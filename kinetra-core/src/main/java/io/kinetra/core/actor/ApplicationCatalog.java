@@ -4,30 +4,54 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.AsyncEffectHandler;
+import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
 import io.kinetra.api.Service;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberProfile;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds, effects and start tasks of one node. It does not change after {@link #of}. */
 public final class ApplicationCatalog {
   private record Binding<I, O>(Effect<I, O> effect, EffectHandler<I, O> handler) {
-    byte[] execute(byte[] input) throws Exception {
-      O output = handler.handle(effect.inputCodec().decode(new WireReader().wrap(input)));
-      WireWriter writer = new WireWriter();
-      effect.outputCodec().encode(output, writer);
-      return writer.toByteArray();
+    void execute(byte[] encodedInput, Consumer<EffectResult> callback) {
+      EffectResult result;
+      try {
+        I input = Codecs.fromBytes(effect.inputCodec(), encodedInput);
+        if (handler instanceof AsyncEffectHandler<I, O> async) {
+          async
+              .start(input)
+              .whenComplete((output, failure) -> callback.accept(createResult(output, failure)));
+          return;
+        }
+        result = createResult(handler.handle(input), null);
+      } catch (Exception | AssertionError | LinkageError | StackOverflowError failure) {
+        result = EffectResult.ofFailure(failure.toString());
+      }
+      callback.accept(result);
+    }
+
+    private EffectResult createResult(O output, @Nullable Throwable failure) {
+      if (failure != null) {
+        boolean isWrapped = failure instanceof CompletionException && failure.getCause() != null;
+        return EffectResult.ofFailure(String.valueOf(isWrapped ? failure.getCause() : failure));
+      }
+      try {
+        return new EffectResult(true, Codecs.toBytes(effect.outputCodec(), output));
+      } catch (RuntimeException codecFailure) {
+        return EffectResult.ofFailure(codecFailure.toString());
+      }
     }
   }
 
@@ -96,33 +120,36 @@ public final class ApplicationCatalog {
         kinds.values().stream().map(ActorKind::name).toList(), String.join("+", versions), roles);
   }
 
-  /** Runs an effect's handler on the calling thread, which must not be a node's event loop. */
-  public EffectResult executeEffect(String name, byte[] input) {
-    Binding<?, ?> binding = bindings.get(name);
-    String cause = "effect '" + name + "' has no handler";
-    if (binding != null) {
-      try {
-        return new EffectResult(true, binding.execute(input));
-      } catch (Exception | AssertionError | LinkageError | StackOverflowError failure) {
-        cause = failure.toString();
-      }
-    }
-    return new EffectResult(false, cause.getBytes(StandardCharsets.UTF_8));
+  /**
+   * Runs an effect's handler on the calling thread, which must not be a node's event loop. {@code
+   * callback} runs once; for an asynchronous handler, it may run later and on any thread.
+   */
+  public void executeEffect(String name, byte[] input, Consumer<EffectResult> callback) {
+    getBinding(name).execute(input, callback);
+  }
+
+  /** Returns the kinds in the order of their names. */
+  public List<ActorKind<?, ?>> getKinds() {
+    return kinds.values().stream().sorted(Comparator.comparing(ActorKind::name)).toList();
+  }
+
+  public List<Effect<?, ?>> getEffects() {
+    return bindings.values().stream().<Effect<?, ?>>map(Binding::effect).toList();
+  }
+
+  public boolean isAsyncEffect(String name) {
+    return getBinding(name).handler() instanceof AsyncEffectHandler;
+  }
+
+  public List<Consumer<ActorSystem>> getStartTasks() {
+    return List.copyOf(startTasks);
   }
 
   public List<Service> getServices() {
     return List.copyOf(services);
   }
 
-  @Nullable ActorKind<?, ?> findKind(ActorKey key) {
-    return kinds.get(key.getKindId());
-  }
-
-  boolean hasEffect(String name) {
-    return bindings.containsKey(name);
-  }
-
-  List<Consumer<ActorSystem>> getStartTasks() {
-    return startTasks;
+  private Binding<?, ?> getBinding(String name) {
+    return Objects.requireNonNull(bindings.get(name), name);
   }
 }

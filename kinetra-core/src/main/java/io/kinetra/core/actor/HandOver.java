@@ -1,85 +1,98 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.api.Actor;
-import io.kinetra.api.Cancellable;
-import io.kinetra.core.data.DataPlane;
-import io.kinetra.core.migration.HandOverRequest;
-import io.kinetra.core.migration.HandOverRequest.Mode;
-import io.kinetra.core.migration.HandOverRequest.Urgency;
-import io.kinetra.core.migration.MoveResult;
+import io.kinetra.api.StopReason;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Waits until an activation is idle, and then saves its state and stops it for a move. */
-final class HandOver {
-  private final Activation<?, ?> activation;
-  private final DataPlane plane;
+/**
+ * Waits until an activation is idle, and then saves its state and stops it for a move. The answer
+ * is one {@link Output.Stopped} or {@link Output.Declined}.
+ */
+public final class HandOver extends Input {
   private final HandOverRequest request;
-  private final Cancellable timer;
-  private boolean isOverdue;
+  private volatile boolean isFinished;
+  boolean isOverdue;
 
-  HandOver(Activation<?, ?> activation, DataPlane plane, HandOverRequest request) {
-    this.activation = activation;
-    this.plane = plane;
+  public HandOver(HandOverRequest request) {
+    super(null);
     this.request = request;
-    timer =
-        plane
-            .getTimers()
-            .scheduleAt(
-                plane.getNowNanos() + request.maxWaitNanos(),
-                () -> activation.runCallback(() -> isOverdue = true));
   }
 
-  void cancel() {
-    timer.cancel();
+  public HandOverRequest getRequest() {
+    return request;
   }
 
-  /** Stops the actor or declines, if the time has come; call it after each of its callbacks. */
-  void poll(Actor<?, ?> actor) {
+  /** Withdraws the request, unless the actor is answering it; any thread may call it. */
+  public void cancel() {
+    isFinished = true;
+  }
+
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  @Override
+  boolean isGated() {
+    return true;
+  }
+
+  /** Stops the actor or declines, if the time has come; returns whether the request is finished. */
+  boolean poll(Activation<?, ?> activation) {
     boolean isIdle =
         !activation.isOwingReply()
-            && (request.urgency() != Urgency.NORMAL || !activation.isAwaitingOutcome());
-    if (isIdle) {
-      stop(actor, null);
-    } else if (isOverdue && request.urgency() == Urgency.FORCED) {
-      stop(actor, "it was stopped while callers waited for its replies");
-    } else if (isOverdue) {
-      activation.declineHandOver(MoveResult.BUSY);
+            && (request.urgency() != HandOverRequest.Urgency.NORMAL
+                || !activation.isAwaitingOutcome());
+    if (isFinished || !(isIdle || isOverdue)) {
+      return isFinished;
     }
+    isFinished = true;
+    if (isIdle) {
+      stop(activation, null);
+    } else if (request.urgency() == HandOverRequest.Urgency.FORCED) {
+      stop(activation, "it was stopped while callers waited for its replies");
+    } else {
+      activation.emit(new Output.Declined(true));
+    }
+    return true;
   }
 
-  private void stop(Actor<?, ?> actor, @Nullable String loss) {
-    if (request.mode() == Mode.SHUT_DOWN_WITH_CLUSTER) {
-      activation.completeHandOver(null, loss);
+  private void stop(Activation<?, ?> activation, @Nullable String loss) {
+    if (request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITH_CLUSTER) {
+      refuseState(activation, loss);
       return;
     }
+    Actor<?, ?> actor = Objects.requireNonNull(activation.getActor());
     byte[] state;
     boolean isDurable;
     try {
       state = actor.saveState();
       isDurable = actor.isStateDurable();
     } catch (Throwable failure) {
-      plane.reportFailure(activation.toString(), failure);
-      refuseState("saveState threw " + failure.getClass().getName());
+      activation.reportFailure(activation.toString(), failure);
+      refuseState(activation, "saveState threw " + failure.getClass().getName());
       return;
     }
     if (state == null) {
-      refuseState(loss);
-    } else if (request.mode() == Mode.SHUT_DOWN_WITHOUT_HOST) {
-      refuseState(isDurable ? loss : "no other member can run its kind or has room for it");
-    } else if (plane.isOversized(state.length)) {
+      refuseState(activation, loss);
+    } else if (request.mode() == HandOverRequest.Mode.SHUT_DOWN_WITHOUT_HOST) {
       refuseState(
+          activation, isDurable ? loss : "no other member can run its kind or has room for it");
+    } else if (state.length > activation.executor.environment.maxMessageBytes()) {
+      refuseState(
+          activation,
           isDurable ? loss : "state length=" + state.length + " exceeds actor.max_message_size");
     } else {
-      activation.completeHandOver(state, loss);
+      activation.end(StopReason.MIGRATED, null, state, loss);
     }
   }
 
   /** Handles an actor whose state does not move; {@code loss} is what stopping it loses. */
-  private void refuseState(@Nullable String loss) {
-    if (request.mode() == Mode.MOVE) {
-      activation.declineHandOver(MoveResult.IMMOVABLE);
+  private void refuseState(Activation<?, ?> activation, @Nullable String loss) {
+    if (request.mode() == HandOverRequest.Mode.MOVE) {
+      activation.emit(new Output.Declined(false));
     } else {
-      activation.completeHandOver(null, loss);
+      activation.end(StopReason.SHUTDOWN, null, null, loss);
     }
   }
 }

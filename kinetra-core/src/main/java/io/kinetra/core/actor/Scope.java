@@ -3,6 +3,7 @@ package io.kinetra.core.actor;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Cancellable;
+import io.kinetra.api.Codec;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
@@ -10,152 +11,203 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Tick;
 import io.kinetra.api.Watcher;
-import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.DataPlane;
-import io.kinetra.core.data.MessageType;
-import io.kinetra.core.data.routing.Router;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.ViewNumbers;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The one implementation of {@link ActorSystem}, on behalf of either an activation or the node. */
-interface Scope extends ActorSystem {
-  ActorRuntime getRuntime();
+abstract class Scope implements ActorSystem {
+  private static final long MAX_DURATION_NANOS = 1L << 60;
+  private static final int MAX_CAUSE_LENGTH = 1_000;
 
-  /** Returns whether this scope may produce output now. */
-  boolean canSend();
+  /** The executor that runs this scope's code, or ran it last. */
+  ActorExecutor executor;
 
-  /** Runs application code now, later or never, as the scope's state requires. */
-  void runCallback(Runnable callback);
+  Scope(ActorExecutor executor) {
+    this.executor = executor;
+  }
 
-  /** Returns a callback for one outcome that obeys the scope's state. */
-  <T> Consumer<Outcome<T>> bindCallback(Consumer<Outcome<T>> callback);
+  /** Returns whether messages, updates and effects may leave now. */
+  abstract boolean canSend();
 
-  /** Returns whether no callback of this scope will run again. */
-  boolean isEnded();
+  /** Passes {@code output} towards the data loop; returns false if it is known to be refused. */
+  abstract boolean emit(Output output);
 
-  /** Notes that this scope sends a message or request to {@code target}. */
-  void noteOutput(ActorKey target);
+  /** Counts the calls that have no outcome yet. */
+  void addPendingCalls(int delta) {}
 
   @Override
-  default long getNanoTime() {
-    return getRuntime().plane.getNowNanos();
+  public final String getNodeAddress() {
+    return executor.environment.nodeAddress();
   }
 
   @Override
-  default RandomGenerator getRandom() {
-    return getRuntime().random;
+  public final long getClusterId() {
+    return executor.getClusterId();
   }
 
   @Override
-  default String getNodeAddress() {
-    return getRuntime().nodeAddress;
+  public final void raiseFencingTokenFloor(long token) {
+    int unusedViewNumber = ViewNumbers.toViewFloor(token); // It throws for an invalid token.
+    emit(new Output.RaiseTokenFloor(token));
   }
 
   @Override
-  default long getClusterId() {
-    return getRuntime().plane.getState().clusterId();
+  public final <M> boolean tell(ActorRef<M, ?> target, M message) {
+    return canSend()
+        && encode(target.kind().messageCodec(), message) == null
+        && emit(new Output.Tell(target, executor.takeEncoded()));
   }
 
   @Override
-  default void raiseFencingTokenFloor(long token) {
-    getRuntime().tokenFloor.raise(token);
+  public final <M, R> void ask(ActorRef<M, R> target, M message, Consumer<Outcome<R>> callback) {
+    askWithin(target, message, executor.environment.requestTimeoutNanos(), callback);
   }
 
   @Override
-  default boolean isReady() {
-    DataPlane plane = getRuntime().plane;
-    return plane.isLeased() && !plane.isDraining();
-  }
-
-  @Override
-  default <M> boolean tell(ActorRef<M, ?> target, M message) {
-    noteOutput(target.key());
-    return canSend() && getRuntime().router.sendOneWay(target, message);
-  }
-
-  @Override
-  default <M, R> void ask(ActorRef<M, R> target, M message, Consumer<Outcome<R>> callback) {
-    askWithin(target, message, getRuntime().requestTimeoutNanos, callback);
-  }
-
-  @Override
-  default <M, R> void ask(
+  public final <M, R> void ask(
       ActorRef<M, R> target, M message, Duration timeout, Consumer<Outcome<R>> callback) {
-    askWithin(
-        target, message, ActorRuntime.checkDuration("timeout", timeout.toNanos(), 1), callback);
+    askWithin(target, message, checkDuration("timeout", timeout.toNanos(), 1), callback);
   }
 
   @Override
-  default void create(
+  public final void create(
       ActorRef<?, ?> target, Placement placement, Consumer<Outcome<Owner>> callback) {
-    if (placement == Placement.LOCAL
-        && isReady()
-        && canSend()
-        && getRuntime().canHost(target.key())) {
-      LocalCreation.start(getRuntime(), target, bindCallback(callback));
+    requestOwner(
+        placement == Placement.LOCAL ? Call.Type.CREATE_LOCALLY : Call.Type.CREATE,
+        target,
+        callback);
+  }
+
+  @Override
+  public final void lookup(ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
+    requestOwner(Call.Type.LOOKUP, target, callback);
+  }
+
+  @Override
+  public final <R> Cancellable watch(ActorRef<?, R> target, Watcher<R> watcher) {
+    Watch<R> watch = new Watch<>(this, target, watcher);
+    emit(watch);
+    return watch;
+  }
+
+  @Override
+  public final Cancellable schedule(long delayNanos, Runnable task) {
+    return new Timer(this, 0, (skippedCount, latenessNanos) -> task.run())
+        .startAt(checkDuration("delayNanos", delayNanos, 0) + getNanoTime());
+  }
+
+  @Override
+  public final Cancellable scheduleAtFixedRate(long periodNanos, Tick tick) {
+    return new Timer(this, checkDuration("periodNanos", periodNanos, 1), tick)
+        .startAt(getNanoTime() + periodNanos);
+  }
+
+  @Override
+  public final <I, O> void runEffect(Effect<I, O> effect, I input, Consumer<Outcome<O>> callback) {
+    startCall(
+        new Call<>(
+            Call.Type.EFFECT, effect, effect.timeout().toNanos(), effect.outputCodec(), callback),
+        effect.inputCodec(),
+        input);
+  }
+
+  /** Runs the callback of a call, a timer or a watch; returns false for any other input. */
+  final boolean tryRunCallback(Input input) {
+    if (input instanceof Input.Result result) {
+      addPendingCalls(-1);
+      result.call.complete(this, result.outcome);
+    } else if (input instanceof Input.Expiry expiry) {
+      expiry.timer.handleExpiry();
+    } else if (input instanceof Input.Update update) {
+      update.watch.handleUpdate(update);
+    } else if (input instanceof Input.WatchChange change) {
+      change.watch.handleChange(change.owner);
     } else {
-      requestOwner(MessageType.CREATE, target, callback);
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * Encodes {@code value} for {@link ActorExecutor#takeEncoded}; returns null, or why it cannot be
+   * sent.
+   */
+  final <T> @Nullable Refusal encode(Codec<T> codec, T value) {
+    WireWriter writer = executor.writer.clear();
+    try {
+      codec.encode(value, writer);
+    } catch (Throwable failure) {
+      executor.codecFailure = reportFailure("encoder", failure);
+      return Refusal.MALFORMED;
+    }
+    if (writer.getLength() > executor.environment.maxMessageBytes()) {
+      return Refusal.TOO_LARGE;
+    }
+    return executor.isOutputFull() ? Refusal.OVERLOADED : null;
+  }
+
+  /** Returns the decoded value, or null after it has set {@link ActorExecutor#codecFailure}. */
+  final <T> @Nullable T tryDecode(Codec<T> codec, byte[] payload) {
+    try {
+      return Objects.requireNonNull(
+          codec.decode(executor.reader.wrap(payload)), "the codec returned null");
+    } catch (Throwable failure) {
+      executor.codecFailure = reportFailure("decoder", failure);
+      return null;
     }
   }
 
-  @Override
-  default void lookup(ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
-    requestOwner(MessageType.LOOKUP, target, callback);
-  }
-
-  @Override
-  default <R> Cancellable watch(ActorRef<?, R> target, Watcher<R> watcher) {
-    return getRuntime().watches.start(this, target, watcher);
-  }
-
-  @Override
-  default Cancellable schedule(long delayNanos, Runnable task) {
-    return ScheduledTask.startOnce(
-        this, ActorRuntime.checkDuration("delayNanos", delayNanos, 0), task);
-  }
-
-  @Override
-  default Cancellable scheduleAtFixedRate(long periodNanos, Tick tick) {
-    return ScheduledTask.startPeriodic(
-        this, ActorRuntime.checkDuration("periodNanos", periodNanos, 1), tick);
-  }
-
-  @Override
-  default <I, O> void runEffect(Effect<I, O> effect, I input, Consumer<Outcome<O>> callback) {
-    if (checkCanSend(callback)) {
-      getRuntime().effects.start(effect, input, bindCallback(callback));
+  /**
+   * Reports an exception from application code and returns its text. Heap exhaustion and the loss
+   * of the thread are not one actor's failure, so they go on to the driver.
+   */
+  final String reportFailure(String subject, Throwable failure) {
+    if (failure instanceof OutOfMemoryError || failure instanceof ThreadAbandonedError) {
+      throw (Error) failure;
     }
+    emit(new Output.Failure(subject, failure));
+    return truncateCause(failure.toString());
+  }
+
+  static String truncateCause(String cause) {
+    return cause.length() <= MAX_CAUSE_LENGTH ? cause : cause.substring(0, MAX_CAUSE_LENGTH);
   }
 
   private <M, R> void askWithin(
       ActorRef<M, R> target, M message, long timeoutNanos, Consumer<Outcome<R>> callback) {
-    if (checkCanSend(callback)) {
-      ActorRuntime runtime = getRuntime();
-      noteOutput(target.key());
-      runtime.router.sendRequest(
-          new ReplyRequest<>(runtime.plane, target, timeoutNanos, bindCallback(callback)),
-          target.kind().messageCodec(),
-          message);
+    startCall(
+        new Call<>(Call.Type.ASK, target, timeoutNanos, target.kind().replyCodec(), callback),
+        target.kind().messageCodec(),
+        message);
+  }
+
+  private <P> void startCall(Call<?> call, Codec<P> codec, P payload) {
+    call.refusal = canSend() ? encode(codec, payload) : Refusal.UNAVAILABLE;
+    if (call.refusal == null) {
+      call.payload = executor.takeEncoded();
     }
+    addPendingCalls(1);
+    emit(call);
   }
 
   private void requestOwner(
-      MessageType type, ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
-    if (checkCanSend(callback)) {
-      ActorRuntime runtime = getRuntime();
-      noteOutput(target.key());
-      runtime.router.sendRequest(
-          new OwnerRequest(runtime, type, target, bindCallback(callback)), Router.NO_PAYLOAD, true);
-    }
+      Call.Type type, ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
+    Call<Owner> call =
+        new Call<>(type, target, executor.environment.requestTimeoutNanos(), null, callback);
+    call.refusal = canSend() ? null : Refusal.UNAVAILABLE;
+    addPendingCalls(1);
+    emit(call);
   }
 
-  /** Returns {@link #canSend}, after refusing the request if it is false. */
-  private <T> boolean checkCanSend(Consumer<Outcome<T>> callback) {
-    boolean canSend = canSend();
-    if (!canSend) {
-      getRuntime().deferOutcome(bindCallback(callback), new Outcome.Refused<>(Refusal.UNAVAILABLE));
+  private static long checkDuration(String name, long nanos, long minNanos) {
+    if (nanos < minNanos || nanos > MAX_DURATION_NANOS) {
+      throw new IllegalArgumentException(
+          name + "=" + nanos + " ns must be between " + minNanos + " and " + MAX_DURATION_NANOS);
     }
-    return canSend;
+    return nanos;
   }
 }

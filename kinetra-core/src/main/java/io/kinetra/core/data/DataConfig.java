@@ -32,7 +32,7 @@ public final class DataConfig {
   public static final ConfigKey<Integer> MAX_PENDING_EFFECTS =
       ConfigKey.ofInt(
           "actor.max_pending_effects",
-          16_384,
+          65_536,
           1,
           16_777_216,
           "Limit on one node's unfinished effects.");

@@ -19,9 +19,9 @@ public enum MessageType {
   WATCH,
   /** Id, token, payload. */
   REPLY,
-  /** Id, refusal. */
+  /** Id, refusal, detail. */
   REFUSED,
-  /** Id: the actor threw an exception, or its reply could not be sent. */
+  /** Id, cause: the actor threw an exception, or its reply could not be sent. */
   FAILED,
   /** Suggested slot plus one, its generation, the whole envelope that was not handled. */
   BOUNCE,
@@ -43,6 +43,8 @@ public enum MessageType {
   UNWATCH,
   /** The target's answer, key. */
   MIGRATED,
+  /** Key, strike count, remaining milliseconds. */
+  QUARANTINE,
   /** View, key, token (0 unless reclaiming), view of the eviction, optional predecessor. */
   CLAIM,
   /** View, key, token, view of the claim. */

@@ -17,25 +17,25 @@ public final class ViewGate {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Delayed(MessageType type, int slot, int generation, int senderView, byte[] body) {}
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
   private final Handler handler;
   private final ArrayDeque<Delayed> queue = new ArrayDeque<>();
 
-  public ViewGate(DataPlane plane, Handler handler) {
-    this.plane = plane;
+  public ViewGate(ClusterContext cluster, Handler handler) {
+    this.cluster = cluster;
     this.handler = handler;
   }
 
   public void handleMessage(MessageType type, int slot, WireReader reader) {
     int senderView = reader.readVarInt();
-    if (senderView <= plane.getView().getNumber()) {
+    if (senderView <= cluster.getView().getNumber()) {
       handler.handle(type, slot, senderView, reader);
     } else {
       queue.add(
           new Delayed(
               type,
               slot,
-              plane.getView().getGeneration(slot),
+              cluster.getView().getGeneration(slot),
               senderView,
               reader.readRawBytes(reader.getRemaining())));
     }
@@ -47,10 +47,10 @@ public final class ViewGate {
   public void handleView() {
     for (int count = queue.size(); count > 0; count--) {
       Delayed message = queue.remove();
-      if (plane.getView().getGeneration(message.slot()) != message.generation()) {
+      if (cluster.getView().getGeneration(message.slot()) != message.generation()) {
         continue;
       }
-      if (message.senderView() > plane.getView().getNumber()) {
+      if (message.senderView() > cluster.getView().getNumber()) {
         queue.add(message);
       } else {
         handler.handle(

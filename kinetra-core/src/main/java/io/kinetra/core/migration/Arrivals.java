@@ -4,7 +4,8 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Predecessor;
@@ -79,13 +80,13 @@ public final class Arrivals {
     public void onStarted(long token) {
       MovableActor started = finish(Answer.STARTED);
       carried.forEach(
-          plane.getView(),
+          cluster.getView(),
           (slot, envelope, payload) -> {
-            started.noteCarriedMessage(plane.getView(), slot, envelope);
+            started.noteCarriedMessage(cluster.getView(), slot, envelope);
             deliver(started, slot, envelope, payload);
           });
       received.forEach(
-          plane.getView(),
+          cluster.getView(),
           (slot, envelope, payload) -> {
             if (isCreationUnanswered && envelope.type() == MessageType.CREATE) {
               isCreationUnanswered = false;
@@ -109,9 +110,9 @@ public final class Arrivals {
                       ? refusal
                       : Refusal.UNAVAILABLE);
       if (wasGranted) {
-        carried.forEach(plane.getView(), refuser);
+        carried.forEach(cluster.getView(), refuser);
       }
-      received.forEach(plane.getView(), refuser);
+      received.forEach(cluster.getView(), refuser);
     }
 
     @Override
@@ -138,7 +139,8 @@ public final class Arrivals {
     }
   }
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final DataSender sender;
   private final ActorHost host;
   private final Directory directory;
   private final Registrar<? extends MovableActor> registrar;
@@ -146,17 +148,19 @@ public final class Arrivals {
   private final BufferBudget budget;
 
   public Arrivals(
-      DataPlane plane,
+      ClusterContext cluster,
+      DataSender sender,
       ActorHost host,
       Directory directory,
       Registrar<? extends MovableActor> registrar,
       Responder responder) {
-    this.plane = plane;
+    this.cluster = cluster;
+    this.sender = sender;
     this.host = host;
     this.directory = directory;
     this.registrar = registrar;
     this.responder = responder;
-    budget = new BufferBudget(plane);
+    budget = new BufferBudget(cluster, sender);
   }
 
   /** Handles the state that the member in {@code slot} offers. */
@@ -164,13 +168,13 @@ public final class Arrivals {
     ActorKey key = ActorKey.read(reader);
     long token = reader.readVarLong();
     byte[] state = reader.readBoolean() ? reader.readBytes() : null;
-    int generation = plane.getView().getGeneration(slot);
+    int generation = cluster.getView().getGeneration(slot);
     Consumer<Answer> listener =
         answer -> {
-          if (plane.getView().getGeneration(slot) == generation) {
+          if (cluster.getView().getGeneration(slot) == generation) {
             key.write(
-                plane.beginMessage(MessageType.MIGRATED).writeByte(Answer.VALUES.indexOf(answer)));
-            plane.sendMessage(slot);
+                sender.beginMessage(MessageType.MIGRATED).writeByte(Answer.VALUES.indexOf(answer)));
+            sender.sendMessage(slot);
           }
         };
     if (host.checkAdmission(key) != null || registrar.find(key) != null) {

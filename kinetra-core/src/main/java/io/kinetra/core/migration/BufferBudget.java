@@ -1,27 +1,30 @@
 package io.kinetra.core.migration;
 
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.routing.Envelope;
 
 /** Limits the bytes in all {@link MessageBuffer}s of one direction, and in each of them. */
 final class BufferBudget {
   private static final long MAX_BYTES = 32 << 20;
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final DataSender sender;
   private long usedBytes;
 
-  BufferBudget(DataPlane plane) {
-    this.plane = plane;
+  BufferBudget(ClusterContext cluster, DataSender sender) {
+    this.cluster = cluster;
+    this.sender = sender;
   }
 
   /** Adds a message to {@code buffer} if there is room. */
   boolean tryAdd(MessageBuffer buffer, int slot, Envelope envelope, WireReader payload) {
     int previousLength = buffer.getLength();
-    if (usedBytes >= MAX_BYTES || plane.isOversized(previousLength + payload.getRemaining())) {
+    if (usedBytes >= MAX_BYTES || sender.isOversized(previousLength + payload.getRemaining())) {
       return false;
     }
-    buffer.add(plane.getView(), slot, envelope, payload);
+    buffer.add(cluster.getView(), slot, envelope, payload);
     usedBytes += buffer.getLength() - previousLength;
     return true;
   }

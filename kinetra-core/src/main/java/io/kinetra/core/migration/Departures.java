@@ -1,10 +1,13 @@
 package io.kinetra.core.migration;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Directory;
@@ -13,6 +16,7 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.data.routing.SendBarrier;
+import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.migration.Arrivals.Answer;
 import io.kinetra.core.migration.Departure.Phase;
@@ -38,7 +42,10 @@ public final class Departures {
   private static final int MAX_TARGET_COUNT = 8;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
+  private final EventSink events;
   private final ActorHost host;
   private final Router router;
   private final Responder responder;
@@ -68,7 +75,10 @@ public final class Departures {
   private long moveCount;
 
   public Departures(
-      DataPlane plane,
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
+      EventSink events,
       ActorHost host,
       Router router,
       Responder responder,
@@ -76,7 +86,10 @@ public final class Departures {
       Registrar<? extends MovableActor> registrar,
       HostSelector hosts,
       Arrivals arrivals) {
-    this.plane = plane;
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
+    this.events = events;
     this.host = host;
     this.router = router;
     this.responder = responder;
@@ -84,7 +97,7 @@ public final class Departures {
     this.registrar = registrar;
     this.hosts = hosts;
     this.arrivals = arrivals;
-    budget = new BufferBudget(plane);
+    budget = new BufferBudget(cluster, sender);
   }
 
   /** Returns the number of attempts that have not ended. */
@@ -115,17 +128,17 @@ public final class Departures {
     Departure departure =
         new Departure(actor, cause, request, listener, router.createOutputLog(), budget);
     departure.targetSlot = targetSlot;
-    departure.targetGeneration = plane.getView().getGeneration(targetSlot);
+    departure.targetGeneration = cluster.getView().getGeneration(targetSlot);
     actor.transit = departure;
     preparing.add(departure);
   }
 
   public long getNextDeadlineNanos() {
-    return getPendingCount() == 0 ? Long.MAX_VALUE : plane.getNowNanos() + POLL_INTERVAL_NANOS;
+    return getPendingCount() == 0 ? Long.MAX_VALUE : time.getNowNanos() + POLL_INTERVAL_NANOS;
   }
 
   public void poll() {
-    if (getPendingCount() == 0 || !plane.isLeased()) {
+    if (getPendingCount() == 0 || !cluster.isLeased()) {
       return;
     }
     pollBarrier();
@@ -134,9 +147,9 @@ public final class Departures {
     for (Departure departure : active) {
       stateBytes += departure.phase == Phase.ORPHANED ? 0 : departure.getStateLength();
     }
-    pacedNanos = Math.max(pacedNanos, plane.getNowNanos() - POLL_INTERVAL_NANOS);
+    pacedNanos = Math.max(pacedNanos, time.getNowNanos() - POLL_INTERVAL_NANOS);
     while (readyCount > 0
-        && pacedNanos <= plane.getNowNanos()
+        && pacedNanos <= time.getNowNanos()
         && active.size() < MAX_ACTIVE_COUNT
         && stateBytes < MAX_ACTIVE_STATE_BYTES) {
       pacedNanos += MOVE_INTERVAL_NANOS * Math.max(1, drainingNeighborCount);
@@ -165,18 +178,18 @@ public final class Departures {
   }
 
   public void handleView() {
-    View view = plane.getView();
+    View view = cluster.getView();
     drainingNeighborCount = 0;
-    for (int slot = 0; plane.isDraining() && slot < view.getSlotCount(); slot++) {
+    for (int slot = 0; cluster.isDraining() && slot < view.getSlotCount(); slot++) {
       boolean isNeighbor =
           view.isOccupied(slot)
-              && view.getMachineId(slot) == view.getMachineId(plane.getSelfSlot());
+              && view.getMachineId(slot) == view.getMachineId(cluster.getSelfSlot());
       drainingNeighborCount += isNeighbor && view.isDraining(slot) ? 1 : 0;
     }
     for (Departure departure : active) {
       if (departure.phase == Phase.OFFERED && !hasSameTarget(departure)) {
         departure.phase = Phase.ORPHANED;
-        departure.fenceNanos = plane.getState().fenceNanos();
+        departure.fenceNanos = cluster.getState().fenceNanos();
       }
     }
   }
@@ -214,11 +227,11 @@ public final class Departures {
     HandOverRequest.Mode mode = departure.request.mode();
     boolean needsTarget =
         mode == HandOverRequest.Mode.MOVE || mode == HandOverRequest.Mode.MOVE_OR_SHUT_DOWN;
-    int primary = plane.getShards().getPrimary(ShardTable.getShard(actor.getKey()));
+    int primary = cluster.getShards().getPrimary(ShardTable.getShard(actor.getKey()));
     if (!actor.isRunning()) {
       finish(departure, MoveResult.ENDED);
     } else if (!router.isFlushable(departure.outputs)
-        || (needsTarget && (plane.isUnresponsive(primary) || selectTarget(departure) < 0))) {
+        || (needsTarget && (cluster.isUnresponsive(primary) || selectTarget(departure) < 0))) {
       finish(departure, MoveResult.POSTPONED);
     } else {
       departure.phase = Phase.STOPPING;
@@ -234,14 +247,14 @@ public final class Departures {
       MovableActor actor = departure.actor;
       finish(departure, departure.declineResult);
       departure.messages.forEach(
-          plane.getView(),
+          cluster.getView(),
           (slot, envelope, payload) -> arrivals.deliver(actor, slot, envelope, payload));
       return true;
     }
     if (departure.phase == Phase.STOPPED) {
       pollOutput(departure);
     }
-    if (departure.phase == Phase.ORPHANED && plane.getNowNanos() >= departure.fenceNanos) {
+    if (departure.phase == Phase.ORPHANED && time.getNowNanos() >= departure.fenceNanos) {
       restartLocally(departure, departure.offerViewNumber);
       return true;
     }
@@ -273,7 +286,7 @@ public final class Departures {
     }
     int target = selectTarget(departure);
     if (target < 0) {
-      if (departure.state == null && plane.isDraining()) {
+      if (departure.state == null && cluster.isDraining()) {
         discard(departure, Refusal.UNAVAILABLE);
       } else {
         restartLocally(departure, 0);
@@ -281,19 +294,19 @@ public final class Departures {
       return true;
     }
     int length = departure.getStateLength() + departure.messages.getLength();
-    if (plane.getLinks().hasCapacity(target, length)) {
-      WireWriter writer = plane.beginMessage(MessageType.MIGRATE);
+    if (sender.getLinks().hasCapacity(target, length)) {
+      WireWriter writer = sender.beginMessage(MessageType.MIGRATE);
       actor.getKey().write(writer);
       writer.writeVarLong(actor.getFencingToken()).writeBoolean(departure.state != null);
       if (departure.state != null) {
         writer.writeBytes(departure.state);
       }
       departure.messages.write(writer);
-      plane.sendMessage(target);
+      sender.sendMessage(target);
       departure.phase = Phase.OFFERED;
       departure.targetSlot = target;
-      departure.targetGeneration = plane.getView().getGeneration(target);
-      departure.offerViewNumber = plane.getView().getNumber();
+      departure.targetGeneration = cluster.getView().getGeneration(target);
+      departure.offerViewNumber = cluster.getView().getNumber();
     }
     return false;
   }
@@ -306,19 +319,19 @@ public final class Departures {
         && isAvailable(departure, departure.targetSlot)) {
       return departure.targetSlot;
     }
-    return plane.isDraining() && departure.rejectingSlots.size() < MAX_TARGET_COUNT
+    return cluster.isDraining() && departure.rejectingSlots.size() < MAX_TARGET_COUNT
         ? hosts.selectHost(key, slot -> isAvailable(departure, slot))
         : -1;
   }
 
   private boolean isAvailable(Departure departure, int slot) {
     return !departure.rejectingSlots.contains(slot)
-        && !plane.isUnresponsive(slot)
+        && !cluster.isUnresponsive(slot)
         && !router.isLeaving(slot);
   }
 
   private boolean hasSameTarget(Departure departure) {
-    return plane.getView().getGeneration(departure.targetSlot) == departure.targetGeneration;
+    return cluster.getView().getGeneration(departure.targetSlot) == departure.targetGeneration;
   }
 
   private void handleAnswer(Departure departure, Answer answer) {
@@ -335,16 +348,14 @@ public final class Departures {
     boolean hasMoved = departure.state != null && answer == Answer.STARTED;
     if (hasMoved) {
       moveCount++;
-      plane
-          .getEvents()
-          .onMove(
-              plane.getNowNanos(),
-              actor.getKey(),
-              actor.getFencingToken(),
-              plane.getView().getMember(target),
-              departure.cause);
+      events.onMove(
+          time.getNowNanos(),
+          actor.getKey(),
+          actor.getFencingToken(),
+          cluster.getView().getMember(target),
+          departure.cause);
     } else if (departure.state != null) {
-      reportLoss(departure, "it failed to start on " + plane.getHostName(target));
+      reportLoss(departure, "it failed to start on " + cluster.getHostName(target));
     }
     finish(departure, hasMoved ? MoveResult.MOVED : MoveResult.ENDED);
   }
@@ -360,8 +371,8 @@ public final class Departures {
       arrivals.startSuccessor(
           actor.getKey(),
           new Predecessor(
-              plane.getSelfSlot(),
-              plane.getState().generation(),
+              cluster.getSelfSlot(),
+              cluster.getState().generation(),
               actor.getFencingToken(),
               offerViewNumber),
           departure.state,
@@ -383,7 +394,7 @@ public final class Departures {
   private void discard(Departure departure, Refusal refusal) {
     registrar.release(departure.actor);
     departure.messages.forEach(
-        plane.getView(),
+        cluster.getView(),
         (slot, envelope, payload) ->
             responder.refuse(
                 slot,
@@ -404,13 +415,7 @@ public final class Departures {
 
   private void reportLoss(Departure departure, String reason) {
     MovableActor actor = departure.actor;
-    plane
-        .getEvents()
-        .onMoveFailure(
-            plane.getNowNanos(),
-            actor.getKindName(),
-            actor.getKey(),
-            actor.getFencingToken(),
-            reason);
+    events.onMoveFailure(
+        time.getNowNanos(), actor.getKindName(), actor.getKey(), actor.getFencingToken(), reason);
   }
 }

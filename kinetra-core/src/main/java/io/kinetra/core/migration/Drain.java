@@ -1,15 +1,18 @@
 package io.kinetra.core.migration;
 
+import io.kinetra.core.actor.HandOverRequest;
+import io.kinetra.core.actor.HandOverRequest.Mode;
+import io.kinetra.core.actor.HandOverRequest.Urgency;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataOutput;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.link.AckFence;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.data.routing.SendBarrier;
 import io.kinetra.core.event.MoveCause;
-import io.kinetra.core.migration.HandOverRequest.Mode;
-import io.kinetra.core.migration.HandOverRequest.Urgency;
 import io.kinetra.core.model.ControlCommand;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -47,7 +50,9 @@ public final class Drain {
     }
   }
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
   private final ActorHost host;
   private final Router router;
   private final Registrar<? extends MovableActor> registrar;
@@ -65,7 +70,9 @@ public final class Drain {
 
   /** Creates the drain; a busy actor's messages wait for 40% of {@code requestTimeoutNanos}. */
   public Drain(
-      DataPlane plane,
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
       ActorHost host,
       Router router,
       Registrar<? extends MovableActor> registrar,
@@ -73,7 +80,9 @@ public final class Drain {
       Departures departures,
       DataOutput output,
       long requestTimeoutNanos) {
-    this.plane = plane;
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
     this.host = host;
     this.router = router;
     this.registrar = registrar;
@@ -84,7 +93,7 @@ public final class Drain {
   }
 
   public long getNextDeadlineNanos() {
-    return isActive() ? plane.getNowNanos() + POLL_INTERVAL_NANOS : Long.MAX_VALUE;
+    return isActive() ? time.getNowNanos() + POLL_INTERVAL_NANOS : Long.MAX_VALUE;
   }
 
   public void poll() {
@@ -95,8 +104,8 @@ public final class Drain {
       leave();
       return;
     }
-    if (candidates.isEmpty() && plane.getNowNanos() >= nextListingNanos) {
-      nextListingNanos = plane.getNowNanos() + LISTING_INTERVAL_NANOS;
+    if (candidates.isEmpty() && time.getNowNanos() >= nextListingNanos) {
+      nextListingNanos = time.getNowNanos() + LISTING_INTERVAL_NANOS;
       candidates.addAll(registrar.listAll());
     }
     while (!candidates.isEmpty() && departures.getPendingCount() < MAX_PENDING_COUNT) {
@@ -116,11 +125,11 @@ public final class Drain {
   }
 
   private boolean isActive() {
-    return plane.isDraining() && plane.isLeased() && !hasAskedToLeave;
+    return cluster.isDraining() && cluster.isLeased() && !hasAskedToLeave;
   }
 
   private void startMoveIfDue(MovableActor actor) {
-    long nowNanos = plane.getNowNanos();
+    long nowNanos = time.getNowNanos();
     ActorKey key = actor.getKey();
     Attempts earlier = attemptsByName.get(key);
     Attempts attempts = earlier == null ? new Attempts(nowNanos) : earlier;
@@ -146,7 +155,7 @@ public final class Drain {
           } else {
             attempts.count += result == MoveResult.POSTPONED ? 0 : 1;
             attempts.wasRejected = result == MoveResult.REJECTED;
-            attempts.retryNanos = plane.getNowNanos() + waitNanos;
+            attempts.retryNanos = time.getNowNanos() + waitNanos;
             attemptsByName.put(key, attempts);
           }
         });
@@ -169,7 +178,7 @@ public final class Drain {
       if (lastBarrier.pollCompletion()
           && router.getStatus().pendingRequestCount() == 0
           && host.areEffectsComplete()) {
-        lastFence = plane.getLinks().createFence();
+        lastFence = sender.getLinks().createFence();
       }
     } else if (lastFence.isComplete()) {
       hasAskedToLeave = true;

@@ -1,7 +1,7 @@
 package io.kinetra.core.migration;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -13,17 +13,17 @@ public final class HostSelector {
   /** Kind ids come from the network, so the cache is bounded. */
   private static final int MAX_CACHED_KIND_COUNT = 1_024;
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
   private final Int2ObjectOpenHashMap<int[]> slotsByKindId = new Int2ObjectOpenHashMap<>();
   private ShardTable cachedShards = ShardTable.EMPTY;
 
-  public HostSelector(DataPlane plane) {
-    this.plane = plane;
+  public HostSelector(ClusterContext cluster) {
+    this.cluster = cluster;
   }
 
   /** Returns whether the member in {@code slot} can take an actor of the kind {@code kindId}. */
   public boolean canHost(int slot, int kindId) {
-    View view = plane.getView();
+    View view = cluster.getView();
     return view.isOccupied(slot) && !view.isDraining(slot) && view.getProfile(slot).canHost(kindId);
   }
 
@@ -33,7 +33,7 @@ public final class HostSelector {
 
   /** Returns whether every member drains. */
   boolean isClusterStopping() {
-    return plane.getView().isDraining(plane.getShards().getPrimary(0));
+    return cluster.getView().isDraining(cluster.getShards().getPrimary(0));
   }
 
   /**
@@ -41,7 +41,7 @@ public final class HostSelector {
    * selects, or -1 if none passes {@code filter}.
    */
   public int selectHost(ActorKey key, IntPredicate filter) {
-    int primary = plane.getShards().getPrimary(ShardTable.getShard(key));
+    int primary = cluster.getShards().getPrimary(ShardTable.getShard(key));
     if (canHost(primary, key.getKindId()) && filter.test(primary)) {
       return primary;
     }
@@ -56,14 +56,14 @@ public final class HostSelector {
   }
 
   private int[] getHosts(int kindId) {
-    if (!cachedShards.equals(plane.getShards()) || slotsByKindId.size() > MAX_CACHED_KIND_COUNT) {
-      cachedShards = plane.getShards();
+    if (!cachedShards.equals(cluster.getShards()) || slotsByKindId.size() > MAX_CACHED_KIND_COUNT) {
+      cachedShards = cluster.getShards();
       slotsByKindId.clear();
     }
     return slotsByKindId.computeIfAbsent(
         kindId,
         unused ->
-            IntStream.range(0, plane.getView().getSlotCount())
+            IntStream.range(0, cluster.getView().getSlotCount())
                 .filter(slot -> canHost(slot, kindId))
                 .toArray());
   }

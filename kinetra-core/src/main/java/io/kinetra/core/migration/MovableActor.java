@@ -1,5 +1,6 @@
 package io.kinetra.core.migration;
 
+import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.registry.Registration;

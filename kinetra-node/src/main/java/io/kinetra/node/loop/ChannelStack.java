@@ -1,5 +1,7 @@
 package io.kinetra.node.loop;
 
+import io.kinetra.core.MemoryLimits;
+import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
@@ -23,6 +25,7 @@ import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layers between one loop and its socket.
@@ -53,6 +56,9 @@ public final class ChannelStack {
   private final EventSink events;
   private final AtomicLongArray rejectionCounts = new AtomicLongArray(RejectReason.values().length);
 
+  /** Kept for a thread that takes over the loop, because it holds the replay windows. */
+  private @Nullable Loop outermostLoop;
+
   /** Assembles the layers of {@code channel} for the node that advertises {@code address}. */
   public ChannelStack(
       NodeAddress address,
@@ -75,7 +81,16 @@ public final class ChannelStack {
             ? new BatchLimits(MAX_CONTROL_BATCH, Long.MAX_VALUE, 0)
             : new BatchLimits(
                 MAX_DATA_BATCH, MAX_DATA_RECEIVE_NANOS, config.get(NodeConfig.BATCH_INTERVAL));
-    eventLoop = new EventLoop(socket, clock, limits, config.get(NodeConfig.TASK_QUEUE_CAPACITY));
+    eventLoop =
+        new EventLoop(
+            socket,
+            clock,
+            limits,
+            MemoryLimits.capCount(
+                    config,
+                    NodeConfig.TASK_QUEUE_CAPACITY,
+                    Math.max(512, Runtime.getRuntime().maxMemory() / 16_384))
+                .get(NodeConfig.TASK_QUEUE_CAPACITY));
     EventSink counter =
         new EventSink() {
           @Override
@@ -117,15 +132,24 @@ public final class ChannelStack {
   /** Drives {@code loop} on the calling thread until the event loop is stopped. */
   void run(Loop loop) throws IOException {
     Loop observed = new ObservedLoop(loop, hooks.observer());
+    boolean isAbandoned = false;
     try {
-      eventLoop.run(
-          hooks
-              .inboundDecorator()
-              .apply(
-                  new DecryptingLoop(
-                      address, channel, keyRing, createCipherFactory(), events, observed)));
+      if (outermostLoop == null) {
+        outermostLoop =
+            hooks
+                .inboundDecorator()
+                .apply(
+                    new DecryptingLoop(
+                        address, channel, keyRing, createCipherFactory(), events, observed));
+      }
+      eventLoop.run(outermostLoop);
+    } catch (ThreadAbandonedError e) {
+      isAbandoned = true;
+      throw e;
     } finally {
-      hooks.observer().onStop(clock.getAsLong());
+      if (!isAbandoned) {
+        hooks.observer().onStop(clock.getAsLong());
+      }
     }
   }
 

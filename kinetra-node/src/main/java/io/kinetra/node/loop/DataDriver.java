@@ -3,126 +3,237 @@ package io.kinetra.node.loop;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.DataStatus;
+import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.actor.ThreadAbandonedError;
+import io.kinetra.core.actor.Turn;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataOutput;
+import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.node.DaemonThreads;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Constructs the {@link DataLoop}, passes other threads' inputs to it, and runs its effects. */
+/**
+ * Constructs the {@link DataLoop}, owns its threads, passes other threads' inputs to it, and runs
+ * its effects.
+ */
 public final class DataDriver {
+  /** How long a node that must exit goes on, so that the others learn which name to quarantine. */
+  private static final long NOTICE_MILLIS = 500;
+
+  /** The node around the loop; any thread may call it. */
+  public interface Owner {
+    void submitCommand(ControlCommand command);
+
+    /** Stops the node as in a crash. */
+    void fail(Throwable failure);
+
+    /** Drains the node, which then ends with {@code failure}. */
+    void drainAndFail(Throwable failure);
+  }
+
   private final ChannelStack stack;
-  private final LoopObserver observer;
   private final ApplicationCatalog catalog;
   private final Executor effectExecutor;
-  private final Consumer<ControlCommand> commandConsumer;
+  private final Owner owner;
+  private final HeapMonitor heap;
+  private final ActorThreads threads;
   private final DataLoop loop;
 
-  /** Creates the loop; {@code commandConsumer} is called on the loop's thread. */
   public DataDriver(
       ChannelStack stack,
       NodeIdentity identity,
       Config config,
       ApplicationCatalog catalog,
+      ActivationObserver.Factory observers,
       Executor effectExecutor,
-      Consumer<ControlCommand> commandConsumer,
+      Owner owner,
       long nowNanos) {
     this.stack = stack;
     this.catalog = catalog;
     this.effectExecutor = effectExecutor;
-    this.commandConsumer = commandConsumer;
-    observer = stack.getObserver();
-    observer.onStart(nowNanos, identity, config, new byte[0]);
+    this.owner = owner;
+    Output output = new Output();
+    heap = new HeapMonitor(output);
+    threads = new ActorThreads(config, stack.getClock(), observers, heap, output);
+    stack.getObserver().onStart(nowNanos, identity, config, new byte[0]);
     loop =
         new DataLoop(
             identity,
             config,
             catalog,
             stack.createTransport(),
-            new Output(),
+            output,
             stack.getEvents(),
-            stack.getClock(),
+            threads,
             nowNanos);
   }
 
-  /** Drives the loop on the calling thread until its event loop is stopped. */
-  public void run() throws IOException {
-    stack.run(loop);
+  /** Starts the thread that drives the loop until its event loop is stopped. */
+  public void start() {
+    startLoopThread(false);
+  }
+
+  /** Waits for the loop's thread after its event loop was stopped, and ends the workers. */
+  public void awaitStop(long timeoutMillis) throws InterruptedException {
+    Thread thread = threads.getLoopThread();
+    try {
+      if (thread != null) {
+        thread.join(timeoutMillis);
+      }
+    } finally {
+      threads.shutDown();
+    }
+  }
+
+  /** Returns the loop's present thread, or null while it is being replaced. */
+  public @Nullable Thread getThread() {
+    return threads.getLoopThread();
+  }
+
+  /**
+   * Looks for stuck handlers and a full heap; it runs on one thread, twice per {@code
+   * node.blocked_loop_threshold}.
+   */
+  public void supervise() {
+    try {
+      threads.checkProgress();
+      heap.checkHeap();
+    } catch (RuntimeException | Error failure) {
+      owner.fail(failure);
+    }
   }
 
   /** Queues {@code state} from any thread; it is never dropped. */
   public void submitClusterState(ClusterState state) {
-    stack
-        .getEventLoop()
-        .submitProtocolInput(
-            nowNanos -> {
-              observer.onClusterState(nowNanos, state);
-              loop.handleClusterState(nowNanos, state);
-            });
+    submitInput(nowNanos -> loop.handleClusterState(nowNanos, state));
   }
 
   /** Queues {@code task} from any thread; returns false if the queue is full or the loop ended. */
   public boolean offerTask(Consumer<ActorSystem> task) {
-    return stack
-        .getEventLoop()
-        .offerTask(nowNanos -> loop.execute(nowNanos, observer.onTask(nowNanos, task)));
+    return stack.getEventLoop().offerTask(nowNanos -> loop.execute(nowNanos, task));
   }
 
   public CompletableFuture<DataStatus> requestStatus() {
     return stack.runQuery(nowNanos -> loop.getStatus());
   }
 
-  /** Returns, on any thread, the actor whose callback is running, or null. */
+  /** Finds at most {@code count} actors, by descending handler time in the last few seconds. */
+  public CompletableFuture<List<ActorLoad>> requestHottestActors(int count) {
+    return stack.runQuery(nowNanos -> loop.findHottestActors(count));
+  }
+
+  /** Returns, on any thread, the actor whose callback is running on the loop's thread, or null. */
   public @Nullable String getRunningActorName() {
-    return loop.getRunningActorName();
+    return threads.getInlineActorName();
   }
 
-  private void submitEffectResult(long effectId, EffectResult result) {
-    stack
-        .getEventLoop()
-        .submitProtocolInput(
-            nowNanos -> {
-              observer.onEffectResult(nowNanos, effectId, result);
-              loop.handleEffectResult(nowNanos, effectId, result);
-            });
+  private void startLoopThread(boolean isTakeover) {
+    DaemonThreads.createFactory("data").newThread(() -> runLoop(isTakeover)).start();
   }
 
-  private void runEffect(long effectId, String effectName, byte[] input) {
-    EffectResult result = createFailure("the effect's handler threw an Error");
+  private void runLoop(boolean isTakeover) {
     try {
-      result = catalog.executeEffect(effectName, input);
-    } finally {
-      submitEffectResult(effectId, result);
+      threads.adoptLoop();
+      if (isTakeover) {
+        loop.handleTakeover(threads.readNanos());
+      }
+      stack.run(loop);
+    } catch (ThreadAbandonedError expected) {
+      // Another thread drives the loop now.
+    } catch (IOException | RuntimeException | Error failure) {
+      owner.fail(failure); // The loop may have broken its invariants.
     }
   }
 
-  private static EffectResult createFailure(String cause) {
-    return new EffectResult(false, cause.getBytes(StandardCharsets.UTF_8));
+  private void submitInput(LongConsumer input) {
+    stack.getEventLoop().submitProtocolInput(input);
   }
 
-  private final class Output implements DataOutput {
+  private void takeCompletedTurns(long nowNanos) {
+    threads.beginPollingTurns();
+    for (Turn turn = threads.pollCompletedTurn();
+        turn != null;
+        turn = threads.pollCompletedTurn()) {
+      loop.handleTurn(threads.readNanos(), turn);
+    }
+  }
+
+  private void runEffect(long effectId, String effectName, byte[] input) {
+    Consumer<EffectResult> callback =
+        result -> submitInput(nowNanos -> loop.handleEffectResult(nowNanos, effectId, result));
+    try {
+      catalog.executeEffect(effectName, input, callback);
+    } catch (Error failure) {
+      callback.accept(EffectResult.ofFailure(failure.toString()));
+      throw failure;
+    }
+  }
+
+  private final class Output implements DataOutput, ActorThreads.Listener, HeapMonitor.Listener {
     @Override
     public void sendCommand(ControlCommand command) {
-      observer.onSendCommand(command);
-      commandConsumer.accept(command);
+      owner.submitCommand(command);
     }
 
     @Override
     public void startEffect(long effectId, String effectName, byte[] input) {
-      observer.onStartEffect(effectId, effectName, input);
-      try {
-        effectExecutor.execute(() -> runEffect(effectId, effectName, input));
-      } catch (RejectedExecutionException e) {
-        submitEffectResult(effectId, createFailure("node.effect_queue_capacity is exceeded"));
+      effectExecutor.execute(() -> runEffect(effectId, effectName, input));
+    }
+
+    @Override
+    public void onTurnsCompleted() {
+      submitInput(DataDriver.this::takeCompletedTurns);
+    }
+
+    @Override
+    public void onTakeover() {
+      startLoopThread(true);
+    }
+
+    @Override
+    public void onStuckTurn(Turn turn, Throwable evidence) {
+      submitInput(nowNanos -> loop.handleStuckTurn(nowNanos, turn, evidence));
+    }
+
+    @Override
+    public void onFatalFailure(Throwable failure, boolean needsNotice) {
+      if (needsNotice) {
+        CompletableFuture.delayedExecutor(NOTICE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+            .execute(() -> owner.fail(failure));
+      } else {
+        owner.fail(failure);
+      }
+    }
+
+    @Override
+    public void onHeapLow(boolean isLow) {
+      submitInput(nowNanos -> loop.setHeapLow(isLow));
+    }
+
+    @Override
+    public void onLeak(Activation<?, ?> activation, Throwable evidence) {
+      submitInput(nowNanos -> loop.handleLeak(nowNanos, activation, evidence));
+    }
+
+    @Override
+    public void onHeapExhausted(Throwable failure, boolean canDrain) {
+      if (canDrain) {
+        owner.drainAndFail(failure);
+      } else {
+        onFatalFailure(failure, true);
       }
     }
   }

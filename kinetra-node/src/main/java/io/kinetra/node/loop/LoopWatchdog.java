@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,7 @@ public final class LoopWatchdog {
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EventLoop eventLoop;
-  private final Thread thread;
+  private final Supplier<@Nullable Thread> thread;
   private final Supplier<@Nullable String> runningActorName;
   private final long thresholdNanos;
   private long lastIteration = -1;
@@ -33,7 +34,7 @@ public final class LoopWatchdog {
   /** Watches {@code eventLoop}, which runs on {@code thread}. */
   public LoopWatchdog(
       EventLoop eventLoop,
-      Thread thread,
+      Supplier<@Nullable Thread> thread,
       Supplier<@Nullable String> runningActorName,
       long thresholdNanos) {
     this.eventLoop = eventLoop;
@@ -59,7 +60,8 @@ public final class LoopWatchdog {
   private void logWarning() {
     String actorName = runningActorName.get();
     String frames =
-        Arrays.stream(thread.getStackTrace())
+        Stream.ofNullable(thread.get())
+            .flatMap(current -> Arrays.stream(current.getStackTrace()))
             .limit(MAX_FRAME_COUNT)
             .map(frame -> "\n\tat " + frame)
             .collect(Collectors.joining());

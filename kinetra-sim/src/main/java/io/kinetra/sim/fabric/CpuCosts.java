@@ -26,6 +26,9 @@ final class CpuCosts {
   /** One input from the other loop, an effect or the driver. */
   static final long INPUT_NANOS = 500;
 
+  /** One callback of an actor that does little. */
+  static final long HANDLER_NANOS = 200;
+
   /** Installing a view, for each of its members, on each loop. */
   static final long VIEW_MEMBER_NANOS = 100;
 

@@ -53,8 +53,11 @@ final class EffectExecutor {
       heldHandlers.add(() -> runHandler(effectId, effectName, input));
       return;
     }
-    EffectResult result = catalog.executeEffect(effectName, input);
+    catalog.executeEffect(effectName, input, result -> returnResult(effectId, result));
     node.afterApplicationCode();
+  }
+
+  private void returnResult(long effectId, EffectResult result) {
     runAfterDelay(
         () ->
             dataLoop.submit(

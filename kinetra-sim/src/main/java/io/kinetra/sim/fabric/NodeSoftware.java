@@ -1,6 +1,7 @@
 package io.kinetra.sim.fabric;
 
 import io.kinetra.api.Application;
+import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.MemberProfile;
@@ -18,6 +19,11 @@ public interface NodeSoftware {
   /** Returns the roles that a new process of {@code node} advertises. */
   default List<String> getRoles(int node) {
     return MemberProfile.DEFAULT_ROLES;
+  }
+
+  /** Returns what observes the activations of {@code process}. */
+  default ActivationObserver.Factory createActivationObservers(SimulatedProcess process) {
+    return ActivationObserver.Factory.NONE;
   }
 
   /** Receives the exception that has ended the process of {@code node}. */

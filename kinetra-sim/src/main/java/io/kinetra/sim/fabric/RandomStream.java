@@ -10,7 +10,8 @@ enum RandomStream {
   JITTER(4),
   LOSS(5),
   EFFECT(6),
-  START_TIME(7);
+  START_TIME(7),
+  EXECUTOR(8);
 
   private final int label;
 

@@ -16,6 +16,7 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.verify.trace.NodeTrace;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class SimulatedProcess {
   private final NodeTrace controlTrace;
   private final NodeTrace dataTrace;
   private @Nullable EffectExecutor effects;
+  private @Nullable SimulatedExecutors executors;
   private ClusterState state = ClusterState.INITIAL;
   private boolean isPaused;
 
@@ -94,6 +96,11 @@ public final class SimulatedProcess {
     data.submit(node.getNowNanos(), (loop, localNanos) -> loop.execute(localNanos, task));
   }
 
+  /** Makes the running handler of an actor take {@code nanos} of virtual CPU time longer. */
+  public void spendCpu(long nanos) {
+    getExecutors().spendCpu(nanos);
+  }
+
   /** Passes {@code command} to the control loop's next pass. */
   public void sendCommand(ControlCommand command) {
     submitCommand(node.getNowNanos(), command);
@@ -110,6 +117,14 @@ public final class SimulatedProcess {
         new EffectExecutor(
             node, catalog, data, RandomStream.EFFECT.createRandom(identity.randomSeed(), 0));
     effects = executor;
+    executors =
+        new SimulatedExecutors(
+            node,
+            clock,
+            data,
+            config,
+            software.createActivationObservers(this),
+            RandomStream.EXECUTOR.createRandom(identity.randomSeed(), 0));
     Outputs outputs = new Outputs(executor, software);
     EventSink controlEvents = software.decorateEvents(node.getIndex(), controlTrace);
     EventSink dataEvents = software.decorateEvents(node.getIndex(), dataTrace);
@@ -117,13 +132,15 @@ public final class SimulatedProcess {
         new ControlLoop(identity, config, hint, control, outputs, controlEvents, localNanos),
         controlEvents);
     data.start(
-        new DataLoop(identity, config, catalog, data, outputs, dataEvents, localNanos), dataEvents);
+        new DataLoop(identity, config, catalog, data, outputs, dataEvents, executors, localNanos),
+        dataEvents);
   }
 
   void pause() {
     isPaused = true;
     control.pause();
     data.pause();
+    getExecutors().setRunnable(false);
     if (effects != null) {
       effects.pause();
     }
@@ -133,6 +150,7 @@ public final class SimulatedProcess {
     isPaused = false;
     control.resume();
     data.resume();
+    getExecutors().setRunnable(true);
     if (effects != null) {
       effects.resume();
     }
@@ -141,6 +159,7 @@ public final class SimulatedProcess {
   void stop() {
     control.stop();
     data.stop();
+    getExecutors().setRunnable(false);
   }
 
   void setClockDrift(int driftPpm) {
@@ -163,6 +182,10 @@ public final class SimulatedProcess {
 
   long getCpuNanos() {
     return control.getTotalCpuNanos() + data.getTotalCpuNanos();
+  }
+
+  private SimulatedExecutors getExecutors() {
+    return Objects.requireNonNull(executors);
   }
 
   private void submitCommand(long timeNanos, ControlCommand command) {

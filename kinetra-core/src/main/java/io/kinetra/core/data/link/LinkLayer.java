@@ -161,6 +161,11 @@ public final class LinkLayer implements Loop {
     return link != null && link.isStalled;
   }
 
+  /** Returns whether messages from this node to itself wait for the next poll. */
+  public boolean hasLocalMessages() {
+    return loopback.hasMessages();
+  }
+
   /** Returns a fence after everything sent so far, and asks for its acks without delay. */
   public AckFence createFence() {
     SnapshotFence fence = new SnapshotFence(loopback);

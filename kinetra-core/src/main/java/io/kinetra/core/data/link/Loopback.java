@@ -31,6 +31,10 @@ final class Loopback {
     return pending.getLength();
   }
 
+  boolean hasMessages() {
+    return finishedCount < sentCount;
+  }
+
   long getSentCount() {
     return sentCount;
   }

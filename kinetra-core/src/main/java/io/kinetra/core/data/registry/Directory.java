@@ -4,7 +4,9 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
@@ -37,7 +39,9 @@ public final class Directory {
       int evictionView,
       @Nullable Predecessor predecessor) {}
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
   private final OwnedShards shards;
   private final GrantHistory history;
   private final HintStore hints;
@@ -49,13 +53,20 @@ public final class Directory {
   private boolean hasRemoteEntries;
   private boolean isRetryScheduled;
 
-  public Directory(Config config, DataPlane plane, TransferQueue transfers) {
-    this.plane = plane;
-    tokens = new FencingTokens(plane);
-    shards = new OwnedShards(plane);
-    history = new GrantHistory(config, plane, shards, transfers);
-    hints = new HintStore(plane, shards);
-    takenNames = new TakenNames(plane, shards, transfers);
+  public Directory(
+      Config config,
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
+      TransferQueue transfers) {
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
+    tokens = new FencingTokens(cluster);
+    shards = new OwnedShards(cluster, time);
+    history = new GrantHistory(config, cluster, time, sender, shards, transfers);
+    hints = new HintStore(cluster, time, shards);
+    takenNames = new TakenNames(cluster, time, sender, shards, transfers);
   }
 
   public int getEntryCount() {
@@ -70,7 +81,7 @@ public final class Directory {
     }
     Entry entry = entries.get(key);
     if (entry != null) {
-      return entry.hasHostIn(plane.getView())
+      return entry.hasHostIn(cluster.getView())
           ? Resolution.redirectTo(entry.slot())
           : Resolution.UNAVAILABLE;
     }
@@ -81,7 +92,7 @@ public final class Directory {
 
   /** Grants this node a name that {@link #resolve} has just reported free; returns its token. */
   public long grantLocally(ActorKey key) {
-    return grant(key, plane.getSelfSlot(), 0);
+    return grant(key, cluster.getSelfSlot(), 0);
   }
 
   /** Sends this node's callers of {@code key} to the member in {@code slot} for a short time. */
@@ -144,12 +155,12 @@ public final class Directory {
 
   /** Returns whether {@code key}, which has no entry, is certainly free. */
   private boolean canGrant(Shard shard, ActorKey key, boolean isReclaim) {
-    return (shard.isReady(plane.getNowNanos()) || (!isReclaim && takenNames.wasFree(key)))
+    return (shard.isReady(time.getNowNanos()) || (!isReclaim && takenNames.wasFree(key)))
         && tokens.canIssue();
   }
 
   private Resolution resolveDuringRebuild(ActorKey key, Shard shard) {
-    long nowNanos = plane.getNowNanos();
+    long nowNanos = time.getNowNanos();
     boolean isWaitShort;
     if (shard.acquisition.isSettled()) {
       isWaitShort = shard.acquisition.readyNanos - nowNanos <= MAX_RETRY_WAIT_NANOS;
@@ -158,7 +169,7 @@ public final class Directory {
       if (host >= 0) {
         return Resolution.redirectTo(host);
       }
-      View view = plane.getView();
+      View view = cluster.getView();
       if (view.isOccupied(shard.formerPrimary) && view.isDraining(shard.formerPrimary)) {
         return Resolution.redirectTo(shard.formerPrimary);
       }
@@ -167,17 +178,17 @@ public final class Directory {
         return Resolution.redirectTo(shard.formerPrimary);
       }
     }
-    return isWaitShort ? Resolution.redirectTo(plane.getSelfSlot()) : Resolution.UNAVAILABLE;
+    return isWaitShort ? Resolution.redirectTo(cluster.getSelfSlot()) : Resolution.UNAVAILABLE;
   }
 
   private boolean isResponsive(int slot) {
-    return plane.getView().isOccupied(slot) && !plane.isUnresponsive(slot);
+    return cluster.getView().isOccupied(slot) && !cluster.isUnresponsive(slot);
   }
 
   /** Returns whether the shard of {@code key} has moved away, and then keeps a hint. */
   private boolean tryGiveUp(ActorKey key, Entry entry) {
     boolean hasMoved = shards.find(ShardTable.getShard(key)) == null;
-    if (hasMoved && entry.slot() != plane.getSelfSlot()) {
+    if (hasMoved && entry.slot() != cluster.getSelfSlot()) {
       hints.addFormerEntry(key, entry);
     }
     return hasMoved;
@@ -185,7 +196,7 @@ public final class Directory {
 
   private void handleEntryMessage(MessageType type, int slot, int senderView, WireReader reader) {
     ActorKey key = ActorKey.read(reader);
-    Entry entry = new Entry(slot, plane.getView().getGeneration(slot), reader.readVarLong());
+    Entry entry = new Entry(slot, cluster.getView().getGeneration(slot), reader.readVarLong());
     // A sender that has yet to see a change of this shard's primary repeats itself when it does.
     if (shards.findOwnedSince(ShardTable.getShard(key), senderView) == null) {
       return;
@@ -216,7 +227,7 @@ public final class Directory {
       return;
     }
     putEntry(key, entry);
-    if (existing != null && existing.hasHostIn(plane.getView())) {
+    if (existing != null && existing.hasHostIn(cluster.getView())) {
       sendDeny(key, existing, 0, entry);
     }
   }
@@ -225,14 +236,14 @@ public final class Directory {
   private boolean tryDecide(Claim claim) {
     ActorKey key = claim.key();
     Shard shard = shards.findOwnedSince(ShardTable.getShard(key), claim.claimView());
-    if (shard == null || !claim.entry().hasHostIn(plane.getView())) {
+    if (shard == null || !claim.entry().hasHostIn(cluster.getView())) {
       return true;
     }
     Entry existing = entries.get(key);
     if (claim.predecessor() != null) {
       return tryTransfer(claim, claim.predecessor(), shard, existing);
     }
-    if (existing != null && existing.hasHostIn(plane.getView())) {
+    if (existing != null && existing.hasHostIn(cluster.getView())) {
       sendDeny(key, claim.entry(), claim.claimView(), existing);
       return true;
     }
@@ -243,7 +254,7 @@ public final class Directory {
     if (isReclaim) {
       boolean hadOwner = history.hadOwnerSince(key, claim.evictionView());
       if (hadOwner || !history.isCompleteSince(shard, claim.evictionView())) {
-        if (!hadOwner && plane.getNowNanos() - shard.acquisition.readyNanos < HISTORY_WAIT_NANOS) {
+        if (!hadOwner && time.getNowNanos() - shard.acquisition.readyNanos < HISTORY_WAIT_NANOS) {
           return false;
         }
         sendDeny(key, claim.entry(), claim.claimView(), null);
@@ -269,7 +280,7 @@ public final class Directory {
     } else {
       isAllowed =
           isCurrent
-              || (previous.hasHostIn(plane.getView())
+              || (previous.hasHostIn(cluster.getView())
                   && (existing == null || existing.token() < previous.token()));
     }
     if (!isAllowed) {
@@ -290,7 +301,7 @@ public final class Directory {
   private void grantClaim(Claim claim) {
     long token = grant(claim.key(), claim.entry().slot(), claim.entry().token());
     beginAnswer(MessageType.GRANT, claim.key(), token, claim.claimView());
-    plane.sendMessage(claim.entry().slot());
+    sender.sendMessage(claim.entry().slot());
   }
 
   /** Adds an entry. A reclaim keeps its token and is no new owner, so it is not recorded. */
@@ -300,25 +311,25 @@ public final class Directory {
       token = tokens.issue();
       history.addOwnership(key);
     }
-    putEntry(key, new Entry(slot, plane.getView().getGeneration(slot), token));
+    putEntry(key, new Entry(slot, cluster.getView().getGeneration(slot), token));
     return token;
   }
 
   private void putEntry(ActorKey key, Entry entry) {
     entries.put(key, entry);
-    hasRemoteEntries |= entry.slot() != plane.getSelfSlot();
+    hasRemoteEntries |= entry.slot() != cluster.getSelfSlot();
   }
 
   private void sendDeny(ActorKey key, Entry loser, int claimView, @Nullable Entry winner) {
-    boolean isWinnerLive = winner != null && winner.hasHostIn(plane.getView());
+    boolean isWinnerLive = winner != null && winner.hasHostIn(cluster.getView());
     beginAnswer(MessageType.DENY, key, loser.token(), claimView)
         .writeVarLong(winner != null && isWinnerLive ? winner.slot() + 1L : 0)
         .writeVarLong(winner == null ? 0 : winner.token());
-    plane.sendMessage(loser.slot());
+    sender.sendMessage(loser.slot());
   }
 
   private WireWriter beginAnswer(MessageType type, ActorKey key, long token, int claimView) {
-    WireWriter writer = plane.beginMessage(type);
+    WireWriter writer = sender.beginMessage(type);
     key.write(writer);
     return writer.writeVarLong(token).writeVarLong(claimView);
   }
@@ -326,15 +337,13 @@ public final class Directory {
   private void scheduleRetry() {
     if (!isRetryScheduled && !waitingClaims.isEmpty()) {
       isRetryScheduled = true;
-      plane
-          .getTimers()
-          .scheduleAt(
-              plane.getNowNanos() + CLAIM_RETRY_NANOS,
-              () -> {
-                isRetryScheduled = false;
-                waitingClaims.removeIf(this::tryDecide);
-                scheduleRetry();
-              });
+      time.scheduleAt(
+          time.getNowNanos() + CLAIM_RETRY_NANOS,
+          () -> {
+            isRetryScheduled = false;
+            waitingClaims.removeIf(this::tryDecide);
+            scheduleRetry();
+          });
     }
   }
 
@@ -344,22 +353,20 @@ public final class Directory {
     hasRemoteEntries = false;
     entries.forEach(
         (key, entry) -> {
-          hasRemoteEntries |= entry.slot() != plane.getSelfSlot();
-          if (entry.hasHostIn(previous) && !entry.hasHostIn(plane.getView())) {
+          hasRemoteEntries |= entry.slot() != cluster.getSelfSlot();
+          if (entry.hasHostIn(previous) && !entry.hasHostIn(cluster.getView())) {
             expiring.put(key, entry);
           }
         });
     if (!expiring.isEmpty()) {
-      int generation = plane.getState().generation();
-      plane
-          .getTimers()
-          .scheduleAt(
-              plane.getState().fenceNanos(),
-              () -> {
-                if (plane.getState().generation() == generation) {
-                  expiring.forEach(entries::remove);
-                }
-              });
+      int generation = cluster.getState().generation();
+      time.scheduleAt(
+          cluster.getState().fenceNanos(),
+          () -> {
+            if (cluster.getState().generation() == generation) {
+              expiring.forEach(entries::remove);
+            }
+          });
     }
   }
 }

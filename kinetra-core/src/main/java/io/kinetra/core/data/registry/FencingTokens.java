@@ -1,6 +1,6 @@
 package io.kinetra.core.data.registry;
 
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
 
@@ -13,25 +13,25 @@ import io.kinetra.core.model.ViewNumbers;
 final class FencingTokens {
   private static final long OFFSET_MASK = (1L << (ViewNumbers.TOKEN_COUNTER_BITS - 1)) - 1;
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
   private long nextToken;
   private long lastToken;
 
-  FencingTokens(DataPlane plane) {
-    this.plane = plane;
+  FencingTokens(ClusterContext cluster) {
+    this.cluster = cluster;
   }
 
   void handleView() {
-    View view = plane.getView();
+    View view = cluster.getView();
     nextToken =
         ViewNumbers.toLowestToken(view.getNumber())
             + (view.getId() & OFFSET_MASK)
-            + plane.getSelfSlot();
+            + cluster.getSelfSlot();
   }
 
   /** Returns false if this node has used up its share of the current view's counter. */
   boolean canIssue() {
-    return nextToken >>> ViewNumbers.TOKEN_COUNTER_BITS == plane.getView().getNumber();
+    return nextToken >>> ViewNumbers.TOKEN_COUNTER_BITS == cluster.getView().getNumber();
   }
 
   /** Returns a token above every token of an earlier view and every token issued here before. */
@@ -43,10 +43,10 @@ final class FencingTokens {
               + " must exceed lastToken="
               + lastToken
               + " and belong to view="
-              + plane.getView().getRef());
+              + cluster.getView().getRef());
     }
     lastToken = nextToken;
-    nextToken += plane.getView().getSlotCount();
+    nextToken += cluster.getView().getSlotCount();
     return lastToken;
   }
 }

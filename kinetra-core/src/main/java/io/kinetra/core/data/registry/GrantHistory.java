@@ -5,8 +5,10 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
@@ -33,7 +35,9 @@ final class GrantHistory {
 
   private record Eviction(int viewNumber, long expiryNanos) {}
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
   private final OwnedShards shards;
   private final TransferQueue transfers;
   private final long windowNanos;
@@ -45,8 +49,16 @@ final class GrantHistory {
 
   private long fenceNanos = ClusterState.NO_FENCE;
 
-  GrantHistory(Config config, DataPlane plane, OwnedShards shards, TransferQueue transfers) {
-    this.plane = plane;
+  GrantHistory(
+      Config config,
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
+      OwnedShards shards,
+      TransferQueue transfers) {
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
     this.shards = shards;
     this.transfers = transfers;
     windowNanos = config.get(DataConfig.RECLAIM_WINDOW);
@@ -63,9 +75,9 @@ final class GrantHistory {
   /** Records that {@code key} has an owner in the current view. */
   void addOwnership(ActorKey key) {
     if (isRecording()) {
-      lastViews.put(key.getHash(), plane.getView().getNumber());
+      lastViews.put(key.getHash(), cluster.getView().getNumber());
       if (lastViews.size() > MAX_NAME_COUNT) {
-        discardBefore(plane.getView().getNumber() + 1);
+        discardBefore(cluster.getView().getNumber() + 1);
       }
     }
   }
@@ -80,12 +92,12 @@ final class GrantHistory {
 
   /** Hands over the history of {@code lost}, and starts recording if the view evicted a member. */
   void handleView(List<Shard> lost, boolean isFirstView) {
-    int viewNumber = plane.getView().getNumber();
+    int viewNumber = cluster.getView().getNumber();
     if (isRecording()) {
       handOver(lost, viewNumber);
     }
-    if (plane.getState().fenceNanos() > fenceNanos) {
-      fenceNanos = plane.getState().fenceNanos();
+    if (cluster.getState().fenceNanos() > fenceNanos) {
+      fenceNanos = cluster.getState().fenceNanos();
       if (!isRecording()) {
         discardBefore(viewNumber);
       }
@@ -122,10 +134,12 @@ final class GrantHistory {
 
   /** Returns whether any eviction is within the reclaim window, after dropping expired history. */
   private boolean isRecording() {
-    while (!evictions.isEmpty() && evictions.element().expiryNanos() <= plane.getNowNanos()) {
+    while (!evictions.isEmpty() && evictions.element().expiryNanos() <= time.getNowNanos()) {
       evictions.remove();
       discardBefore(
-          evictions.isEmpty() ? plane.getView().getNumber() + 1 : evictions.element().viewNumber());
+          evictions.isEmpty()
+              ? cluster.getView().getNumber() + 1
+              : evictions.element().viewNumber());
     }
     return !evictions.isEmpty();
   }
@@ -170,7 +184,7 @@ final class GrantHistory {
     for (Segment segment : segments) {
       batches
           .computeIfAbsent(
-              plane.getShards().getPrimary(segment.shard()), slot -> new ArrayDeque<>())
+              cluster.getShards().getPrimary(segment.shard()), slot -> new ArrayDeque<>())
           .add(segment);
     }
     batches.values().forEach(batch -> transfers.add(() -> sendHandOff(batch)));
@@ -178,12 +192,12 @@ final class GrantHistory {
 
   /** Sends one message of {@code batch} to its first shard's primary, which forwards as needed. */
   private int sendHandOff(ArrayDeque<Segment> batch) {
-    int primary = plane.getShards().getPrimary(batch.element().shard());
-    WireWriter writer = plane.beginMessage(MessageType.HAND_OFF);
+    int primary = cluster.getShards().getPrimary(batch.element().shard());
+    WireWriter writer = sender.beginMessage(MessageType.HAND_OFF);
     while (!batch.isEmpty() && writer.getLength() < HAND_OFF_LENGTH) {
       writeSegment(writer, batch.remove());
     }
-    plane.sendMessage(primary);
+    sender.sendMessage(primary);
     if (!batch.isEmpty()) {
       transfers.add(() -> sendHandOff(batch));
     }

@@ -2,7 +2,8 @@ package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -18,7 +19,8 @@ final class HintStore {
 
   private record Move(int slot, int generation, long expiryNanos) {}
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
   private final OwnedShards shards;
   private final Object2ObjectOpenHashMap<ActorKey, Entry> hints = new Object2ObjectOpenHashMap<>();
 
@@ -32,8 +34,9 @@ final class HintStore {
 
   private int lastLossViewNumber;
 
-  HintStore(DataPlane plane, OwnedShards shards) {
-    this.plane = plane;
+  HintStore(ClusterContext cluster, LoopTime time, OwnedShards shards) {
+    this.cluster = cluster;
+    this.time = time;
     this.shards = shards;
   }
 
@@ -41,25 +44,26 @@ final class HintStore {
   int findHost(ActorKey key) {
     removeExpiredMoves();
     Move move = moves.get(key);
-    if (move != null && plane.getView().getGeneration(move.slot()) == move.generation()) {
+    if (move != null && cluster.getView().getGeneration(move.slot()) == move.generation()) {
       return move.slot();
     }
     Entry hint = hints.get(key);
     hint = hint == null ? formerEntries.get(key) : hint;
-    return hint == null || !hint.hasHostIn(plane.getView()) ? -1 : hint.slot();
+    return hint == null || !hint.hasHostIn(cluster.getView()) ? -1 : hint.slot();
   }
 
   /** Keeps the entry of a shard that the current view has moved away, until that view settles. */
   void addFormerEntry(ActorKey key, Entry entry) {
     formerEntries.put(key, entry);
-    lastLossViewNumber = plane.getView().getNumber();
+    lastLossViewNumber = cluster.getView().getNumber();
   }
 
   void addMove(ActorKey key, int slot) {
     removeExpiredMoves();
     moves.putAndMoveToLast(
         key,
-        new Move(slot, plane.getView().getGeneration(slot), plane.getNowNanos() + MOVE_HINT_NANOS));
+        new Move(
+            slot, cluster.getView().getGeneration(slot), time.getNowNanos() + MOVE_HINT_NANOS));
   }
 
   void removeMove(ActorKey key) {
@@ -68,7 +72,7 @@ final class HintStore {
 
   void handleHint(int slot, WireReader reader) {
     ActorKey key = ActorKey.read(reader);
-    Entry hint = new Entry(slot, plane.getView().getGeneration(slot), reader.readVarLong());
+    Entry hint = new Entry(slot, cluster.getView().getGeneration(slot), reader.readVarLong());
     if (isNeeded(key)) {
       hints.merge(key, hint, (first, second) -> first.token() > second.token() ? first : second);
     }
@@ -77,12 +81,12 @@ final class HintStore {
   void handleUnhint(int slot, WireReader reader) {
     hints.remove(
         ActorKey.read(reader),
-        new Entry(slot, plane.getView().getGeneration(slot), reader.readVarLong()));
+        new Entry(slot, cluster.getView().getGeneration(slot), reader.readVarLong()));
   }
 
   void removeObsolete() {
-    if (!plane.getState().isMember()
-        || plane.getState().settledViewNumber() >= lastLossViewNumber) {
+    if (!cluster.getState().isMember()
+        || cluster.getState().settledViewNumber() >= lastLossViewNumber) {
       formerEntries.clear();
       formerEntries.trim();
     }
@@ -90,13 +94,13 @@ final class HintStore {
       hints
           .object2ObjectEntrySet()
           .removeIf(
-              hint -> !hint.getValue().hasHostIn(plane.getView()) || !isNeeded(hint.getKey()));
+              hint -> !hint.getValue().hasHostIn(cluster.getView()) || !isNeeded(hint.getKey()));
     }
   }
 
   private void removeExpiredMoves() {
     while (!moves.isEmpty()
-        && moves.values().iterator().next().expiryNanos() <= plane.getNowNanos()) {
+        && moves.values().iterator().next().expiryNanos() <= time.getNowNanos()) {
       moves.removeFirst();
     }
   }
@@ -105,7 +109,7 @@ final class HintStore {
     int index = ShardTable.getShard(key);
     OwnedShards.Shard shard = shards.find(index);
     return shard == null
-        ? plane.getShards().findBackup(index) == plane.getSelfSlot()
+        ? cluster.getShards().findBackup(index) == cluster.getSelfSlot()
         : !shard.acquisition.isSettled();
   }
 }

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.registry;
 
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -58,12 +59,14 @@ final class OwnedShards {
     }
   }
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
   private final Int2ObjectOpenHashMap<Shard> shards = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Acquisition> unsettled = new ArrayDeque<>();
 
-  OwnedShards(DataPlane plane) {
-    this.plane = plane;
+  OwnedShards(ClusterContext cluster, LoopTime time) {
+    this.cluster = cluster;
+    this.time = time;
   }
 
   @Nullable Shard find(int index) {
@@ -87,8 +90,8 @@ final class OwnedShards {
 
   /** Acquires the shards that the current table assigns to this node; returns those it lost. */
   List<Shard> handleView(ShardTable previous) {
-    ShardTable table = plane.getShards();
-    int selfSlot = plane.getSelfSlot();
+    ShardTable table = cluster.getShards();
+    int selfSlot = cluster.getSelfSlot();
     List<Shard> lost = new ArrayList<>();
     for (Shard shard : shards.values()) {
       if (table.getPrimary(shard.index) != selfSlot) {
@@ -96,7 +99,7 @@ final class OwnedShards {
       }
     }
     lost.forEach(shard -> shards.remove(shard.index));
-    Acquisition acquisition = new Acquisition(table.getView(), plane.getNowNanos());
+    Acquisition acquisition = new Acquisition(table.getView(), time.getNowNanos());
     unsettled.add(acquisition);
     boolean hasPrevious = previous.getView().getMemberCount() > 0;
     for (int index = 0; index < ShardTable.SHARD_COUNT; index++) {
@@ -112,9 +115,9 @@ final class OwnedShards {
   boolean handleSettledView() {
     boolean hasChanged = false;
     while (!unsettled.isEmpty()
-        && unsettled.element().viewNumber <= plane.getState().settledViewNumber()) {
+        && unsettled.element().viewNumber <= cluster.getState().settledViewNumber()) {
       // A member evicted before the view settled has not published, so its lease must expire first.
-      unsettled.remove().readyNanos = Math.max(plane.getNowNanos(), plane.getState().fenceNanos());
+      unsettled.remove().readyNanos = Math.max(time.getNowNanos(), cluster.getState().fenceNanos());
       hasChanged = true;
     }
     return hasChanged;

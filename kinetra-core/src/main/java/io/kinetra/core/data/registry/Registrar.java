@@ -4,7 +4,8 @@ import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import java.util.ArrayList;
@@ -19,15 +20,17 @@ public final class Registrar<T extends Registration> {
   /** The claim itself, its answer and the hint for the backup. */
   private static final int MESSAGES_PER_CLAIM = 3;
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final DataSender sender;
   private final TransferQueue transfers;
   private final RegistrationMap<T> registrations = new RegistrationMap<>();
 
   /** False only if every record is registered with this node as its primary. */
   private boolean hasRemoteState;
 
-  public Registrar(DataPlane plane, TransferQueue transfers) {
-    this.plane = plane;
+  public Registrar(ClusterContext cluster, DataSender sender, TransferQueue transfers) {
+    this.cluster = cluster;
+    this.sender = sender;
     this.transfers = transfers;
   }
 
@@ -121,7 +124,7 @@ public final class Registrar<T extends Registration> {
     registration.isRegistered = true;
     registration.claimView = 0;
     registration.predecessor = null;
-    registration.isRemote = slot != plane.getSelfSlot();
+    registration.isRemote = slot != cluster.getSelfSlot();
     if (registration.isRemote) {
       sendHint(registration);
     }
@@ -143,12 +146,12 @@ public final class Registrar<T extends Registration> {
         : isAnswerToClaim(registration, slot, claimView)) {
       release(registration);
       if (registration.predecessor != null
-          && registration.predecessor.slot() == plane.getSelfSlot()) {
+          && registration.predecessor.slot() == cluster.getSelfSlot()) {
         sendRelease(registration.key, registration.predecessor.token());
       }
       Owner winner =
-          plane.getView().isOccupied(ownerSlot)
-              ? plane.createOwner(ownerSlot, 0, ownerToken)
+          cluster.getView().isOccupied(ownerSlot)
+              ? cluster.createOwner(ownerSlot, 0, ownerToken)
               : null;
       registration.onDenied(winner);
     }
@@ -161,11 +164,11 @@ public final class Registrar<T extends Registration> {
   private boolean isAnswerToClaim(Registration registration, int slot, int claimView) {
     return claimView != 0
         && registration.claimView == claimView
-        && slot == plane.getShards().getPrimary(ShardTable.getShard(registration.key));
+        && slot == cluster.getShards().getPrimary(ShardTable.getShard(registration.key));
   }
 
   private void markOutdated(Registration registration, ShardTable previous) {
-    ShardTable shards = plane.getShards();
+    ShardTable shards = cluster.getShards();
     int shard = ShardTable.getShard(registration.key);
     if (!shards.hasSamePrimary(shard, previous)) {
       registration.isPrimaryOutdated = true;
@@ -173,12 +176,12 @@ public final class Registrar<T extends Registration> {
     }
     if (!registration.isRegistered) {
       if (registration.evictionView == Registration.UNKNOWN_VIEW) {
-        registration.evictionView = plane.getState().evictionViewNumber();
+        registration.evictionView = cluster.getState().evictionViewNumber();
       }
       return;
     }
     boolean wasRemote = registration.isRemote;
-    registration.isRemote = shards.getPrimary(shard) != plane.getSelfSlot();
+    registration.isRemote = shards.getPrimary(shard) != cluster.getSelfSlot();
     int previousBackup = wasRemote ? previous.findBackup(shard) : -1;
     boolean isPreviousBackupPresent = shards.hasSameMember(previousBackup, previous);
     if (registration.isRemote) {
@@ -193,14 +196,14 @@ public final class Registrar<T extends Registration> {
   private int sendUpdates(Registration registration) {
     int messageCount = 0;
     if (registration.equals(registrations.get(registration.key))) {
-      int primary = plane.getShards().getPrimary(ShardTable.getShard(registration.key));
+      int primary = cluster.getShards().getPrimary(ShardTable.getShard(registration.key));
       if (registration.isPrimaryOutdated) {
         if (registration.isRegistered) {
           send(MessageType.PUBLISH, registration, primary);
         } else {
           sendClaim(registration);
         }
-        if (primary != plane.getSelfSlot()) {
+        if (primary != cluster.getSelfSlot()) {
           messageCount += registration.isRegistered ? 1 : MESSAGES_PER_CLAIM;
         }
       }
@@ -211,44 +214,44 @@ public final class Registrar<T extends Registration> {
     }
     registration.isPrimaryOutdated = false;
     registration.isBackupOutdated = false;
-    return messageCount * plane.getMessage().getLength();
+    return messageCount * sender.getMessage().getLength();
   }
 
   private void sendClaim(Registration registration) {
-    registration.claimView = plane.getView().getNumber();
+    registration.claimView = cluster.getView().getNumber();
     Predecessor.write(
         registration.predecessor,
         beginMessage(MessageType.CLAIM, registration.key, registration.token)
             .writeVarLong(Math.max(0, registration.evictionView)));
-    plane.sendMessage(plane.getShards().getPrimary(ShardTable.getShard(registration.key)));
+    sender.sendMessage(cluster.getShards().getPrimary(ShardTable.getShard(registration.key)));
   }
 
   private void sendHint(Registration registration) {
-    int backup = plane.getShards().findBackup(ShardTable.getShard(registration.key));
+    int backup = cluster.getShards().findBackup(ShardTable.getShard(registration.key));
     send(MessageType.HINT, registration, backup);
   }
 
   private void sendUnhint(Registration registration) {
     if (registration.isRemote) {
-      int backup = plane.getShards().findBackup(ShardTable.getShard(registration.key));
+      int backup = cluster.getShards().findBackup(ShardTable.getShard(registration.key));
       send(MessageType.UNHINT, registration, backup);
     }
   }
 
   private void sendRelease(ActorKey key, long token) {
     beginMessage(MessageType.RELEASE, key, token);
-    plane.sendMessage(plane.getShards().getPrimary(ShardTable.getShard(key)));
+    sender.sendMessage(cluster.getShards().getPrimary(ShardTable.getShard(key)));
   }
 
   private void send(MessageType type, Registration registration, int slot) {
     if (slot >= 0) {
       beginMessage(type, registration.key, registration.token);
-      plane.sendMessage(slot);
+      sender.sendMessage(slot);
     }
   }
 
   private WireWriter beginMessage(MessageType type, ActorKey key, long token) {
-    WireWriter writer = plane.beginMessage(type);
+    WireWriter writer = sender.beginMessage(type);
     key.write(writer);
     return writer.writeVarLong(token);
   }

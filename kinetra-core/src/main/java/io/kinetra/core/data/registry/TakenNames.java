@@ -3,7 +3,9 @@ package io.kinetra.core.data.registry;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
@@ -22,15 +24,24 @@ final class TakenNames {
   /** A shard with more names is not handed over, which bounds the message at 256 KiB. */
   private static final int MAX_NAME_COUNT = 65_536;
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
   private final OwnedShards shards;
   private final TransferQueue transfers;
 
   /** The received hashes, by the index of an owned shard that is not ready. */
   private final Int2ObjectOpenHashMap<IntSet> hashesByShard = new Int2ObjectOpenHashMap<>();
 
-  TakenNames(DataPlane plane, OwnedShards shards, TransferQueue transfers) {
-    this.plane = plane;
+  TakenNames(
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
+      OwnedShards shards,
+      TransferQueue transfers) {
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
     this.shards = shards;
     this.transfers = transfers;
   }
@@ -51,7 +62,7 @@ final class TakenNames {
     Int2ObjectOpenHashMap<IntSet> outgoing = new Int2ObjectOpenHashMap<>();
     for (Shard shard : lost) {
       IntSet inherited = hashesByShard.remove(shard.index);
-      if (shard.isReady(plane.getNowNanos())) {
+      if (shard.isReady(time.getNowNanos())) {
         outgoing.put(shard.index, new IntOpenHashSet(0));
       } else if (inherited != null) {
         outgoing.put(shard.index, inherited);
@@ -63,11 +74,11 @@ final class TakenNames {
         hashes.add(getShortHash(key));
       }
     }
-    long viewId = plane.getView().getId();
+    long viewId = cluster.getView().getId();
     for (Shard shard : lost) {
       IntSet hashes = outgoing.get(shard.index);
       if (hashes != null && hashes.size() <= MAX_NAME_COUNT) {
-        int primary = plane.getShards().getPrimary(shard.index);
+        int primary = cluster.getShards().getPrimary(shard.index);
         transfers.addFirst(() -> sendHashes(primary, shard.index, viewId, hashes));
       }
     }
@@ -78,7 +89,7 @@ final class TakenNames {
     Shard shard = shards.find(reader.readVarInt());
     if (shard == null
         || shard.acquisition.viewId != reader.readLong()
-        || shard.isReady(plane.getNowNanos())) {
+        || shard.isReady(time.getNowNanos())) {
       return;
     }
     IntSet hashes = new IntOpenHashSet(reader.getRemaining() / Integer.BYTES);
@@ -97,16 +108,16 @@ final class TakenNames {
           .removeIf(
               (int index) -> {
                 Shard shard = shards.find(index);
-                return shard == null || shard.isReady(plane.getNowNanos());
+                return shard == null || shard.isReady(time.getNowNanos());
               });
     }
   }
 
   private int sendHashes(int slot, int shard, long viewId, IntSet hashes) {
     WireWriter writer =
-        plane.beginMessage(MessageType.TAKEN_NAMES).writeVarLong(shard).writeLong(viewId);
+        sender.beginMessage(MessageType.TAKEN_NAMES).writeVarLong(shard).writeLong(viewId);
     hashes.forEach((int hash) -> writer.writeInt(hash));
-    plane.sendMessage(slot);
+    sender.sendMessage(slot);
     return writer.getLength();
   }
 

@@ -1,9 +1,11 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataOutput;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.link.AckFence;
 import io.kinetra.core.model.ControlCommand;
@@ -31,7 +33,9 @@ public final class TransferQueue {
   /** The senders of a mass move start within the time that this takes at the paced rate. */
   private static final long START_SPREAD_BYTES = 12 * 1024;
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
   private final DataOutput output;
   private final long clusterBytesPerSecond;
   private final ArrayDeque<IntSupplier> queue = new ArrayDeque<>();
@@ -45,8 +49,11 @@ public final class TransferQueue {
   private int fencedView;
   private @Nullable AckFence fence;
 
-  public TransferQueue(Config config, DataPlane plane, DataOutput output) {
-    this.plane = plane;
+  public TransferQueue(
+      Config config, ClusterContext cluster, LoopTime time, DataSender sender, DataOutput output) {
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
     this.output = output;
     clusterBytesPerSecond = config.get(DataConfig.TRANSFER_RATE);
   }
@@ -65,9 +72,9 @@ public final class TransferQueue {
   public void handleView(ShardTable previous) {
     int movedCount = 0;
     for (int shard = 0; shard < ShardTable.SHARD_COUNT && movedCount < MASS_MOVE_COUNT; shard++) {
-      movedCount += plane.getShards().hasSamePrimary(shard, previous) ? 0 : 1;
+      movedCount += cluster.getShards().hasSamePrimary(shard, previous) ? 0 : 1;
     }
-    int memberCount = plane.getView().getMemberCount();
+    int memberCount = cluster.getView().getMemberCount();
     boolean isMassMove = movedCount == MASS_MOVE_COUNT;
     senderCount =
         isMassMove
@@ -84,9 +91,9 @@ public final class TransferQueue {
    */
   private void staggerStart() {
     long spreadNanos = START_SPREAD_BYTES * NANOS_PER_SECOND / getBytesPerSecond();
-    long hash = SeededRandom.deriveSeed(plane.getView().getNumber(), plane.getSelfSlot());
+    long hash = SeededRandom.deriveSeed(cluster.getView().getNumber(), cluster.getSelfSlot());
     busyUntilNanos =
-        Math.max(busyUntilNanos, plane.getNowNanos() + Math.floorMod(hash, spreadNanos + 1));
+        Math.max(busyUntilNanos, time.getNowNanos() + Math.floorMod(hash, spreadNanos + 1));
   }
 
   private long getBytesPerSecond() {
@@ -101,10 +108,10 @@ public final class TransferQueue {
 
   /** Sends what the rate allows. */
   public void sendDue() {
-    if (queue.isEmpty() || !plane.isLeased()) {
+    if (queue.isEmpty() || !cluster.isLeased()) {
       return;
     }
-    long nowNanos = plane.getNowNanos();
+    long nowNanos = time.getNowNanos();
     long bytesPerSecond = getBytesPerSecond();
     busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
     for (int i = 0;
@@ -120,17 +127,17 @@ public final class TransferQueue {
       if (fence != null) {
         fence = null;
         output.sendCommand(
-            new ControlCommand.CompleteView(plane.getState().generation(), fencedView));
+            new ControlCommand.CompleteView(cluster.getState().generation(), fencedView));
       }
-      if (!queue.isEmpty() || fencedView == plane.getView().getNumber()) {
+      if (!queue.isEmpty() || fencedView == cluster.getView().getNumber()) {
         return;
       }
-      fencedView = plane.getView().getNumber();
-      fence = plane.getLinks().createFence();
+      fencedView = cluster.getView().getNumber();
+      fence = sender.getLinks().createFence();
     }
   }
 
   public long getNextDeadlineNanos() {
-    return queue.isEmpty() || !plane.isLeased() ? Long.MAX_VALUE : busyUntilNanos;
+    return queue.isEmpty() || !cluster.isLeased() ? Long.MAX_VALUE : busyUntilNanos;
   }
 }

@@ -1,13 +1,17 @@
 package io.kinetra.core.data.routing;
 
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 
 /** Starts {@link SendBarrier}s, and passes them what happens until they are complete. */
 final class Barriers {
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
   private final RouteTable routes;
   private final Detours detours;
   private final PendingRequests requests;
@@ -16,8 +20,16 @@ final class Barriers {
   /** Every message that was sent under a lower id has been handled or refused. */
   private long coveredId = 1;
 
-  Barriers(DataPlane plane, RouteTable routes, Detours detours, PendingRequests requests) {
-    this.plane = plane;
+  Barriers(
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
+      RouteTable routes,
+      Detours detours,
+      PendingRequests requests) {
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
     this.routes = routes;
     this.detours = detours;
     this.requests = requests;
@@ -25,8 +37,9 @@ final class Barriers {
 
   /** Starts a barrier over all output; that of a leaving node involves every peer. */
   SendBarrier startForNode(boolean isLeaving) {
-    SendBarrier barrier = add(new SendBarrier(plane, routes, detours, null, isLeaving));
-    for (int slot = 0; slot < plane.getView().getSlotCount(); slot++) {
+    SendBarrier barrier =
+        add(new SendBarrier(cluster, time, sender, routes, detours, null, isLeaving));
+    for (int slot = 0; slot < cluster.getView().getSlotCount(); slot++) {
       if (isLeaving || routes.getLastOneWayId(slot) >= coveredId) {
         barrier.addPeer(slot);
       }
@@ -41,7 +54,8 @@ final class Barriers {
     if (!log.isComplete()) {
       return startForNode(false);
     }
-    SendBarrier barrier = add(new SendBarrier(plane, routes, detours, log.names, false));
+    SendBarrier barrier =
+        add(new SendBarrier(cluster, time, sender, routes, detours, log.names, false));
     forEachPeer(log, barrier::addPeer);
     return barrier;
   }

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.routing;
 
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.View;
 import java.util.Arrays;
@@ -23,7 +24,8 @@ final class DefaultRoutes {
 
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
 
   /** For each slot, when this node saw a new process admitted to it, or {@link #LONG_AGO}. */
   private long[] admissionNanos = new long[0];
@@ -33,23 +35,24 @@ final class DefaultRoutes {
 
   private long lastTakeOverEndNanos = LONG_AGO;
 
-  DefaultRoutes(DataPlane plane) {
-    this.plane = plane;
+  DefaultRoutes(ClusterContext cluster, LoopTime time) {
+    this.cluster = cluster;
+    this.time = time;
   }
 
   /** Notes the joiners. One that replaces an evicted member may be a process with its actors. */
   void handleView(ShardTable previous) {
     View before = previous.getView();
-    ownAdmissionNanos = before.getMemberCount() == 0 ? plane.getNowNanos() : ownAdmissionNanos;
-    admissionNanos = Arrays.copyOf(admissionNanos, plane.getView().getSlotCount());
+    ownAdmissionNanos = before.getMemberCount() == 0 ? time.getNowNanos() : ownAdmissionNanos;
+    admissionNanos = Arrays.copyOf(admissionNanos, cluster.getView().getSlotCount());
     for (int slot = 0; slot < admissionNanos.length; slot++) {
-      if (!plane.getShards().hasSameMember(slot, previous)) {
+      if (!cluster.getShards().hasSameMember(slot, previous)) {
         boolean isNewProcess =
             before.getMemberCount() > 0
-                && plane.getView().isOccupied(slot)
+                && cluster.getView().isOccupied(slot)
                 && !before.isOccupied(slot)
                 && (slot >= before.getSlotCount() || before.getEvictedAddress(slot).isNone());
-        admissionNanos[slot] = isNewProcess ? plane.getNowNanos() : LONG_AGO;
+        admissionNanos[slot] = isNewProcess ? time.getNowNanos() : LONG_AGO;
         lastTakeOverEndNanos =
             Math.max(lastTakeOverEndNanos, getTakeOverNanos(slot, ShardTable.SHARD_COUNT));
       }
@@ -57,17 +60,17 @@ final class DefaultRoutes {
   }
 
   int selectSlot(int shard) {
-    int primary = plane.getShards().getPrimary(shard);
-    boolean isUnresponsive = plane.isUnresponsive(primary);
+    int primary = cluster.getShards().getPrimary(shard);
+    boolean isUnresponsive = cluster.isUnresponsive(primary);
     boolean isTakingOver =
-        plane.getNowNanos() < lastTakeOverEndNanos
-            && plane.getNowNanos()
+        time.getNowNanos() < lastTakeOverEndNanos
+            && time.getNowNanos()
                 < getTakeOverNanos(primary, shard * SHARD_STRIDE % ShardTable.SHARD_COUNT);
     if (!isUnresponsive && !isTakingOver && !isJoining(primary)) {
       return primary;
     }
-    int backup = plane.getShards().findBackup(shard);
-    if (backup < 0 || plane.isUnresponsive(backup)) {
+    int backup = cluster.getShards().findBackup(shard);
+    if (backup < 0 || cluster.isUnresponsive(backup)) {
       return primary;
     }
     boolean isBackupBetter =
@@ -85,9 +88,9 @@ final class DefaultRoutes {
 
   /** A joiner may not know of its admission until the view that admitted it has settled. */
   private boolean isJoining(int slot) {
-    int settledViewNumber = plane.getState().settledViewNumber();
-    return settledViewNumber < plane.getView().getNumber()
-        && plane.getView().getGeneration(slot) > settledViewNumber
-        && slot != plane.getSelfSlot();
+    int settledViewNumber = cluster.getState().settledViewNumber();
+    return settledViewNumber < cluster.getView().getNumber()
+        && cluster.getView().getGeneration(slot) > settledViewNumber
+        && slot != cluster.getSelfSlot();
   }
 }

@@ -5,7 +5,9 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.MessageType;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -51,7 +53,9 @@ final class Detours {
     }
   }
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
   private final RouteTable routes;
   private final PendingRequests requests;
   private final ObjIntConsumer<Envelope> resendListener;
@@ -64,12 +68,16 @@ final class Detours {
 
   /** Creates the table; {@code resendListener} receives each held message as it is sent. */
   Detours(
-      DataPlane plane,
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
       RouteTable routes,
       PendingRequests requests,
       long maxHeldBytes,
       ObjIntConsumer<Envelope> resendListener) {
-    this.plane = plane;
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
     this.routes = routes;
     this.requests = requests;
     this.maxHeldBytes = maxHeldBytes;
@@ -115,7 +123,7 @@ final class Detours {
   void begin(ActorKey key, int oldSlot) {
     Detour detour = new Detour(key, oldSlot);
     detours.put(key, detour);
-    if (plane.isUnresponsive(oldSlot)) {
+    if (cluster.isUnresponsive(oldSlot)) {
       routes.abandon(oldSlot);
 
       scheduleRelease(detour);
@@ -140,7 +148,7 @@ final class Detours {
     Envelope envelope = Envelope.read(type, reader);
     Held message = new Held(envelope, reader.readRawBytes(reader.getRemaining()));
     bounceCount++;
-    Request<?> request = requests.find(envelope.id());
+    Request request = requests.find(envelope.id());
     if (request != null) {
       request.slot = Request.NOT_IN_FLIGHT;
     }
@@ -210,10 +218,10 @@ final class Detours {
 
   /** Unblocks {@code key} at {@code slot}, unless a message above {@code id} has bounced there. */
   private void sendFlush(ActorKey key, int slot, long id, boolean expectsAnswer) {
-    WireWriter writer = plane.beginMessage(MessageType.FLUSH).writeVarLong(id);
+    WireWriter writer = sender.beginMessage(MessageType.FLUSH).writeVarLong(id);
     key.write(writer);
     writer.writeBoolean(expectsAnswer);
-    plane.sendMessage(slot);
+    sender.sendMessage(slot);
   }
 
   private void scheduleRelease(Detour detour) {
@@ -221,30 +229,29 @@ final class Detours {
     int maxShift = MAX_BACKOFF_SHIFT + (attempt < LONG_WAIT_ATTEMPT_COUNT ? 0 : 1);
     int shift = Math.min(attempt - IMMEDIATE_ATTEMPT_COUNT, maxShift);
     if (shift < 0) {
-      plane.getTimers().defer(() -> release(detour));
+      time.defer(() -> release(detour));
     } else {
-      plane
-          .getTimers()
-          .scheduleAt(plane.getNowNanos() + (MIN_BACKOFF_NANOS << shift), () -> release(detour));
+      time.scheduleAt(time.getNowNanos() + (MIN_BACKOFF_NANOS << shift), () -> release(detour));
     }
   }
 
   private void release(Detour detour) {
     detours.remove(detour.key);
     int slot = -1;
-    if (plane.isLeased()) {
+    if (cluster.isLeased()) {
       boolean isSuggestionValid =
           detour.suggestedGeneration != 0
-              && plane.getView().getGeneration(detour.suggestedSlot) == detour.suggestedGeneration;
+              && cluster.getView().getGeneration(detour.suggestedSlot)
+                  == detour.suggestedGeneration;
       slot =
           routes.reroute(detour.key, isSuggestionValid ? detour.suggestedSlot : -1, detour.oldSlot);
     }
     detour.bounced.addAll(detour.unsent);
     for (Held message : detour.bounced) {
       heldBytes -= getSize(message);
-      if (slot < 0 || plane.isMarkedDead(slot)) {
+      if (slot < 0 || cluster.isMarkedDead(slot)) {
         refuse(message, Refusal.UNAVAILABLE);
-      } else if (plane.getLinks().isBacklogged(slot)) {
+      } else if (sender.getLinks().isBacklogged(slot)) {
         refuse(message, Refusal.OVERLOADED);
       } else {
         resend(message, slot);
@@ -255,7 +262,7 @@ final class Detours {
   private void resend(Held message, int slot) {
     Envelope retry = message.envelope().createRetry(routes.allocateId());
     if (retry.type() != MessageType.TELL) {
-      Request<?> request = requests.find(message.envelope().id());
+      Request request = requests.find(message.envelope().id());
       if (request == null) {
         return; // It expired while it was held, and was reported as refused.
       }
@@ -266,10 +273,10 @@ final class Detours {
       droppedTellCount++;
       return;
     }
-    WireWriter writer = plane.beginMessage(retry.type());
+    WireWriter writer = sender.beginMessage(retry.type());
     retry.write(writer);
     writer.writeRawBytes(message.payload(), 0, message.payload().length);
-    plane.sendMessage(slot);
+    sender.sendMessage(slot);
     routes.noteSent(slot, retry);
     resendListener.accept(retry, slot);
   }
@@ -283,7 +290,7 @@ final class Detours {
   }
 
   private void refuse(Held message, Refusal refusal) {
-    Request<?> request = requests.find(message.envelope().id());
+    Request request = requests.find(message.envelope().id());
     if (request != null) {
       requests.refuse(request, refusal);
     } else if (message.envelope().type() == MessageType.TELL) {

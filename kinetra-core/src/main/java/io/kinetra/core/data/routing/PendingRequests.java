@@ -3,7 +3,7 @@ package io.kinetra.core.data.routing;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.MessageType;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -21,16 +21,16 @@ final class PendingRequests {
   private static final List<Refusal> REFUSALS = List.of(Refusal.values());
   private static final int MAX_RING_LENGTH = 65_536;
 
-  private final DataPlane plane;
-  private final Long2ObjectOpenHashMap<Request<?>> displaced = new Long2ObjectOpenHashMap<>();
-  private @Nullable Request<?>[] ring = new Request<?>[16];
+  private final LoopTime time;
+  private final Long2ObjectOpenHashMap<Request> displaced = new Long2ObjectOpenHashMap<>();
+  private @Nullable Request[] ring = new Request[16];
   private int count;
   private long nextScanNanos = Long.MAX_VALUE;
   private long refusedCount;
   private long unknownCount;
 
-  PendingRequests(DataPlane plane) {
-    this.plane = plane;
+  PendingRequests(LoopTime time) {
+    this.time = time;
   }
 
   static int encodeRefusal(Refusal refusal) {
@@ -53,10 +53,10 @@ final class PendingRequests {
     return nextScanNanos;
   }
 
-  void add(Request<?> request, long id) {
+  void add(Request request, long id) {
     if (++count > ring.length / 2 && ring.length < MAX_RING_LENGTH) {
-      List<Request<?>> all = findAll(any -> true);
-      ring = new Request<?>[ring.length * 4];
+      List<Request> all = findAll(any -> true);
+      ring = new Request[ring.length * 4];
       displaced.clear();
       all.forEach(this::store);
     }
@@ -66,18 +66,18 @@ final class PendingRequests {
   }
 
   /** Returns what is probably the request with {@code id}, without reading any request. */
-  @Nullable Request<?> getCandidate(long id) {
+  @Nullable Request getCandidate(long id) {
     return ring[getIndex(id)];
   }
 
-  @Nullable Request<?> find(long id) {
-    Request<?> request = ring[getIndex(id)];
+  @Nullable Request find(long id) {
+    Request request = ring[getIndex(id)];
     return request != null && request.id == id ? request : displaced.get(id);
   }
 
   /** Removes {@code request}; returns false if it already had its outcome. */
   @SuppressWarnings("ReferenceEquality") // Requests have identity.
-  boolean remove(Request<?> request) {
+  boolean remove(Request request) {
     int index = getIndex(request.id);
     if (ring[index] == request) {
       ring[index] = null;
@@ -91,10 +91,10 @@ final class PendingRequests {
   }
 
   /** Returns the matching requests in the order of their ids. */
-  List<Request<?>> findAll(Predicate<Request<?>> filter) {
-    List<Request<?>> matches = new ArrayList<>();
+  List<Request> findAll(Predicate<Request> filter) {
+    List<Request> matches = new ArrayList<>();
     if (count > 0) {
-      for (Request<?> request : ring) {
+      for (Request request : ring) {
         if (request != null && filter.test(request)) {
           matches.add(request);
         }
@@ -107,25 +107,43 @@ final class PendingRequests {
 
   /** Handles a {@code REPLY}, {@code REFUSED} or {@code FAILED} message. */
   void handleAnswer(MessageType type, int slot, int refutation, WireReader reader) {
-    Request<?> request = find(reader.readVarLong());
-    // The answer may come from another node than the request went to, if the actor has migrated.
-    if (request == null) {
-      return;
-    }
+    long id = reader.readVarLong();
     if (type == MessageType.REPLY) {
-      completeWithReply(request, slot, refutation, reader);
+      handleReply(
+          id, slot, refutation, reader.readVarLong(), reader.readRawBytes(reader.getRemaining()));
     } else if (type == MessageType.REFUSED) {
-      refuse(request, reader.readChoice(REFUSALS));
+      handleRejection(id, new Outcome.Refused<>(reader.readChoice(REFUSALS), reader.readString()));
     } else {
-      completeAsUnknown(request, "the actor failed or its reply could not be sent");
+      handleRejection(id, new Outcome.Unknown<>(reader.readString(), true));
     }
   }
 
+  /** The reply may come from another node than the request went to, if the actor has migrated. */
+  void handleReply(long id, int slot, int refutation, long token, byte[] payload) {
+    Request request = find(id);
+    if (request != null && remove(request)) {
+      request.onReply(slot, refutation, token, payload);
+    }
+  }
+
+  private void handleRejection(long id, Outcome<?> outcome) {
+    Request request = find(id);
+    if (request != null && remove(request)) {
+      reject(request, outcome);
+    }
+  }
+
+  private void reject(Request request, Outcome<?> outcome) {
+    refusedCount += outcome instanceof Outcome.Refused ? 1 : 0;
+    unknownCount += outcome instanceof Outcome.Unknown ? 1 : 0;
+    request.onRejection(outcome);
+  }
+
   void expireDue() {
-    long nowNanos = plane.getNowNanos();
+    long nowNanos = time.getNowNanos();
     if (nowNanos >= nextScanNanos) {
       nextScanNanos = Long.MAX_VALUE;
-      List<Request<?>> expired =
+      List<Request> expired =
           findAll(
               request -> {
                 boolean isExpired = nowNanos >= request.deadlineNanos - request.timeoutNanos / 32;
@@ -138,52 +156,28 @@ final class PendingRequests {
   }
 
   /** Ends a request that will get no answer: refused if it is held here, and otherwise unknown. */
-  void completeAsUnknown(Request<?> request, String cause) {
+  void completeAsUnknown(Request request, String cause) {
     if (request.slot == Request.NOT_IN_FLIGHT) {
       refuse(request, Refusal.UNAVAILABLE);
     } else if (remove(request)) {
-      unknownCount++;
-      deferOutcome(request, null, cause);
+      reject(request, new Outcome.Unknown<>(cause));
     }
   }
 
-  void refuse(Request<?> request, Refusal refusal) {
+  void refuse(Request request, Refusal refusal) {
     if (remove(request)) {
       refuseUnsent(request, refusal);
     }
   }
 
   /** Refuses a request that was never added. */
-  void refuseUnsent(Request<?> request, Refusal refusal) {
-    refusedCount++;
-    deferOutcome(request, refusal, "");
+  void refuseUnsent(Request request, Refusal refusal) {
+    reject(request, new Outcome.Refused<>(refusal));
   }
 
-  /** Defers the callback, so that it never runs while the router is changing its state. */
-  private <T> void deferOutcome(Request<T> request, @Nullable Refusal refusal, String cause) {
-    Outcome<T> outcome =
-        refusal == null ? new Outcome.Unknown<>(cause) : new Outcome.Refused<>(refusal);
-    plane.getTimers().defer(() -> runCallback(request, outcome));
-  }
-
-  private <T> void completeWithReply(
-      Request<T> request, int slot, int refutation, WireReader reader) {
-    Outcome<T> outcome = request.decodeReply(slot, refutation, reader.readVarLong(), reader);
-    remove(request);
-    runCallback(request, outcome);
-  }
-
-  private <T> void runCallback(Request<T> request, Outcome<T> outcome) {
-    try {
-      request.callback.accept(outcome);
-    } catch (Throwable failure) {
-      plane.reportFailure("callback for " + request.target, failure);
-    }
-  }
-
-  private void store(Request<?> request) {
+  private void store(Request request) {
     int index = getIndex(request.id);
-    Request<?> older = ring[index];
+    Request older = ring[index];
     if (older != null) {
       displaced.put(older.id, older);
     }
@@ -194,7 +188,7 @@ final class PendingRequests {
     return (int) id & (ring.length - 1);
   }
 
-  private static long getScanNanos(Request<?> request) {
+  private static long getScanNanos(Request request) {
     return request.deadlineNanos - request.timeoutNanos / 64;
   }
 }

@@ -2,12 +2,13 @@ package io.kinetra.core.data.routing;
 
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.MessageType;
-import java.util.function.Consumer;
 
-/** A message that expects an answer, from its submission until its one outcome. */
-public abstract class Request<T> {
+/**
+ * A message that expects an answer, from its submission until its one outcome. Its methods run
+ * while the router changes its state, so they must not call the router.
+ */
+public abstract class Request {
   /** The value of {@link #slot} while the message is held here, so certainly not handled. */
   static final int NOT_IN_FLIGHT = -1;
 
@@ -16,21 +17,25 @@ public abstract class Request<T> {
 
   final MessageType type;
   final ActorRef<?, ?> target;
-  final Consumer<Outcome<T>> callback;
   final long timeoutNanos;
   long id;
   long deadlineNanos;
   int slot = NOT_IN_FLIGHT;
 
-  protected Request(
-      MessageType type, ActorRef<?, ?> target, long timeoutNanos, Consumer<Outcome<T>> callback) {
+  protected Request(MessageType type, ActorRef<?, ?> target, long timeoutNanos) {
     this.type = type;
     this.target = target;
     this.timeoutNanos = timeoutNanos;
-    this.callback = callback;
   }
 
-  /** Converts the reply of the activation with {@code token} on the member in {@code hostSlot}. */
-  protected abstract Outcome<T> decodeReply(
-      int hostSlot, int hostRefutation, long token, WireReader payload);
+  /** Receives the reply of the activation with {@code token} on the member in {@code hostSlot}. */
+  protected abstract void onReply(int hostSlot, int hostRefutation, long token, byte[] payload);
+
+  /** Receives a refusal or an unknown outcome. */
+  protected abstract void onRejection(Outcome<?> outcome);
+
+  /** Reads what the answer will need; see {@link RoutePrefetcher}. */
+  protected int prefetchCallback() {
+    return 0;
+  }
 }

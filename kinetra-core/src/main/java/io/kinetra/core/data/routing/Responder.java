@@ -1,18 +1,22 @@
 package io.kinetra.core.data.routing;
 
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /** The receiver's side of routing: it answers, refuses and bounces envelopes. */
 public final class Responder {
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final DataSender sender;
 
   /**
    * For each caller, the names that bounce until it flushes, so that no message overtakes, with the
@@ -21,8 +25,13 @@ public final class Responder {
   private final Int2ObjectOpenHashMap<Object2LongOpenHashMap<ActorKey>> blockedNames =
       new Int2ObjectOpenHashMap<>();
 
-  public Responder(DataPlane plane) {
-    this.plane = plane;
+  private final Int2LongOpenHashMap barrierIds = new Int2LongOpenHashMap(0);
+  private final PendingRequests requests;
+
+  Responder(ClusterContext cluster, DataSender sender, PendingRequests requests) {
+    this.requests = requests;
+    this.cluster = cluster;
+    this.sender = sender;
   }
 
   public boolean isBlocked(int slot, ActorKey key) {
@@ -33,31 +42,64 @@ public final class Responder {
     return names != null && names.containsKey(key);
   }
 
-  /** Starts a reply; the caller appends any payload and sends the message. */
-  public void beginReply(long id, long token) {
-    plane.beginMessage(MessageType.REPLY).writeVarLong(id).writeVarLong(token);
+  /** Sends the reply of the activation with {@code token}, unless the link is backlogged. */
+  public void reply(int slot, long id, long token, byte[] payload) {
+    if (sender.canDeliverDirectly(slot)) {
+      requests.handleReply(id, slot, cluster.getState().refutation(), token, payload);
+    } else if (!sender.getLinks().isBacklogged(slot)) {
+      sendReply(slot, id, token, payload);
+    }
+  }
+
+  private void sendReply(int slot, long id, long token, byte[] payload) {
+    sender
+        .beginMessage(MessageType.REPLY)
+        .writeVarLong(id)
+        .writeVarLong(token)
+        .writeRawBytes(payload, 0, payload.length);
+    sender.sendMessage(slot);
   }
 
   /** Answers a creation, lookup or watch with the token of the activation on this node. */
   public void sendOwner(int slot, Envelope envelope, long token) {
-    beginReply(envelope.id(), token);
-    plane.sendMessage(slot);
+    sendReply(slot, envelope.id(), token, Router.NO_PAYLOAD);
   }
 
   public void refuse(int slot, Envelope envelope, Refusal refusal) {
-    if (envelope.type() != MessageType.TELL) {
-      plane
-          .beginMessage(MessageType.REFUSED)
-          .writeVarLong(envelope.id())
-          .writeByte(PendingRequests.encodeRefusal(refusal));
-      plane.sendMessage(slot);
-    }
+    reject(slot, envelope, new Outcome.Refused<>(refusal));
   }
 
-  /** Tells the caller that request {@code id} was delivered and will get no reply. */
-  public void reportFailure(int slot, long id) {
-    plane.beginMessage(MessageType.FAILED).writeVarLong(id);
-    plane.sendMessage(slot);
+  /** Ends a request as refused or as failed; a one-way message gets no answer. */
+  public void reject(int slot, Envelope envelope, Outcome<?> outcome) {
+    if (envelope.type() == MessageType.TELL) {
+      return;
+    }
+    if (outcome instanceof Outcome.Refused<?> refused) {
+      sender
+          .beginMessage(MessageType.REFUSED)
+          .writeVarLong(envelope.id())
+          .writeByte(PendingRequests.encodeRefusal(refused.reason()))
+          .writeString(refused.detail());
+    } else {
+      sender
+          .beginMessage(MessageType.FAILED)
+          .writeVarLong(envelope.id())
+          .writeString(((Outcome.Unknown<?>) outcome).cause());
+    }
+    sender.sendMessage(slot);
+  }
+
+  /**
+   * Returns whether a message that has waited in a mailbox may still bounce. After a flush or a
+   * barrier its caller takes it as handled, and may have sent later ones on another route.
+   */
+  public boolean canBounceLate(int slot, Envelope envelope) {
+    return envelope.id() > barrierIds.get(slot);
+  }
+
+  /** Notes the id of a flush or a barrier from {@code slot}. */
+  void noteBarrier(int slot, long id) {
+    barrierIds.put(slot, Math.max(id, barrierIds.get(slot)));
   }
 
   /** Returns an unhandled message to its caller, naming {@code suggestedSlot} or -1. */
@@ -71,7 +113,7 @@ public final class Responder {
   }
 
   private void sendBounce(int slot, Envelope envelope, WireReader payload, int suggestedSlot) {
-    if (plane.getLinks().isBacklogged(slot)) {
+    if (sender.getLinks().isBacklogged(slot)) {
       refuse(slot, envelope, Refusal.OVERLOADED);
       return;
     }
@@ -79,17 +121,17 @@ public final class Responder {
         .computeIfAbsent(slot, unused -> new Object2LongOpenHashMap<>(2))
         .put(envelope.key(), envelope.id());
     WireWriter writer =
-        plane
+        sender
             .beginMessage(MessageType.BOUNCE)
             .writeVarLong(suggestedSlot + 1L)
-            .writeVarLong(plane.getView().getGeneration(suggestedSlot))
+            .writeVarLong(cluster.getView().getGeneration(suggestedSlot))
             .writeByte(envelope.type().getCode());
     envelope.write(writer);
     writer.writeRawBytes(payload.getBuffer(), payload.getPosition(), payload.getRemaining());
-    plane.sendMessage(slot);
+    sender.sendMessage(slot);
   }
 
-  public void handleFlush(int slot, WireReader reader) {
+  void handleFlush(int slot, WireReader reader) {
     long flushId = reader.readVarLong();
     ActorKey key = ActorKey.read(reader);
     Object2LongOpenHashMap<ActorKey> names = blockedNames.get(slot);
@@ -100,12 +142,16 @@ public final class Responder {
       }
     }
     if (reader.readBoolean()) {
-      key.write(plane.beginMessage(MessageType.FLUSHED).writeVarLong(flushId));
-      plane.sendMessage(slot);
+      noteBarrier(slot, flushId);
+      key.write(sender.beginMessage(MessageType.FLUSHED).writeVarLong(flushId));
+      sender.sendMessage(slot);
     }
   }
 
-  public void handleView(ShardTable previous) {
-    blockedNames.keySet().removeIf((int slot) -> !plane.getShards().hasSameMember(slot, previous));
+  void handleView(ShardTable previous) {
+    barrierIds.keySet().removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
+    blockedNames
+        .keySet()
+        .removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
   }
 }

@@ -1,7 +1,8 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /**
@@ -18,7 +19,8 @@ final class RouteCache {
 
   private static final int MAX_EXCESS_COUNT = 65_536;
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
   private final int halfCapacity;
   private Object2LongOpenHashMap<ActorKey> recent = new Object2LongOpenHashMap<>();
   private Object2LongOpenHashMap<ActorKey> older = new Object2LongOpenHashMap<>();
@@ -26,8 +28,9 @@ final class RouteCache {
   private long recentSinceNanos;
   private long forgottenBeforeId;
 
-  RouteCache(DataPlane plane, int capacity) {
-    this.plane = plane;
+  RouteCache(ClusterContext cluster, LoopTime time, int capacity) {
+    this.cluster = cluster;
+    this.time = time;
     halfCapacity = capacity / 2;
   }
 
@@ -45,7 +48,7 @@ final class RouteCache {
       putRoute(key, route, nextId);
     }
     int slot = (int) route & ((1 << SLOT_BITS) - 1);
-    if (plane.getView().getGeneration(slot) != route >>> SLOT_BITS) {
+    if (cluster.getView().getGeneration(slot) != route >>> SLOT_BITS) {
       recent.removeLong(key);
       return -1;
     }
@@ -54,7 +57,7 @@ final class RouteCache {
 
   void put(ActorKey key, int slot, long nextId) {
     older.removeLong(key);
-    putRoute(key, (long) plane.getView().getGeneration(slot) << SLOT_BITS | slot, nextId);
+    putRoute(key, (long) cluster.getView().getGeneration(slot) << SLOT_BITS | slot, nextId);
   }
 
   void remove(ActorKey key) {
@@ -68,9 +71,9 @@ final class RouteCache {
   }
 
   private void putRoute(ActorKey key, long route, long nextId) {
-    boolean isOldEnough = plane.getNowNanos() - recentSinceNanos >= MIN_HALF_AGE_NANOS;
+    boolean isOldEnough = time.getNowNanos() - recentSinceNanos >= MIN_HALF_AGE_NANOS;
     if (recent.size() >= halfCapacity + (isOldEnough ? 0 : MAX_EXCESS_COUNT)) {
-      recentSinceNanos = plane.getNowNanos();
+      recentSinceNanos = time.getNowNanos();
       forgottenBeforeId = recentSinceId;
       recentSinceId = nextId;
       older = recent;

@@ -8,7 +8,7 @@ public final class RoutePrefetcher {
   private final RouteTable[] routeTables;
   private final int[] shards;
   private final int[] slots;
-  private final @Nullable Request<?>[] requests;
+  private final @Nullable Request[] requests;
   private int sendCount;
   private int answerCount;
 
@@ -17,7 +17,7 @@ public final class RoutePrefetcher {
     routeTables = new RouteTable[capacity];
     shards = new int[capacity];
     slots = new int[capacity];
-    requests = new Request<?>[capacity];
+    requests = new Request[capacity];
   }
 
   /** Adds a message to a name in {@code shard}, whose primary is in {@code slot}. */
@@ -43,13 +43,12 @@ public final class RoutePrefetcher {
       checksum += routeTables[i].prefetchRoute(shards[i], slots[i]);
     }
     for (int i = 0; i < answerCount; i++) {
-      Request<?> request = requests[i];
+      Request request = requests[i];
       checksum += request == null ? 0 : request.slot;
     }
     for (int i = 0; i < answerCount; i++) {
-      Request<?> request = requests[i];
-      Object callback = request == null ? null : request.callback;
-      checksum += callback != null && callback.getClass() == Object.class ? 1 : 0;
+      Request request = requests[i];
+      checksum += request == null ? 0 : request.prefetchCallback();
     }
     Arrays.fill(requests, 0, answerCount, null);
     sendCount = 0;

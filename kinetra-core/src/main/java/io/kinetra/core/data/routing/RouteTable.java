@@ -1,9 +1,11 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.event.EventSink;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -12,7 +14,9 @@ import java.util.function.IntConsumer;
 
 /** Chooses the node for each message, and knows where earlier messages may still be in flight. */
 final class RouteTable {
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final EventSink events;
   private final RouteCache cache;
   private final DefaultRoutes defaults;
 
@@ -33,10 +37,12 @@ final class RouteTable {
   private long[] lastOneWayIds = new long[0];
   private long nextId = 1;
 
-  RouteTable(DataPlane plane, int cacheCapacity) {
-    this.plane = plane;
-    cache = new RouteCache(plane, cacheCapacity);
-    defaults = new DefaultRoutes(plane);
+  RouteTable(ClusterContext cluster, LoopTime time, EventSink events, int cacheCapacity) {
+    this.cluster = cluster;
+    this.time = time;
+    this.events = events;
+    cache = new RouteCache(cluster, time, cacheCapacity);
+    defaults = new DefaultRoutes(cluster, time);
   }
 
   /** Returns the id that the next envelope or flush will get. */
@@ -70,10 +76,10 @@ final class RouteTable {
 
   /** Forgets the members that {@code previous} had and the current view lacks. */
   void handleView(ShardTable previous) {
-    lastSentIds = Arrays.copyOf(lastSentIds, plane.getView().getSlotCount());
+    lastSentIds = Arrays.copyOf(lastSentIds, cluster.getView().getSlotCount());
     lastOneWayIds = Arrays.copyOf(lastOneWayIds, lastSentIds.length);
     defaults.handleView(previous);
-    leavingSlots.removeIf((int slot) -> !plane.getShards().hasSameMember(slot, previous));
+    leavingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
   }
 
   void markLeaving(int slot) {
@@ -91,8 +97,8 @@ final class RouteTable {
     int shard = ShardTable.getShard(key);
     int target = defaults.selectSlot(shard);
     int previous = Math.abs(shardTargets[shard]) - 1;
-    if (previous != target && plane.getView().isOccupied(previous)) {
-      if (!plane.isUnresponsive(previous)) {
+    if (previous != target && cluster.getView().isOccupied(previous)) {
+      if (!cluster.isUnresponsive(previous)) {
         if (shardTargets[shard] > 0) {
           shardTargets[shard] = (short) -shardTargets[shard];
           shardFlushIds.put(shard, id);
@@ -147,7 +153,7 @@ final class RouteTable {
     int slot = suggestedSlot;
     if (slot < 0 || isLeaving(slot)) {
       // A backup without a hint implies that the primary hosts the name, if any node does.
-      slot = defaultSlot == bouncerSlot ? plane.getShards().getPrimary(shard) : defaultSlot;
+      slot = defaultSlot == bouncerSlot ? cluster.getShards().getPrimary(shard) : defaultSlot;
     }
     if (slot == defaultSlot && (shardTargets[shard] == 0 || shardTargets[shard] == slot + 1)) {
       shardTargets[shard] = (short) (slot + 1);
@@ -156,7 +162,7 @@ final class RouteTable {
       cache.put(key, slot, nextId);
     }
     if (slot != bouncerSlot) {
-      plane.getEvents().onRoute(plane.getNowNanos(), key, plane.getView().getAddress(slot));
+      events.onRoute(time.getNowNanos(), key, cluster.getView().getAddress(slot));
     }
     return slot;
   }

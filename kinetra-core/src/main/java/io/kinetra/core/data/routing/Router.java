@@ -1,67 +1,84 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.api.ActorRef;
-import io.kinetra.api.Codec;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.event.EventSink;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends this node's messages to names, or refuses them. */
 public final class Router {
-  /** The payload of an envelope that has none. */
-  public static final Codec<Boolean> NO_PAYLOAD =
-      new Codec<>() {
-        @Override
-        public void encode(Boolean value, WireWriter writer) {}
+  static final byte[] NO_PAYLOAD = {};
 
-        @Override
-        public Boolean decode(WireReader reader) {
-          return true;
-        }
-      };
-
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
   private final RouteTable routes;
   private final PendingRequests requests;
   private final Detours detours;
   private final int maxPendingCount;
   private final long defaultTimeoutNanos;
   private final Barriers barriers;
+  private final Responder responder;
+  private @Nullable LocalReceiver localReceiver;
   private boolean isLeaving;
 
-  public Router(Config config, DataPlane plane) {
-    this.plane = plane;
+  public Router(
+      Config config, ClusterContext cluster, LoopTime time, DataSender sender, EventSink events) {
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
     maxPendingCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
-    routes = new RouteTable(plane, config.get(DataConfig.ROUTE_CACHE_SIZE));
-    requests = new PendingRequests(plane);
+    routes = new RouteTable(cluster, time, events, config.get(DataConfig.ROUTE_CACHE_SIZE));
+    requests = new PendingRequests(time);
+    responder = new Responder(cluster, sender, requests);
     detours =
         new Detours(
-            plane, routes, requests, config.get(DataConfig.MAX_HELD_SIZE), this::handleResend);
+            cluster,
+            time,
+            sender,
+            routes,
+            requests,
+            config.get(DataConfig.MAX_HELD_SIZE),
+            this::handleResend);
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
-    barriers = new Barriers(plane, routes, detours, requests);
+    barriers = new Barriers(cluster, time, sender, routes, detours, requests);
   }
 
-  /** Sends a one-way message; returns false if it is refused. */
-  public <M> boolean sendOneWay(ActorRef<M, ?> target, M message) {
-    return submit(MessageType.TELL, target, target.kind().messageCodec(), message, null) == null;
+  public Responder getResponder() {
+    return responder;
   }
 
-  /** Sends {@code request}, whose callback then runs exactly once. */
-  public <P> void sendRequest(Request<?> request, Codec<P> codec, P payload) {
-    request.deadlineNanos = plane.getNowNanos() + request.timeoutNanos;
-    submitRequest(request, codec, payload);
+  /** Sets the part that takes the messages for this node; it is created after the router. */
+  public void setLocalReceiver(LocalReceiver receiver) {
+    localReceiver = receiver;
+  }
+
+  /**
+   * Sends a one-way message from the actor {@code source} or the node; returns false if it is
+   * refused.
+   */
+  public boolean sendOneWay(ActorRef<?, ?> target, byte[] payload, @Nullable ActorKey source) {
+    return submit(MessageType.TELL, target, payload, source, null) == null;
+  }
+
+  /** Sends {@code request}, which then gets exactly one outcome. */
+  public void sendRequest(Request request, byte[] payload, @Nullable ActorKey source) {
+    request.deadlineNanos = time.getNowNanos() + request.timeoutNanos;
+    submitRequest(request, payload, source);
   }
 
   /**
@@ -90,7 +107,7 @@ public final class Router {
     barriers.forEachPeer(log, slots::add);
     return slots
         .intStream()
-        .noneMatch(slot -> plane.getView().isOccupied(slot) && plane.isUnresponsive(slot));
+        .noneMatch(slot -> cluster.getView().isOccupied(slot) && cluster.isUnresponsive(slot));
   }
 
   /** Returns whether the member in {@code slot} has told this node to stop sending. */
@@ -102,6 +119,7 @@ public final class Router {
   public void handleMessage(MessageType type, int slot, int refutation, WireReader reader) {
     switch (type) {
       case BOUNCE -> detours.handleBounce(slot, reader);
+      case FLUSH -> responder.handleFlush(slot, reader);
       case FLUSHED -> detours.handleFlushed(slot, reader);
       case SYNC -> handleSync(slot, reader);
       case SYNCED -> barriers.handleSynced(slot, reader.readVarLong());
@@ -116,13 +134,14 @@ public final class Router {
     retryLookups(
         lookup ->
             lookup.slot == slot
-                && (plane.isMarkedDead(slot) || !routes.isRoutedTo(lookup.target.key(), slot)));
+                && (cluster.isMarkedDead(slot) || !routes.isRoutedTo(lookup.target.key(), slot)));
   }
 
   /** Ends what waited for the members that {@code previous} had and the current view lacks. */
   public void handleView(ShardTable previous) {
-    IntPredicate isRemoved = slot -> !plane.getShards().hasSameMember(slot, previous);
+    IntPredicate isRemoved = slot -> !cluster.getShards().hasSameMember(slot, previous);
     routes.handleView(previous);
+    responder.handleView(previous);
     detours.abandonFlushes(isRemoved);
     retryLookups(lookup -> isRemoved.test(lookup.slot));
     requests
@@ -166,15 +185,15 @@ public final class Router {
   }
 
   /** A request to a member that has drained may have moved with its actor, which then answers. */
-  private void handleHostRemoval(Request<?> request, ShardTable previous) {
-    if (plane.getState().isMember() && previous.getView().isDraining(request.slot)) {
+  private void handleHostRemoval(Request request, ShardTable previous) {
+    if (cluster.getState().isMember() && previous.getView().isDraining(request.slot)) {
       request.slot = Request.UNKNOWN_SLOT;
     } else {
       requests.completeAsUnknown(request, "the host or the caller left the view");
     }
   }
 
-  private int getTimeoutMillis(@Nullable Request<?> request) {
+  private int getTimeoutMillis(@Nullable Request request) {
     return request == null || request.timeoutNanos <= defaultTimeoutNanos
         ? 0
         : (int) Math.min(Integer.MAX_VALUE, request.timeoutNanos / 1_000_000 + 1);
@@ -182,16 +201,17 @@ public final class Router {
 
   private void handleSync(int slot, WireReader reader) {
     long id = reader.readVarLong();
+    responder.noteBarrier(slot, id);
     if (reader.readBoolean()) {
       routes.markLeaving(slot);
     }
-    plane.beginMessage(MessageType.SYNCED).writeVarLong(id);
-    plane.sendMessage(slot);
+    sender.beginMessage(MessageType.SYNCED).writeVarLong(id);
+    sender.sendMessage(slot);
   }
 
   /** A lookup has no effect, so unlike other requests it can be repeated on another route. */
-  private void retryLookups(Predicate<Request<?>> filter) {
-    for (Request<?> request :
+  private void retryLookups(Predicate<Request> filter) {
+    for (Request request :
         requests.findAll(
             candidate ->
                 candidate.type == MessageType.LOOKUP
@@ -199,60 +219,64 @@ public final class Router {
                     && filter.test(candidate))) {
       requests.remove(request);
       request.slot = Request.NOT_IN_FLIGHT;
-      submitRequest(request, NO_PAYLOAD, true);
+      submitRequest(request, NO_PAYLOAD, null);
     }
   }
 
-  private <P> void submitRequest(Request<?> request, Codec<P> codec, P payload) {
+  private void submitRequest(Request request, byte[] payload, @Nullable ActorKey source) {
     Refusal refusal =
         requests.getCount() >= maxPendingCount
             ? Refusal.OVERLOADED
-            : submit(request.type, request.target, codec, payload, request);
+            : submit(request.type, request.target, payload, source, request);
     if (refusal != null) {
       requests.refuseUnsent(request, refusal);
     }
   }
 
   /** Sends or holds one message; returns null, or the reason why it did neither. */
-  private <P> @Nullable Refusal submit(
+  private @Nullable Refusal submit(
       MessageType type,
       ActorRef<?, ?> target,
-      Codec<P> codec,
-      P payload,
-      @Nullable Request<?> request) {
-    if (!plane.isLeased() || isLeaving) {
+      byte[] payload,
+      @Nullable ActorKey source,
+      @Nullable Request request) {
+    if (!cluster.isLeased() || isLeaving) {
       return Refusal.UNAVAILABLE;
     }
     ActorKey key = target.key();
     int slot = selectSlot(key);
-    if (slot >= 0 && plane.isMarkedDead(slot)) {
+    if (slot >= 0 && cluster.isMarkedDead(slot)) {
       return Refusal.UNAVAILABLE;
     }
     long id = routes.allocateId();
     Envelope envelope =
         new Envelope(type, id, 0, id, getTimeoutMillis(request), false, target.pinnedToken(), key);
-    WireWriter writer = plane.beginMessage(type);
-    envelope.write(writer);
-    int payloadOffset = writer.getLength();
-    Refusal refusal = plane.appendPayload(codec, payload);
-    if (refusal != null) {
-      return refusal;
-    }
+    Refusal refusal;
     if (slot < 0) {
-      byte[] bytes = Arrays.copyOfRange(writer.getBuffer(), payloadOffset, writer.getLength());
-      if (!detours.tryHold(envelope, bytes)) {
-        return Refusal.OVERLOADED;
-      }
-    } else if (plane.getLinks().tryAdmitRequest(slot, writer.getLength(), key.getHash())) {
-      plane.sendMessage(slot);
-      routes.noteSent(slot, envelope);
+      refusal = detours.tryHold(envelope, payload) ? null : Refusal.OVERLOADED;
+    } else if (localReceiver != null && sender.canDeliverDirectly(slot)) {
+      refusal = localReceiver.receiveLocally(envelope, payload, source);
     } else {
-      return plane.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
+      refusal = transmit(slot, envelope, payload);
     }
-    if (request != null) {
+    if (refusal == null && slot >= 0) {
+      routes.noteSent(slot, envelope);
+    }
+    if (refusal == null && request != null) {
       request.slot = slot;
       requests.add(request, id);
     }
+    return refusal;
+  }
+
+  private @Nullable Refusal transmit(int slot, Envelope envelope, byte[] payload) {
+    WireWriter writer = sender.beginMessage(envelope.type());
+    envelope.write(writer);
+    writer.writeRawBytes(payload, 0, payload.length);
+    if (!sender.getLinks().tryAdmitRequest(slot, writer.getLength(), envelope.key().getHash())) {
+      return cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
+    }
+    sender.sendMessage(slot);
     return null;
   }
 

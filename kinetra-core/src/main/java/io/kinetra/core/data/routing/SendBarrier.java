@@ -1,7 +1,9 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.link.AckFence;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -22,7 +24,9 @@ public final class SendBarrier {
 
   private static final long BURST_INTERVAL_NANOS = 2_000_000;
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
   private final RouteTable routes;
   private final Detours detours;
   private final boolean isLeaving;
@@ -44,18 +48,22 @@ public final class SendBarrier {
 
   /** Creates a barrier, to which the caller adds the peers of the first round. */
   SendBarrier(
-      DataPlane plane,
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
       RouteTable routes,
       Detours detours,
       @Nullable Set<ActorKey> names,
       boolean isLeaving) {
-    this.plane = plane;
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
     this.routes = routes;
     this.detours = detours;
     this.names = names;
     this.isLeaving = isLeaving;
     boundId = routes.peekId();
-    replyFence = names == null ? plane.getLinks().createFence() : () -> true;
+    replyFence = names == null ? sender.getLinks().createFence() : () -> true;
   }
 
   /** Returns whether the barrier is complete, and starts another round if one is needed. */
@@ -101,7 +109,7 @@ public final class SendBarrier {
   void handleView() {
     awaited
         .int2IntEntrySet()
-        .removeIf(peer -> plane.getView().getGeneration(peer.getIntKey()) != peer.getIntValue());
+        .removeIf(peer -> cluster.getView().getGeneration(peer.getIntKey()) != peer.getIntValue());
   }
 
   private void startRound() {
@@ -109,8 +117,8 @@ public final class SendBarrier {
     unsentSlots.clear();
     nextRoundSlots.forEach(
         (int slot) -> {
-          if (plane.getView().isOccupied(slot)) {
-            awaited.put(slot, plane.getView().getGeneration(slot));
+          if (cluster.getView().isOccupied(slot)) {
+            awaited.put(slot, cluster.getView().getGeneration(slot));
             unsentSlots.enqueue(slot);
           }
         });
@@ -118,18 +126,18 @@ public final class SendBarrier {
   }
 
   private void sendBurstIfDue() {
-    if (unsentSlots.isEmpty() || plane.getNowNanos() < nextBurstNanos) {
+    if (unsentSlots.isEmpty() || time.getNowNanos() < nextBurstNanos) {
       return;
     }
-    plane.beginMessage(MessageType.SYNC).writeVarLong(roundId).writeBoolean(isLeaving);
+    sender.beginMessage(MessageType.SYNC).writeVarLong(roundId).writeBoolean(isLeaving);
     for (int count = 0; count < BURST_PEER_COUNT && !unsentSlots.isEmpty(); count++) {
       int slot = unsentSlots.dequeueInt();
       if (awaited.containsKey(slot)) {
-        plane.sendMessage(slot);
+        sender.sendMessage(slot);
       }
     }
     if (!unsentSlots.isEmpty()) {
-      nextBurstNanos = plane.getNowNanos() + BURST_INTERVAL_NANOS;
+      nextBurstNanos = time.getNowNanos() + BURST_INTERVAL_NANOS;
     }
   }
 }

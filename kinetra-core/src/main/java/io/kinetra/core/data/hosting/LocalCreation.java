@@ -1,12 +1,14 @@
-package io.kinetra.core.actor;
+package io.kinetra.core.data.hosting;
 
-import io.kinetra.api.ActorRef;
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.migration.PendingStart;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,29 +20,28 @@ import org.jspecify.annotations.Nullable;
 final class LocalCreation implements PendingStart {
   private static final long RETRY_NANOS = 5_000_000;
 
-  private final ActorRuntime runtime;
-  private final ActorRef<?, ?> target;
-  private final Consumer<Outcome<Owner>> callback;
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final HostedKinds host;
+  private final ActorKey key;
+  private final Consumer<Outcome<?>> callback;
   private final Cancellable timeout;
   private boolean hasClaimed;
   private boolean isComplete;
 
-  private LocalCreation(
-      ActorRuntime runtime, ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
-    this.runtime = runtime;
-    this.target = target;
+  LocalCreation(
+      ClusterContext cluster,
+      LoopTime time,
+      HostedKinds host,
+      Call<?> call,
+      Consumer<Outcome<?>> callback) {
+    this.cluster = cluster;
+    this.time = time;
+    this.host = host;
     this.callback = callback;
-    long timeoutNanos = runtime.requestTimeoutNanos - runtime.requestTimeoutNanos / 64;
+    key = call.getTarget().key();
     timeout =
-        runtime
-            .plane
-            .getTimers()
-            .scheduleAt(runtime.plane.getNowNanos() + timeoutNanos, this::expire);
-  }
-
-  static void start(
-      ActorRuntime runtime, ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
-    new LocalCreation(runtime, target, callback).tryClaim();
+        time.scheduleAfter(call.getTimeoutNanos() - call.getTimeoutNanos() / 64, this::expire);
   }
 
   @Override
@@ -55,10 +56,9 @@ final class LocalCreation implements PendingStart {
 
   @Override
   public void onStarted(long token) {
-    DataPlane plane = runtime.plane;
-    complete(
-        OwnerRequest.createOutcome(
-            plane.createOwner(plane.getSelfSlot(), plane.getState().refutation(), token)));
+    Owner owner =
+        cluster.createOwner(cluster.getSelfSlot(), cluster.getState().refutation(), token);
+    complete(new Outcome.Ok<>(owner, owner.host(), token));
   }
 
   @Override
@@ -66,24 +66,21 @@ final class LocalCreation implements PendingStart {
     complete(new Outcome.Refused<>(refusal));
   }
 
-  private void tryClaim() {
+  void tryClaim() {
     if (isComplete) {
       return;
     }
-    Activation<?, ?> existing = runtime.registrar.find(target.key());
-    Refusal refusal = runtime.checkAdmission(target.key());
+    HostedActor existing = host.find(key);
+    Refusal refusal = host.checkAdmission(key);
     if (existing == null && refusal == null) {
       hasClaimed = true;
-      runtime.claim(target.key(), null, this);
+      host.claim(key, null, this);
     } else if (existing != null && existing.isRunning()) {
       onRefused(Refusal.ALREADY_EXISTS);
     } else if (refusal != null) {
       onRefused(refusal);
     } else {
-      runtime
-          .plane
-          .getTimers()
-          .scheduleAt(runtime.plane.getNowNanos() + RETRY_NANOS, this::tryClaim);
+      time.scheduleAfter(RETRY_NANOS, this::tryClaim);
     }
   }
 
@@ -94,11 +91,11 @@ final class LocalCreation implements PendingStart {
             : new Outcome.Refused<>(Refusal.UNAVAILABLE));
   }
 
-  private void complete(Outcome<Owner> outcome) {
+  private void complete(Outcome<?> outcome) {
     if (!isComplete) {
       isComplete = true;
       timeout.cancel();
-      runtime.deferOutcome(callback, outcome);
+      callback.accept(outcome);
     }
   }
 }

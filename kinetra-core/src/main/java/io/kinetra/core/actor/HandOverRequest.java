@@ -1,4 +1,4 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.actor;
 
 /**
  * Asks an activation to stop for a move as soon as it is idle.

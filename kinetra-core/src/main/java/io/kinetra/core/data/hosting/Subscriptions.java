@@ -1,10 +1,8 @@
-package io.kinetra.core.actor;
+package io.kinetra.core.data.hosting;
 
-import io.kinetra.api.Codec;
-import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.data.DataPlane;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
@@ -33,14 +31,16 @@ final class Subscriptions {
     long sequence;
   }
 
-  private final DataPlane plane;
+  private final ClusterContext cluster;
+  private final DataSender sender;
   private final int maxSubscriberCount;
   private final Object2ObjectOpenHashMap<ActorKey, Topic> topics = new Object2ObjectOpenHashMap<>();
   private final Object2ObjectLinkedOpenHashMap<Subscriber, Topic> topicsBySubscriber =
       new Object2ObjectLinkedOpenHashMap<>();
 
-  Subscriptions(DataPlane plane, int maxSubscriberCount) {
-    this.plane = plane;
+  Subscriptions(ClusterContext cluster, DataSender sender, int maxSubscriberCount) {
+    this.cluster = cluster;
+    this.sender = sender;
     this.maxSubscriberCount = maxSubscriberCount;
   }
 
@@ -63,47 +63,36 @@ final class Subscriptions {
     }
   }
 
-  /** Sends {@code update}, encoded once, to each watcher whose link has room. */
-  <R> void publish(Activation<?, R> publisher, Codec<R> codec, R update) {
+  /** Sends an update to each watcher whose link has room. */
+  void publish(HostedActor publisher, byte[] body) {
     Topic topic = topics.get(publisher.getKey());
     if (topic == null) {
       return;
     }
     topic.sequence++;
-    if (topic.subscribers.isEmpty()) {
-      return;
-    }
-    WireWriter writer =
-        plane
-            .getMessage()
-            .clear()
-            .writeVarLong(publisher.getFencingToken())
-            .writeVarLong(topic.sequence);
-    Refusal refusal = plane.appendPayload(codec, update);
-    if (refusal != null) {
-      throw new IllegalArgumentException("the update cannot be published: " + refusal);
-    }
-    byte[] body = writer.toByteArray();
+
     for (Subscriber subscriber : topic.subscribers) {
-      if (plane.getLinks().hasCapacity(subscriber.slot(), body.length)) {
-        plane
+      if (sender.getLinks().hasCapacity(subscriber.slot(), body.length)) {
+        sender
             .beginMessage(MessageType.UPDATE)
             .writeVarLong(subscriber.watchId())
+            .writeVarLong(publisher.getFencingToken())
+            .writeVarLong(topic.sequence)
             .writeRawBytes(body, 0, body.length);
-        plane.sendMessage(subscriber.slot());
+        sender.sendMessage(subscriber.slot());
         publisher.noteOutput(subscriber.slot());
       }
     }
   }
 
   /** Tells the watchers of {@code publisher} that it has ended. */
-  void terminate(Activation<?, ?> publisher) {
+  void terminate(HostedActor publisher) {
     Topic topic = topics.isEmpty() ? null : topics.remove(publisher.getKey());
     if (topic != null) {
       for (Subscriber subscriber : topic.subscribers) {
         topicsBySubscriber.remove(subscriber);
-        plane.beginMessage(MessageType.TERMINATED).writeVarLong(subscriber.watchId());
-        plane.sendMessage(subscriber.slot());
+        sender.beginMessage(MessageType.TERMINATED).writeVarLong(subscriber.watchId());
+        sender.sendMessage(subscriber.slot());
         publisher.noteOutput(subscriber.slot());
       }
     }
@@ -112,7 +101,7 @@ final class Subscriptions {
   /** Removes the watchers on members that {@code previous} had and the current view lacks. */
   void handleView(ShardTable previous) {
     for (Subscriber subscriber : new ArrayList<>(topicsBySubscriber.keySet())) {
-      if (!plane.getShards().hasSameMember(subscriber.slot(), previous)) {
+      if (!cluster.getShards().hasSameMember(subscriber.slot(), previous)) {
         remove(subscriber.slot(), subscriber.watchId());
       }
     }

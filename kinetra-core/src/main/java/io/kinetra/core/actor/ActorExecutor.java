@@ -1,0 +1,112 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs turns on one thread. Like a loop it does no I/O: its outputs are a function of each
+ * activation's inputs and of the clock readings between them.
+ */
+public final class ActorExecutor {
+  private static final int MAX_RETAINED_BUFFER_BYTES = 64 << 10;
+
+  final ExecutorEnvironment environment;
+  final WireReader reader = new WireReader();
+  WireWriter writer = new WireWriter();
+
+  /** The text of the last exception from a codec. */
+  String codecFailure = "";
+
+  /** When the running handler began. */
+  long nowNanos;
+
+  private final @Nullable DirectPort port;
+  private @Nullable Turn turn;
+
+  /** Creates an executor for kinds with parallel execution. */
+  public ActorExecutor(ExecutorEnvironment environment) {
+    this(environment, null);
+  }
+
+  /** Creates the executor of the node's tasks and the other kinds, if {@code port} is not null. */
+  public ActorExecutor(ExecutorEnvironment environment, @Nullable DirectPort port) {
+    this.environment = environment;
+    this.port = port;
+  }
+
+  /**
+   * Handles inputs of {@code next} until its quantum or its lease ends, or the actor stops or opens
+   * or closes its gate. One clock reading follows each handler and precedes the next.
+   *
+   * @param startNanos a clock reading since which this thread has run no application code
+   */
+  public void run(Turn next, long startNanos) {
+    Activation<?, ?> activation = next.getActivation();
+    boolean wasHoldingMessages = activation.isHoldingMessages();
+    turn = next;
+    next.startNanos = startNanos;
+    nowNanos = startNanos;
+    if (activation.executor != this) {
+      activation.executor = this;
+    }
+    activation.isInTurn = true;
+    do {
+      Input input = next.getInput(next.handledCount);
+      if (nowNanos >= next.leaseExpiryNanos
+          && (!input.isUrgent() || input instanceof Input.Resume)) {
+        break;
+      }
+      activation.handleInput(input);
+      next.handledCount++;
+      nowNanos = environment.clock().readNanos();
+    } while (next.handledCount < next.inputCount
+        && nowNanos - startNanos < next.quantumNanos
+        && !activation.isEnded()
+        && activation.isHoldingMessages() == wasHoldingMessages
+        && next.outputBytes < environment.maxOutputBytes() / 2
+        && !next.isAbandoned());
+    activation.isInTurn = false;
+    next.endNanos = nowNanos;
+    turn = null;
+  }
+
+  DirectPort getPort() {
+    return Objects.requireNonNull(port, "only the serial executor has a port");
+  }
+
+  boolean isReady() {
+    return turn == null
+        ? getPort().isReady()
+        : nowNanos < turn.leaseExpiryNanos && !turn.isDraining;
+  }
+
+  long getClusterId() {
+    return turn == null ? getPort().getClusterId() : turn.clusterId;
+  }
+
+  long getWallNanos() {
+    return nowNanos + (turn == null ? getPort().getWallOffsetNanos() : turn.wallOffsetNanos);
+  }
+
+  void addOutput(Output output) {
+    Objects.requireNonNull(turn).outputs.add(output);
+  }
+
+  boolean isOutputFull() {
+    return turn != null && turn.outputBytes > environment.maxOutputBytes();
+  }
+
+  /** Returns a copy of what {@link Scope#encode} wrote. */
+  byte[] takeEncoded() {
+    byte[] payload = writer.toByteArray();
+    if (turn != null) {
+      turn.outputBytes += payload.length + Input.OVERHEAD_BYTES;
+    }
+    if (payload.length > MAX_RETAINED_BUFFER_BYTES) {
+      writer = new WireWriter();
+    }
+    return payload;
+  }
+}

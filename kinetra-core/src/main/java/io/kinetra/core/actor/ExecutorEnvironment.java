@@ -1,0 +1,16 @@
+package io.kinetra.core.actor;
+
+/**
+ * What the executors of one node share.
+ *
+ * @param maxOutputBytes the limit on the outputs of one turn, above which sends are refused
+ * @param randomSeed the seed from which each activation's stream is derived
+ */
+public record ExecutorEnvironment(
+    String nodeAddress,
+    long requestTimeoutNanos,
+    long maxMessageBytes,
+    long maxOutputBytes,
+    long randomSeed,
+    NodeClock clock,
+    ActivationObserver.Factory observers) {}

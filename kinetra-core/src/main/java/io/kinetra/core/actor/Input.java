@@ -1,0 +1,201 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
+import io.kinetra.api.StartReason;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import org.jspecify.annotations.Nullable;
+
+/** One reason to run the code of an activation, or a callback of the node. */
+public abstract class Input {
+  /** The memory that an input takes beyond its payload, roughly. */
+  static final int OVERHEAD_BYTES = 192;
+
+  /** When the input was put into a mailbox. */
+  long queuedNanos;
+
+  /** The next input of that mailbox. */
+  @Nullable Input next;
+
+  /** The memory that this input holds while it waits. */
+  final int size;
+
+  Input(byte @Nullable [] payload) {
+    size = OVERHEAD_BYTES + (payload == null ? 0 : payload.length);
+  }
+
+  public final long getQueuedNanos() {
+    return queuedNanos;
+  }
+
+  public final int getSize() {
+    return size;
+  }
+
+  /** Returns whether this input is never in a mailbox, because it goes before all others. */
+  public boolean isUrgent() {
+    return false;
+  }
+
+  /** Returns whether this input waits while the actor holds its messages. */
+  boolean isGated() {
+    return false;
+  }
+
+  /** A {@code tell} or an {@code ask}. The data loop's subclass adds the return path. */
+  public static class Message extends Input {
+    private final byte[] payload;
+    private final boolean isRequest;
+
+    public Message(byte[] payload, boolean isRequest) {
+      super(payload);
+      this.payload = payload;
+      this.isRequest = isRequest;
+    }
+
+    public final byte[] getPayload() {
+      return payload;
+    }
+
+    public final boolean isRequest() {
+      return isRequest;
+    }
+
+    /**
+     * Returns how long the caller waits if that exceeds {@code actor.request_timeout}, or else 0.
+     */
+    public long getTimeoutNanos() {
+      return 0;
+    }
+
+    /** Returns the {@code host:port} of the node that sent the message. */
+    public String getCallerHost() {
+      return "";
+    }
+
+    /** Returns the actor that sent the message, if it is on the same node. */
+    public @Nullable ActorKey getSender() {
+      return null;
+    }
+
+    @Override
+    final boolean isGated() {
+      return true;
+    }
+  }
+
+  /** The first input; {@code state} is that of the previous host. */
+  public static final class Start extends Input {
+    public final StartReason reason;
+    public final byte @Nullable [] state;
+
+    public Start(StartReason reason, byte @Nullable [] state) {
+      super(state);
+      this.reason = reason;
+      this.state = state;
+    }
+  }
+
+  /** The node's lease has lapsed. */
+  public static final class Suspend extends Input {
+    public Suspend() {
+      super(null);
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return true;
+    }
+  }
+
+  /** The lease is back, and the name had no other owner. */
+  public static final class Resume extends Input {
+    public Resume() {
+      super(null);
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return true;
+    }
+  }
+
+  /** Ends the activation without saving its state. */
+  public static final class Stop extends Input {
+    public final StopReason reason;
+    public final @Nullable Owner winner;
+
+    public Stop(StopReason reason, @Nullable Owner winner) {
+      super(null);
+      this.reason = reason;
+      this.winner = winner;
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return reason == StopReason.LOST;
+    }
+  }
+
+  /** Ends the wait of {@code handOver}, unless it has been answered. */
+  public static final class HandOverTimeout extends Input {
+    public final HandOver handOver;
+
+    public HandOverTimeout(HandOver handOver) {
+      super(null);
+      this.handOver = handOver;
+    }
+  }
+
+  /** The outcome of a call. The value of an {@code Ok} is still encoded, unless it is an owner. */
+  public static final class Result extends Input {
+    public final Call<?> call;
+    public final Outcome<?> outcome;
+
+    public Result(Call<?> call, Outcome<?> outcome) {
+      super(
+          outcome instanceof Outcome.Ok<?> ok && ok.value() instanceof byte[] bytes ? bytes : null);
+      this.call = call;
+      this.outcome = outcome;
+    }
+  }
+
+  /** The deadline of {@code timer} has passed. */
+  public static final class Expiry extends Input {
+    public final Timer timer;
+
+    public Expiry(Timer timer) {
+      super(null);
+      this.timer = timer;
+    }
+  }
+
+  /** The host has accepted {@code watch}; a null {@code owner} is the end of the watch instead. */
+  public static final class WatchChange extends Input {
+    public final Watch<?> watch;
+    public final @Nullable Owner owner;
+
+    public WatchChange(Watch<?> watch, @Nullable Owner owner) {
+      super(null);
+      this.watch = watch;
+      this.owner = owner;
+    }
+  }
+
+  /** An update that the watched activation has published. */
+  public static final class Update extends Input {
+    public final Watch<?> watch;
+    public final long fencingToken;
+    public final long sequence;
+    public final byte[] payload;
+
+    public Update(Watch<?> watch, long fencingToken, long sequence, byte[] payload) {
+      super(payload);
+      this.watch = watch;
+      this.fencingToken = fencingToken;
+      this.sequence = sequence;
+      this.payload = payload;
+    }
+  }
+}

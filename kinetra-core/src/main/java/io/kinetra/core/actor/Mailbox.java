@@ -1,0 +1,99 @@
+package io.kinetra.core.actor;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The waiting inputs of one activation or of the node, in order. Only the data loop uses it. */
+public class Mailbox {
+  private @Nullable Input head;
+  private @Nullable Input tail;
+  private int count;
+  private long byteCount;
+
+  /** The inputs that do not wait while the actor holds its messages. */
+  private int ungatedCount;
+
+  public final int getCount() {
+    return count;
+  }
+
+  public final long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns how long the first input has waited, or 0. */
+  public final long getDelayNanos(long nowNanos) {
+    return head == null ? 0 : nowNanos - head.queuedNanos;
+  }
+
+  /** Returns whether {@link #poll} would return an input. */
+  public final boolean hasInput(boolean isGateClosed) {
+    return (isGateClosed ? ungatedCount : count) > 0;
+  }
+
+  public final void add(Input input, long nowNanos) {
+    input.queuedNanos = nowNanos;
+    if (tail == null) {
+      head = input;
+    } else {
+      tail.next = input;
+    }
+    tail = input;
+    updateCounts(input, 1);
+  }
+
+  /** Returns whether the first input is a request. */
+  public final boolean isRequestFirst() {
+    return head instanceof Input.Message message && message.isRequest();
+  }
+
+  /** Removes the messages and passes each to {@code consumer}. */
+  public final void removeMessages(Consumer<Input> consumer) {
+    for (int remaining = count; remaining > 0; remaining--) {
+      Input input = Objects.requireNonNull(poll(false));
+      if (input instanceof Input.Message) {
+        consumer.accept(input);
+      } else {
+        add(input, input.queuedNanos);
+      }
+    }
+  }
+
+  /** Adds an input before all others, such as one that was taken and not handled. */
+  public final void addFirst(Input input, long queuedNanos) {
+    input.queuedNanos = queuedNanos;
+    input.next = head;
+    head = input;
+    tail = tail == null ? input : tail;
+    updateCounts(input, 1);
+  }
+
+  /** Removes the first input, or the first that is no message if the gate is closed. */
+  public final @Nullable Input poll(boolean isGateClosed) {
+    if (!hasInput(isGateClosed)) {
+      return null;
+    }
+    Input previous = null;
+    Input input = Objects.requireNonNull(head);
+    while (isGateClosed && input.isGated()) {
+      previous = input;
+      input = Objects.requireNonNull(input.next);
+    }
+    if (previous == null) {
+      head = input.next;
+    } else {
+      previous.next = input.next;
+    }
+    tail = input.next == null ? previous : tail;
+    input.next = null;
+    updateCounts(input, -1);
+    return input;
+  }
+
+  private void updateCounts(Input input, int sign) {
+    count += sign;
+    byteCount += (long) sign * input.size;
+    ungatedCount += input.isGated() ? 0 : sign;
+  }
+}

@@ -1,0 +1,71 @@
+package io.kinetra.core.actor;
+
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.StopReason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thing that application code has asked for. The data loop lets it leave only if the activation
+ * is running, and its node is leased on a clock reading that follows the output.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public sealed interface Output
+    permits Call,
+        Watch,
+        Output.Tell,
+        Output.Answer,
+        Output.Rejection,
+        Output.Publish,
+        Output.StartTimer,
+        Output.Cancel,
+        Output.Started,
+        Output.StopRequest,
+        Output.Stopped,
+        Output.Declined,
+        Output.RaiseTokenFloor,
+        Output.Failure {
+
+  /** A one-way message. */
+  record Tell(ActorRef<?, ?> target, byte[] payload) implements Output {}
+
+  /** The reply to {@code request}. */
+  record Answer(Input.Message request, byte[] payload) implements Output {}
+
+  /** Ends {@code request} as refused or unknown. */
+  record Rejection(Input.Message request, Outcome<?> outcome) implements Output {}
+
+  /** An update for the activation's watchers. */
+  record Publish(byte[] payload) implements Output {}
+
+  /** Asks for one {@link Input.Expiry}. */
+  record StartTimer(Timer timer, long dueNanos) implements Output {}
+
+  /** Withdraws a timer or a watch. */
+  record Cancel(Subscription subscription) implements Output {}
+
+  /** The actor's start callback has returned. */
+  record Started() implements Output {}
+
+  /** Asks for an {@link Input.Stop}, because code outside the activation has called its stop. */
+  record StopRequest() implements Output {}
+
+  /**
+   * The last output.
+   *
+   * @param state the saved state if {@code reason} is {@code MIGRATED}
+   * @param cause the exception's text if {@code reason} is {@code FAILED}, what a hand-over has
+   *     lost, or null
+   */
+  record Stopped(StopReason reason, byte @Nullable [] state, @Nullable String cause)
+      implements Output {}
+
+  /** The actor keeps running after a {@link HandOver}: it is busy, or its state cannot move. */
+  record Declined(boolean isBusy) implements Output {}
+
+  /** An external store has seen {@code token}. */
+  record RaiseTokenFloor(long token) implements Output {}
+
+  /** An exception from application code; {@code subject} names the actor, callback or codec. */
+  record Failure(String subject, Throwable failure) implements Output {}
+}

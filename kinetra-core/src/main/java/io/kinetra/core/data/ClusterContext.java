@@ -1,0 +1,76 @@
+package io.kinetra.core.data;
+
+import io.kinetra.api.Owner;
+import io.kinetra.core.data.link.LinkLayer;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.View;
+
+/**
+ * The cluster as the data loop knows it now: the control loop's last snapshot and its shard table.
+ */
+public final class ClusterContext {
+  private final LoopTime time;
+  private final LinkLayer links;
+  private ClusterState state = ClusterState.INITIAL;
+  private ShardTable shards = ShardTable.EMPTY;
+  private boolean isDraining;
+
+  public ClusterContext(LoopTime time, LinkLayer links) {
+    this.time = time;
+    this.links = links;
+  }
+
+  /** Installs {@code next}, with a new shard table if its view differs. */
+  public void installState(ClusterState next) {
+    state = next;
+    isDraining = next.isMember() && next.view().isDraining(next.selfSlot());
+    if (!next.isMember()) {
+      shards = ShardTable.EMPTY;
+    } else if (next.view().getNumber() != shards.getView().getNumber()) {
+      shards = shards.advanceTo(next.view());
+    }
+  }
+
+  public ClusterState getState() {
+    return state;
+  }
+
+  /** Returns the current view, which is empty while this node is not a member. */
+  public View getView() {
+    return shards.getView();
+  }
+
+  public ShardTable getShards() {
+    return shards;
+  }
+
+  public int getSelfSlot() {
+    return state.selfSlot();
+  }
+
+  public boolean isLeased() {
+    return state.isLeased(time.getNowNanos());
+  }
+
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  public boolean isMarkedDead(int slot) {
+    return !state.deadSlots().isEmpty() && state.deadSlots().contains(slot);
+  }
+
+  /** Returns whether the member in {@code slot} is marked dead or does not acknowledge. */
+  public boolean isUnresponsive(int slot) {
+    return links.isStalled(slot) || isMarkedDead(slot);
+  }
+
+  /** Returns the {@code host:port} of the member in {@code slot}. */
+  public String getHostName(int slot) {
+    return getView().getHostName(slot);
+  }
+
+  public Owner createOwner(int slot, int refutation, long token) {
+    return new Owner(getHostName(slot), getView().getGeneration(slot), refutation, token);
+  }
+}

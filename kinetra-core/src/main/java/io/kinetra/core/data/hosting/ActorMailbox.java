@@ -1,0 +1,40 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Mailbox;
+import io.kinetra.core.migration.PendingStart;
+import org.jspecify.annotations.Nullable;
+
+/** The inputs and the scheduling state of an actor that has work. An idle actor has none. */
+final class ActorMailbox extends Mailbox {
+  final HostedActor actor;
+
+  /** A suspension or loss, which goes before all other inputs. */
+  @Nullable Input urgentInput;
+
+  /** Learns whether the actor has started. */
+  @Nullable PendingStart pendingStart;
+
+  /** The queue in which this mailbox waits for a turn. */
+  @Nullable RunQueue queue;
+
+  @Nullable ActorMailbox nextInQueue;
+
+  /** Whether the actor has yet to learn of a resumption, which follows {@link #urgentInput}. */
+  boolean isResumeDue;
+
+  boolean isInTurn;
+
+  /** When this mailbox entered {@link #queue}. */
+  long readyNanos;
+
+  ActorMailbox(HostedActor actor) {
+    this.actor = actor;
+  }
+
+  /** Returns whether a turn would have an input. */
+  boolean isRunnable() {
+    return urgentInput != null
+        || (actor.isRunning() && (isResumeDue || hasInput(actor.isGateClosed)));
+  }
+}

@@ -1,0 +1,362 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
+import io.kinetra.api.Refusal;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.actor.ExecutorEnvironment;
+import io.kinetra.core.actor.HandOverRequest;
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Output;
+import io.kinetra.core.actor.Turn;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataOutput;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.registry.Directory;
+import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.registry.RegistrationPrefetcher;
+import io.kinetra.core.data.registry.TokenFloor;
+import io.kinetra.core.data.registry.TransferQueue;
+import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.data.routing.Responder;
+import io.kinetra.core.data.routing.Router;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.random.SeededRandom;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the parts that host the actors of one node. It runs actors only while it is leased. */
+public final class ActorRuntime {
+  private static final long RANDOM_STREAM_LABEL = 0xAC7025;
+
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final EventSink events;
+  private final List<Consumer<ActorSystem>> startTasks;
+  private final Registrar<HostedActor> registrar;
+
+  private final Mailboxes mailboxes;
+  private final Quarantine quarantine;
+  private final Admission admission;
+  private final Scheduler scheduler;
+  private final Effects effects;
+  private final Watches watches;
+  private final Subscriptions subscriptions;
+  private final Releases releases;
+  private final Activations activations;
+  private final HostedKinds kinds;
+  private final Deliveries deliveries;
+  private final OutputDispatcher outputs;
+  private final Moves moves;
+  private boolean isRunning;
+  private boolean hasRunStartTasks;
+
+  public ActorRuntime(
+      NodeIdentity identity,
+      Config config,
+      ApplicationCatalog catalog,
+      ExecutorDriver driver,
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
+      EventSink events,
+      Router router,
+      Directory directory,
+      TransferQueue transfers,
+      DataOutput output) {
+    this.cluster = cluster;
+    this.time = time;
+    this.events = events;
+    ExecutorEnvironment environment = createEnvironment(identity, config, driver);
+    Callbacks callbacks = new Callbacks();
+    startTasks = catalog.getStartTasks();
+    registrar = new Registrar<>(cluster, sender, transfers);
+    Responder responder = router.getResponder();
+    mailboxes = new Mailboxes(config, time);
+    quarantine = new Quarantine(config, cluster, time, sender);
+    admission = new Admission(config, time, sender.getLinks(), mailboxes, quarantine);
+    scheduler =
+        new Scheduler(config, cluster, time, driver, environment, mailboxes, admission, callbacks);
+    effects = new Effects(config, catalog, time, output, environment.nodeAddress());
+    watches = new Watches(config, cluster, sender, router, mailboxes, admission);
+    subscriptions = new Subscriptions(cluster, sender, config.get(DataConfig.MAX_PENDING_REQUESTS));
+    releases = new Releases(registrar, sender.getLinks());
+    activations =
+        new Activations(
+            cluster, time, events, registrar, responder, mailboxes, subscriptions, releases);
+    kinds =
+        new HostedKinds(
+            catalog.getKinds().stream().map(kind -> new HostedKind(kind, callbacks)).toList(),
+            cluster,
+            registrar,
+            mailboxes,
+            admission,
+            effects,
+            scheduler.getSerialExecutor());
+    moves =
+        new Moves(
+            config, cluster, time, sender, events, kinds, router, directory, registrar, output);
+    deliveries =
+        new Deliveries(
+            cluster,
+            registrar,
+            directory,
+            responder,
+            kinds,
+            moves,
+            activations,
+            subscriptions,
+            mailboxes,
+            admission);
+    outputs =
+        new OutputDispatcher(
+            cluster,
+            time,
+            events,
+            router,
+            responder,
+            kinds,
+            activations,
+            mailboxes,
+            admission,
+            effects,
+            watches,
+            subscriptions,
+            new TokenFloor(output));
+    router.setLocalReceiver(deliveries);
+  }
+
+  private static ExecutorEnvironment createEnvironment(
+      NodeIdentity identity, Config config, ExecutorDriver driver) {
+    return new ExecutorEnvironment(
+        identity.address().toString(),
+        config.get(DataConfig.REQUEST_TIMEOUT),
+        config.get(DataConfig.MAX_MESSAGE_SIZE),
+        config.get(ExecutorConfig.MAX_MAILBOX_SIZE) / 2,
+        SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL),
+        driver,
+        driver.getObservers());
+  }
+
+  /** Runs {@code task} outside any actor; an exception is reported and has no other effect. */
+  public void execute(Consumer<ActorSystem> task) {
+    runStartTasksIfDue();
+    scheduler.execute(task);
+  }
+
+  /** Handles a message for an actor, a watch, a migration or this host's registrations. */
+  public void handleMessage(MessageType type, int slot, WireReader reader) {
+    switch (type) {
+      case UPDATE, TERMINATED -> watches.handleMessage(type, slot, reader);
+      case UNWATCH -> subscriptions.remove(slot, reader.readVarLong());
+      case GRANT -> registrar.handleGrant(slot, reader);
+      case DENY -> registrar.handleDeny(slot, reader);
+      case MIGRATE -> moves.arrivals.handleMigrate(slot, reader);
+      case MIGRATED -> moves.departures.handleMigrated(slot, reader);
+      case QUARANTINE ->
+          quarantine.handleMessage(ActorKey.read(reader), reader.readVarInt(), reader.readVarInt());
+      default ->
+          deliveries.handleEnvelope(
+              slot, Envelope.read(type, reader), reader.readRawBytes(reader.getRemaining()));
+    }
+  }
+
+  public void handleEffectResult(long effectId, EffectResult result) {
+    effects.handleResult(effectId, result);
+  }
+
+  public void handleTurn(Turn turn) {
+    scheduler.handleTurn(turn);
+  }
+
+  public void handleTakeover() {
+    scheduler.handleTakeover();
+  }
+
+  /** Fails the actor whose {@code turn} does not end, and quarantines its name. */
+  public void handleStuckTurn(Turn turn, Throwable evidence) {
+    String cause = String.valueOf(evidence.getMessage());
+    HostedActor actor = scheduler.abandonTurn(turn, cause);
+    if (actor != null) {
+      quarantine.add(actor.getKey());
+      events.onApplicationFailure(time.getNowNanos(), actor.toString(), evidence);
+      activations.end(actor, StopReason.FAILED, null, cause);
+      activations.returnMessages(actor, null);
+    }
+  }
+
+  /** Stops {@code activation} before its next input, and quarantines its name. */
+  public void handleLeak(Activation<?, ?> activation, Throwable evidence) {
+    HostedActor actor = (HostedActor) activation.getRecord();
+    quarantine.add(actor.getKey());
+    events.onApplicationFailure(time.getNowNanos(), actor.toString(), evidence);
+    if (!actor.isEnded()) {
+      mailboxes.addFirst(actor, new Input.Stop(StopReason.FAILED, null));
+    }
+  }
+
+  public void setHeapLow(boolean isHeapLow) {
+    admission.setHeapLow(isHeapLow);
+  }
+
+  /** Suspends or resumes all actors if the lease has lapsed or returned. */
+  public void checkLease() {
+    if (isRunning != cluster.isLeased()) {
+      isRunning = !isRunning;
+      registrar.listAll().forEach(isRunning ? activations::tryRun : activations::suspend);
+    }
+  }
+
+  /** Adjusts to a new view, or to the empty view at the end of a generation. */
+  public void handleView(ShardTable previous, boolean hasLostShards) {
+    subscriptions.handleView(previous);
+    watches.handleView(previous);
+    if (cluster.getState().isMember()) {
+      activations.setGeneration(cluster.getState().generation());
+      registrar.handleView(previous, hasLostShards);
+      moves.departures.handleView();
+      quarantine.handleView(previous);
+    } else {
+      registrar.handleGenerationEnd();
+      moves.handleGenerationEnd();
+      checkLease();
+      registrar.listAll().forEach(activations::handleGenerationEnd);
+    }
+  }
+
+  /** Runs application code for a bounded time. */
+  public void runTurns() {
+    runStartTasksIfDue();
+    scheduler.poll();
+  }
+
+  /** Advances releases and moves. */
+  public void poll() {
+    releases.poll();
+    moves.poll();
+  }
+
+  public long getNextDeadlineNanos() {
+    if (scheduler.hasWork()) {
+      return time.getNowNanos();
+    }
+    return isRunning
+        ? Math.min(cluster.getState().leaseExpiryNanos(), moves.getNextDeadlineNanos())
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns the number of names hosted here, including suspended and stopping actors. */
+  public int getActorCount() {
+    return registrar.getCount();
+  }
+
+  public int getPendingEffectCount() {
+    return effects.getPendingCount();
+  }
+
+  public ExecutorStatus getStatus() {
+    return new ExecutorStatus(
+        mailboxes.getByteCount(),
+        quarantine.getCount(),
+        kinds.getStatuses(),
+        effects.getStatuses());
+  }
+
+  /** Returns at most {@code count} actors, by descending handler time in the last few seconds. */
+  public List<ActorLoad> findHottestActors(int count) {
+    long nowNanos = time.getNowNanos();
+    Comparator<HostedActor> byLoad =
+        Comparator.comparingDouble(actor -> actor.getCoreShare(nowNanos));
+    PriorityQueue<HostedActor> hottest = new PriorityQueue<>(byLoad);
+    for (HostedActor actor : registrar.listAll()) {
+      if (actor.getCoreShare(nowNanos) > 0 && hottest.add(actor) && hottest.size() > count) {
+        hottest.remove();
+      }
+    }
+    return hottest.stream()
+        .sorted(byLoad.reversed())
+        .map(actor -> actor.getLoad(nowNanos))
+        .toList();
+  }
+
+  public void reportRunningActors(EventSink sink) {
+    for (HostedActor actor : registrar.listAll()) {
+      if (actor.isRunning()) {
+        activations.emitEvent(sink, actor, ActorEvent.STARTED, null);
+      }
+    }
+  }
+
+  /** Adds the activation of the name with {@code keyHash} to {@code prefetcher}. */
+  public void addActivationTo(RegistrationPrefetcher prefetcher, long keyHash) {
+    prefetcher.addName(registrar, keyHash);
+  }
+
+  private void runStartTasksIfDue() {
+    if (isRunning && !hasRunStartTasks) {
+      hasRunStartTasks = true;
+      startTasks.forEach(scheduler::execute);
+    }
+  }
+
+  /** The calls from parts that are created before those that handle them. */
+  private final class Callbacks implements Scheduler.Listener, HostedActor.Listener {
+    @Override
+    public void checkLease() {
+      ActorRuntime.this.checkLease();
+    }
+
+    @Override
+    public boolean release(@Nullable HostedActor source, Output output) {
+      return outputs.release(source, output);
+    }
+
+    @Override
+    public void reject(Delivery request, Outcome<?> outcome) {
+      outputs.reject(request, outcome);
+    }
+
+    @Override
+    public void onLateTurn(HostedActor actor) {
+      activations.returnMessages(actor, new Outcome.Refused<>(Refusal.UNAVAILABLE));
+    }
+
+    @Override
+    public void onGranted(HostedActor actor) {
+      activations.handleGrant(actor);
+    }
+
+    @Override
+    public void onDenied(HostedActor actor, @Nullable Owner winner) {
+      activations.handleDenial(actor, winner);
+    }
+
+    @Override
+    public void requestHandOver(HostedActor actor, HandOverRequest request) {
+      activations.requestHandOver(actor, request);
+    }
+
+    @Override
+    public void deliverBuffered(
+        HostedActor actor, int slot, Envelope envelope, WireReader payload) {
+      deliveries.deliverBuffered(
+          actor, slot, envelope, payload.readRawBytes(payload.getRemaining()));
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.Mailbox;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.link.LinkLayer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one decision whether this node takes more work, by queueing delay and by bytes. It is the
+ * same for callers on this node, on other nodes and behind a gateway.
+ */
+final class Admission {
+  /** The outcomes of admitted work may fill the mailboxes this far beyond their limit. */
+  private static final int OUTCOME_ALLOWANCE_FACTOR = 2;
+
+  private static final int ACTOR_SHARE_DIVISOR = 4;
+
+  private final LoopTime time;
+  private final LinkLayer links;
+  private final Mailboxes mailboxes;
+  private final Quarantine quarantine;
+  private final long maxDelayNanos;
+  private final long maxBytes;
+  private final int maxActorCount;
+  private boolean isHeapLow;
+
+  Admission(
+      Config config, LoopTime time, LinkLayer links, Mailboxes mailboxes, Quarantine quarantine) {
+    this.time = time;
+    this.links = links;
+    this.mailboxes = mailboxes;
+    this.quarantine = quarantine;
+    maxDelayNanos = config.get(ExecutorConfig.MAX_MAILBOX_DELAY);
+    maxBytes = config.get(ExecutorConfig.MAX_MAILBOX_SIZE);
+    maxActorCount = config.get(DataConfig.MAX_ACTOR_COUNT);
+  }
+
+  void setHeapLow(boolean isHeapLow) {
+    this.isHeapLow = isHeapLow;
+  }
+
+  /**
+   * Returns null if a node with {@code actorCount} actors may start {@code key}, or else why not.
+   */
+  @Nullable Refusal checkStart(ActorKey key, int actorCount) {
+    if (quarantine.contains(key)) {
+      return Refusal.QUARANTINED;
+    }
+    return actorCount >= maxActorCount || isHeapLow || mailboxes.getByteCount() >= maxBytes
+        ? Refusal.OVERLOADED
+        : null;
+  }
+
+  /** Returns whether {@code message} may join the mailbox of {@code actor}. */
+  boolean tryAdmit(HostedActor actor, Delivery message) {
+    boolean isAdmitted =
+        hasRoom(actor.mailbox)
+            && (message.isRequest() ? canAnswerInTime(actor, message) : !hasStandingQueue(actor));
+    if (!isAdmitted) {
+      actor.hostedKind.overloadedCount++;
+    }
+    return isAdmitted;
+  }
+
+  /** Returns whether a watcher's update may be queued; {@code watcher} is null for the node. */
+  boolean admitsUpdate(@Nullable HostedActor watcher) {
+    return watcher == null
+        ? hasRoom(mailboxes.nodeMailbox)
+        : hasRoom(watcher.mailbox) && !hasStandingQueue(watcher);
+  }
+
+  /** Returns whether the payload of a reply or of an effect's result may be queued. */
+  boolean admitsOutcome() {
+    return mailboxes.getByteCount() < OUTCOME_ALLOWANCE_FACTOR * maxBytes;
+  }
+
+  /** Returns whether {@code request} has waited so long that a refusal serves its caller better. */
+  boolean isExpired(Delivery request) {
+    long waitNanos = time.getNowNanos() - request.getQueuedNanos();
+    return waitNanos > maxDelayNanos && waitNanos > request.getTimeoutNanos() / 2;
+  }
+
+  /**
+   * An actor with an empty mailbox may exceed the limit by half, so that full ones do not starve
+   * it.
+   */
+  private boolean hasRoom(@Nullable Mailbox mailbox) {
+    return mailbox == null || mailbox.getCount() == 0
+        ? mailboxes.getByteCount() < maxBytes + maxBytes / 2
+        : mailboxes.getByteCount() < maxBytes
+            && mailbox.getByteCount() < maxBytes / ACTOR_SHARE_DIVISOR;
+  }
+
+  private boolean canAnswerInTime(HostedActor actor, Delivery request) {
+    ActorMailbox mailbox = actor.mailbox;
+    long nowNanos = time.getNowNanos();
+    long delayNanos =
+        mailbox == null || mailbox.getCount() == 0
+            ? mailboxes.runQueues.getQueue(actor, true).getDelayNanos(nowNanos)
+            : mailbox.getDelayNanos(nowNanos);
+    return 2 * delayNanos <= Math.max(maxDelayNanos, request.getTimeoutNanos() / 2)
+        && !links.isBacklogged(request.callerSlot);
+  }
+
+  /**
+   * A one-way message has no deadline and its sender learns of no refusal, so neither a burst nor a
+   * pause alone drops it: the mailbox must be both old and long.
+   */
+  private boolean hasStandingQueue(HostedActor actor) {
+    ActorMailbox mailbox = actor.mailbox;
+    return mailbox != null
+        && mailbox.getDelayNanos(time.getNowNanos()) > maxDelayNanos
+        && (long) mailbox.getCount() * actor.getCostNanos() > maxDelayNanos;
+  }
+}

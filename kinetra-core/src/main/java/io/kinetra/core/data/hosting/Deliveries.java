@@ -1,0 +1,263 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Refusal;
+import io.kinetra.api.StartReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.registry.Directory;
+import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.registry.Resolution;
+import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.data.routing.LocalReceiver;
+import io.kinetra.core.data.routing.Responder;
+import io.kinetra.core.migration.Arrivals;
+import io.kinetra.core.migration.HostSelector;
+import io.kinetra.core.migration.PendingStart;
+import org.jspecify.annotations.Nullable;
+
+/** Validates each incoming envelope, and queues, answers, bounces or refuses it. */
+final class Deliveries implements LocalReceiver {
+  /** Answers a creation once the actor's start callback has run. */
+  private final class Creation implements PendingStart {
+    private final Delivery request;
+
+    Creation(Delivery request) {
+      this.request = request;
+    }
+
+    @Override
+    public StartReason getReason() {
+      return StartReason.CREATED;
+    }
+
+    @Override
+    public byte @Nullable [] getState() {
+      return null;
+    }
+
+    @Override
+    public void onStarted(long token) {
+      if (request.hasCaller(cluster.getState())) {
+        responder.sendOwner(request.callerSlot, request.envelope, token);
+      }
+    }
+
+    @Override
+    public void onRefused(Refusal refusal) {
+      if (request.hasCaller(cluster.getState())) {
+        responder.refuse(request.callerSlot, request.envelope, refusal);
+      }
+    }
+  }
+
+  private final ClusterContext cluster;
+  private final Registrar<HostedActor> registrar;
+  private final Directory directory;
+  private final Responder responder;
+  private final HostedKinds kinds;
+  private final HostSelector hosts;
+  private final Arrivals arrivals;
+  private final Activations activations;
+  private final Subscriptions subscriptions;
+  private final Mailboxes mailboxes;
+  private final Admission admission;
+
+  Deliveries(
+      ClusterContext cluster,
+      Registrar<HostedActor> registrar,
+      Directory directory,
+      Responder responder,
+      HostedKinds kinds,
+      Moves moves,
+      Activations activations,
+      Subscriptions subscriptions,
+      Mailboxes mailboxes,
+      Admission admission) {
+    this.cluster = cluster;
+    this.registrar = registrar;
+    this.directory = directory;
+    this.responder = responder;
+    this.kinds = kinds;
+    hosts = moves.hosts;
+    arrivals = moves.arrivals;
+    this.activations = activations;
+    this.subscriptions = subscriptions;
+    this.mailboxes = mailboxes;
+    this.admission = admission;
+  }
+
+  void handleEnvelope(int slot, Envelope envelope, byte[] payload) {
+    refuseIfSet(slot, envelope, route(slot, envelope, payload, null));
+  }
+
+  @Override
+  public @Nullable Refusal receiveLocally(
+      Envelope envelope, byte[] payload, @Nullable ActorKey sender) {
+    return route(cluster.getSelfSlot(), envelope, payload, sender);
+  }
+
+  /** Handles a message that waited for a move, and so has already been admitted. */
+  void deliverBuffered(HostedActor actor, int slot, Envelope envelope, byte[] payload) {
+    refuseIfSet(
+        slot,
+        envelope,
+        dispatch(actor, new Delivery(cluster.getState(), slot, envelope, payload, null, false)));
+  }
+
+  /** Returns null, or the refusal that the caller must get. */
+  private @Nullable Refusal route(
+      int slot, Envelope envelope, byte[] payload, @Nullable ActorKey sender) {
+    HostedActor actor = registrar.find(envelope.key());
+    boolean isBlocked = responder.isBlocked(slot, envelope.key());
+    Delivery message = new Delivery(cluster.getState(), slot, envelope, payload, sender, true);
+    return actor != null && actor.isRunning() && !isBlocked && !actor.isHoldingMessages()
+        ? dispatch(actor, message)
+        : routeWithoutActor(actor, message, isBlocked);
+  }
+
+  private @Nullable Refusal routeWithoutActor(
+      @Nullable HostedActor actor, Delivery message, boolean isBlocked) {
+    if (!cluster.isLeased()) {
+      return Refusal.UNAVAILABLE;
+    }
+    if (actor == null || !(actor.isRegistered() || actor.isInTransit())) {
+      return handleUnhosted(message, isBlocked || actor != null);
+    }
+    if (isBlocked
+        || !actor.tryBuffer(
+            cluster.getView(), message.callerSlot, message.envelope, message.readPayload())) {
+      int target = actor.getRedirectSlot();
+      bounce(message, target < 0 ? cluster.getSelfSlot() : target);
+    }
+    return null;
+  }
+
+  /** Handles a name that is not registered here; {@code mustWait} forbids starting it now. */
+  private @Nullable Refusal handleUnhosted(Delivery message, boolean mustWait) {
+    Envelope envelope = message.envelope;
+    Resolution resolution = directory.resolve(envelope.key());
+    if (envelope.isNameFree()
+        && !mustWait
+        && !isPrimary(envelope)
+        && kinds.canHost(envelope.key())) {
+      Refusal refusal = checkStart(envelope);
+      return refusal != null
+          ? refusal
+          : arrivals.tryStart(message.callerSlot, envelope, message.readPayload());
+    }
+    if (resolution.status() == Resolution.Status.ELSEWHERE) {
+      bounce(message, resolution.slot());
+    } else if (resolution.status() == Resolution.Status.UNAVAILABLE) {
+      return Refusal.UNAVAILABLE;
+    } else if (!kinds.canHost(envelope.key())) {
+      return delegateStart(message, mustWait);
+    } else if (mustWait) {
+      bounce(message, cluster.getSelfSlot());
+    } else {
+      return tryStart(message);
+    }
+    return null;
+  }
+
+  private boolean isPrimary(Envelope envelope) {
+    return cluster.getShards().getPrimary(ShardTable.getShard(envelope.key()))
+        == cluster.getSelfSlot();
+  }
+
+  /** Handles a free name whose kind this node does not run. */
+  private @Nullable Refusal delegateStart(Delivery message, boolean mustWait) {
+    Envelope envelope = message.envelope;
+    int host = hosts.selectHost(envelope.key(), candidate -> !cluster.isUnresponsive(candidate));
+    if (!hosts.hasHost(envelope.key().getKindId())) {
+      return Refusal.UNKNOWN_KIND;
+    }
+    if (mustWait) {
+      bounce(message, host);
+    } else if (envelope.type() != MessageType.CREATE && !envelope.isActivating()) {
+      return Refusal.NOT_FOUND;
+    } else if (host < 0) {
+      return Refusal.UNAVAILABLE;
+    } else {
+      responder.delegateStart(message.callerSlot, envelope, message.readPayload(), host);
+    }
+    return null;
+  }
+
+  /**
+   * Returns null if {@code envelope} may start an actor for its free name here, or else why not.
+   */
+  private @Nullable Refusal checkStart(Envelope envelope) {
+    return envelope.type() == MessageType.CREATE
+            || (envelope.isActivating() && kinds.isActivatedOnDemand(envelope.key()))
+        ? kinds.checkAdmission(envelope.key())
+        : Refusal.NOT_FOUND;
+  }
+
+  /** Starts the actor of a free name in an own shard; returns null, or why it did not. */
+  private @Nullable Refusal tryStart(Delivery message) {
+    Envelope envelope = message.envelope;
+    Refusal refusal = checkStart(envelope);
+    if (refusal != null) {
+      return refusal;
+    }
+    boolean isCreation = envelope.type() == MessageType.CREATE;
+    HostedActor actor =
+        kinds.createActor(envelope.key(), isCreation ? new Creation(message) : null);
+    if (!isCreation && !admission.tryAdmit(actor, message)) {
+      return Refusal.OVERLOADED;
+    }
+    registrar.addGranted(actor, directory.grantLocally(envelope.key()));
+    activations.start(actor, isCreation ? StartReason.CREATED : StartReason.ON_DEMAND, null);
+    if (!isCreation) {
+      mailboxes.add(actor, message);
+    }
+    return null;
+  }
+
+  /** Handles a message for an actor that is running. */
+  private @Nullable Refusal dispatch(HostedActor actor, Delivery message) {
+    Envelope envelope = message.envelope;
+    if (envelope.pinnedToken() != 0 && envelope.pinnedToken() != actor.getFencingToken()) {
+      return Refusal.NOT_FOUND;
+    }
+    if (actor.isOvertaken(cluster.getView(), message.callerSlot, envelope)) {
+      return Refusal.UNAVAILABLE;
+    }
+    if (!message.isRequest() && envelope.type() != MessageType.TELL) {
+      return answerWithOwner(actor, message);
+    }
+    if (message.isDirect && !admission.tryAdmit(actor, message)) {
+      return Refusal.OVERLOADED;
+    }
+    mailboxes.add(actor, message);
+    return null;
+  }
+
+  private @Nullable Refusal answerWithOwner(HostedActor actor, Delivery message) {
+    Envelope envelope = message.envelope;
+    if (envelope.type() == MessageType.CREATE) {
+      return Refusal.ALREADY_EXISTS;
+    }
+    if (envelope.type() == MessageType.WATCH
+        && !subscriptions.tryAdd(
+            envelope.key(), message.callerSlot, Codecs.LONG.decode(message.readPayload()))) {
+      return Refusal.OVERLOADED;
+    }
+    responder.sendOwner(message.callerSlot, envelope, actor.getFencingToken());
+    actor.noteOutput(message.callerSlot);
+    return null;
+  }
+
+  private void bounce(Delivery message, int suggestedSlot) {
+    responder.bounce(message.callerSlot, message.envelope, message.readPayload(), suggestedSlot);
+  }
+
+  private void refuseIfSet(int slot, Envelope envelope, @Nullable Refusal refusal) {
+    if (refusal != null) {
+      responder.refuse(slot, envelope, refusal);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.View;
+import org.jspecify.annotations.Nullable;
+
+/** A message in a mailbox, with the way back to its caller. */
+final class Delivery extends Input.Message {
+  final Envelope envelope;
+  final int callerSlot;
+
+  /** Whether the caller sent it here, and not to a host that has passed it on. */
+  final boolean isDirect;
+
+  /** The view in which the message arrived. */
+  private final View view;
+
+  private final int hostGeneration;
+  private final @Nullable ActorKey sender;
+
+  Delivery(
+      ClusterState state,
+      int callerSlot,
+      Envelope envelope,
+      byte[] payload,
+      @Nullable ActorKey sender,
+      boolean isDirect) {
+    super(payload, envelope.type() == MessageType.ASK);
+    this.envelope = envelope;
+    this.callerSlot = callerSlot;
+    this.sender = sender;
+    this.isDirect = isDirect;
+    view = state.view();
+    hostGeneration = state.generation();
+  }
+
+  @Override
+  public long getTimeoutNanos() {
+    return envelope.timeoutMillis() * 1_000_000L;
+  }
+
+  @Override
+  public String getCallerHost() {
+    return view.getHostName(callerSlot);
+  }
+
+  @Override
+  public @Nullable ActorKey getSender() {
+    return sender;
+  }
+
+  /** Returns whether the caller and this node are still the members between which it was sent. */
+  @SuppressWarnings("ReferenceEquality") // An unchanged view is the same instance.
+  boolean hasCaller(ClusterState state) {
+    return state.generation() == hostGeneration
+        && (state.view() == view
+            || state.view().getGeneration(callerSlot) == view.getGeneration(callerSlot));
+  }
+
+  WireReader readPayload() {
+    return new WireReader().wrap(getPayload());
+  }
+}

@@ -1,0 +1,203 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.Cancellable;
+import io.kinetra.api.Effect;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataOutput;
+import io.kinetra.core.data.LoopTime;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effects that have no result yet. Each effect has its own queue, concurrency and memory, so a
+ * service that hangs holds back only its own calls.
+ */
+final class Effects {
+  /** An asynchronous handler needs no thread while it waits. */
+  private static final int DEFAULT_ASYNC_CONCURRENCY = 256;
+
+  /** The calls of one effect. */
+  private static final class EffectQueue {
+    final String name;
+    final boolean isAsync;
+    final int maxRunningCount;
+    final ObjectLinkedOpenHashSet<Invocation> waiting = new ObjectLinkedOpenHashSet<>(0);
+    int runningCount;
+    long byteCount;
+    long startedCount;
+    long failedCount;
+    long totalNanos;
+
+    EffectQueue(String name, boolean isAsync, int maxRunningCount) {
+      this.name = name;
+      this.isAsync = isAsync;
+      this.maxRunningCount = maxRunningCount;
+    }
+  }
+
+  private final class Invocation {
+    final long id = nextId++;
+    final EffectQueue queue;
+    final Call<?> call;
+    final int size;
+    final Cancellable timeout;
+
+    /** Null once the caller has its outcome. */
+    @Nullable Consumer<Outcome<?>> callback;
+
+    long startNanos;
+
+    Invocation(EffectQueue queue, Call<?> call, Consumer<Outcome<?>> callback) {
+      this.queue = queue;
+      this.call = call;
+      this.callback = callback;
+      size = call.getPayload().length;
+      timeout = time.scheduleAfter(call.getTimeoutNanos(), () -> expire(this));
+    }
+
+    void complete(Outcome<?> outcome) {
+      if (callback != null) {
+        timeout.cancel();
+        pendingCount--;
+        queue.failedCount += outcome instanceof Outcome.Ok ? 0 : 1;
+        callback.accept(outcome);
+        callback = null;
+      }
+    }
+  }
+
+  private final LoopTime time;
+  private final DataOutput output;
+  private final String nodeAddress;
+  private final int maxPendingCount;
+  private final int maxWaitingCount;
+  private final long maxBytes;
+  private final Object2ObjectLinkedOpenHashMap<String, EffectQueue> queues =
+      new Object2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Invocation> running = new Long2ObjectOpenHashMap<>();
+  private long nextId = 1;
+  private int pendingCount;
+
+  Effects(
+      Config config,
+      ApplicationCatalog catalog,
+      LoopTime time,
+      DataOutput output,
+      String nodeAddress) {
+    this.time = time;
+    this.output = output;
+    this.nodeAddress = nodeAddress;
+    maxPendingCount = config.get(DataConfig.MAX_PENDING_EFFECTS);
+    maxWaitingCount = config.get(ExecutorConfig.EFFECT_QUEUE_CAPACITY);
+    maxBytes = config.get(ExecutorConfig.MAX_EFFECT_SIZE);
+    for (Effect<?, ?> effect : catalog.getEffects()) {
+      boolean isAsync = catalog.isAsyncEffect(effect.name());
+      int defaultConcurrency =
+          isAsync ? DEFAULT_ASYNC_CONCURRENCY : config.get(ExecutorConfig.EFFECT_THREAD_COUNT);
+      queues.put(
+          effect.name(),
+          new EffectQueue(
+              effect.name(),
+              isAsync,
+              effect.maxConcurrency() == 0 ? defaultConcurrency : effect.maxConcurrency()));
+    }
+  }
+
+  /** Returns the number of calls whose callers have no outcome yet. */
+  int getPendingCount() {
+    return pendingCount;
+  }
+
+  List<EffectStatus> getStatuses() {
+    return queues.values().stream()
+        .map(
+            queue ->
+                new EffectStatus(
+                    queue.name,
+                    queue.waiting.size() + queue.runningCount,
+                    queue.startedCount,
+                    queue.failedCount,
+                    queue.totalNanos))
+        .toList();
+  }
+
+  /** Starts or queues {@code call}; {@code callback} receives its one outcome. */
+  void start(Call<?> call, Consumer<Outcome<?>> callback) {
+    EffectQueue queue = queues.get(call.getEffect().name());
+    if (queue == null) {
+      callback.accept(new Outcome.Refused<>(Refusal.UNKNOWN_KIND));
+    } else if (pendingCount >= maxPendingCount
+        || queue.waiting.size() >= maxWaitingCount
+        || queue.byteCount >= maxBytes) {
+      queue.failedCount++;
+      callback.accept(
+          new Outcome.Refused<>(
+              Refusal.OVERLOADED, "effect '" + queue.name + "' has too many unfinished calls"));
+    } else {
+      Invocation invocation = new Invocation(queue, call, callback);
+      pendingCount++;
+      queue.byteCount += invocation.size;
+      queue.waiting.add(invocation);
+      startWaiting(queue);
+    }
+  }
+
+  void handleResult(long effectId, EffectResult result) {
+    Invocation invocation = running.get(effectId);
+    if (invocation != null) {
+      invocation.complete(
+          result.isSuccess()
+              ? new Outcome.Ok<>(result.bytes(), nodeAddress, 0)
+              : new Outcome.Unknown<>(new String(result.bytes(), StandardCharsets.UTF_8), true));
+      finish(invocation);
+    }
+  }
+
+  /** A blocking handler keeps its thread, and so its share of the concurrency, until it returns. */
+  private void expire(Invocation invocation) {
+    EffectQueue queue = invocation.queue;
+    if (queue.waiting.remove(invocation)) {
+      queue.byteCount -= invocation.size;
+      invocation.complete(
+          new Outcome.Refused<>(
+              Refusal.OVERLOADED, "effect '" + queue.name + "' did not start within its timeout"));
+      return;
+    }
+    invocation.complete(
+        new Outcome.Unknown<>("effect '" + queue.name + "' did not finish within its timeout"));
+    if (queue.isAsync) {
+      finish(invocation);
+    }
+  }
+
+  private void finish(Invocation invocation) {
+    EffectQueue queue = invocation.queue;
+    running.remove(invocation.id);
+    queue.runningCount--;
+    queue.byteCount -= invocation.size;
+    queue.totalNanos += time.getNowNanos() - invocation.startNanos;
+    startWaiting(queue);
+  }
+
+  private void startWaiting(EffectQueue queue) {
+    while (queue.runningCount < queue.maxRunningCount && !queue.waiting.isEmpty()) {
+      Invocation invocation = queue.waiting.removeFirst();
+      invocation.startNanos = time.getNowNanos();
+      queue.runningCount++;
+      queue.startedCount++;
+      running.put(invocation.id, invocation);
+      output.startEffect(invocation.id, queue.name, invocation.call.takePayload());
+    }
+  }
+}

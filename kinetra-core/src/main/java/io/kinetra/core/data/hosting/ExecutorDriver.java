@@ -1,0 +1,56 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.core.actor.ActivationObserver;
+import io.kinetra.core.actor.ActorExecutor;
+import io.kinetra.core.actor.ExecutorEnvironment;
+import io.kinetra.core.actor.NodeClock;
+import io.kinetra.core.actor.Turn;
+
+/**
+ * The threads, clocks and memory of a process, real or simulated. The defaults suit a driver with
+ * one thread.
+ */
+public interface ExecutorDriver extends NodeClock {
+  /** A heap for which no default limit is lowered. */
+  long LARGE_HEAP_BYTES = 4L << 30;
+
+  default int getCoreCount() {
+    return 1;
+  }
+
+  default long getMaxHeapBytes() {
+    return LARGE_HEAP_BYTES;
+  }
+
+  default ActivationObserver.Factory getObservers() {
+    return ActivationObserver.Factory.NONE;
+  }
+
+  @Override
+  default long readWallMillis() {
+    return readNanos() / 1_000_000;
+  }
+
+  /**
+   * Runs {@code turn} on the calling thread, which is the data loop's. If that takes long, the
+   * driver may continue the loop on another thread, starting with {@code DataLoop.handleTakeover};
+   * this call then ends with a {@link ThreadAbandonedError}.
+   */
+  default void runInline(ActorExecutor executor, Turn turn, long nowNanos) {
+    executor.run(turn, nowNanos);
+  }
+
+  /** Runs {@code turn} on another thread, and then passes it to {@code DataLoop.handleTurn}. */
+  default void startTurn(ExecutorEnvironment environment, Turn turn) {
+    throw new UnsupportedOperationException(
+        "this driver has one thread, so node.max_actor_threads must be 0 or 1");
+  }
+
+  /**
+   * Prevents a takeover while application code calls into the loop, or throws if it has happened.
+   */
+  default void beginLoopAccess() {}
+
+  /** Allows a takeover again. */
+  default void endLoopAccess() {}
+}

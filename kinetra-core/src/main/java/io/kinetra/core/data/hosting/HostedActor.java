@@ -1,0 +1,170 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.Owner;
+import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.ActivationRecord;
+import io.kinetra.core.actor.ActorExecutor;
+import io.kinetra.core.actor.HandOverRequest;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.migration.MovableActor;
+import io.kinetra.core.migration.MoveResult;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The data loop's record of an activation. {@link Activations} changes its phase, and the executor
+ * learns of that through inputs.
+ *
+ * <p>Transitions: NEW to RUNNING when registered and leased; RUNNING to SUSPENDED when the lease
+ * lapses; SUSPENDED to RUNNING when registered and leased; any of these to ENDED.
+ */
+public final class HostedActor extends MovableActor implements ActivationRecord {
+  /** Receives the calls of the registry and of moves. */
+  interface Listener {
+    void onGranted(HostedActor actor);
+
+    void onDenied(HostedActor actor, @Nullable Owner winner);
+
+    void requestHandOver(HostedActor actor, HandOverRequest request);
+
+    void deliverBuffered(HostedActor actor, int slot, Envelope envelope, WireReader payload);
+  }
+
+  // Bytes, because an idle actor may take only 256 of them.
+  static final byte NEW = 0;
+  static final byte RUNNING = 1;
+  static final byte SUSPENDED = 2;
+  static final byte ENDED = 3;
+
+  private static final int MAX_COST_NANOS = 1_000_000_000;
+  private static final int COST_WEIGHT_SHIFT = 3;
+
+  /** The load's history is halved after each epoch of about two seconds. */
+  private static final int EPOCH_SHIFT = 31;
+
+  final HostedKind hostedKind;
+  final Activation<?, ?> activation;
+
+  /** Null while the actor has no work. */
+  @Nullable ActorMailbox mailbox;
+
+  byte phase = NEW;
+  boolean hasStarted;
+  boolean isGateClosed;
+
+  /** A moving average of the time of one input, or 0 before the first. */
+  private int costNanos;
+
+  private float recentHandlerNanos;
+  private float recentMessageCount;
+  private short epoch;
+
+  HostedActor(HostedKind hostedKind, ActorKey key, ActorExecutor serialExecutor) {
+    super(key);
+    this.hostedKind = hostedKind;
+    activation = new Activation<>(hostedKind.kind, this, serialExecutor);
+  }
+
+  @Override
+  public String getKindName() {
+    return hostedKind.kind.name();
+  }
+
+  @Override
+  public boolean isRunning() {
+    return phase == RUNNING;
+  }
+
+  /** Returns the handler time per second of clock time, as a mean over the last few seconds. */
+  public double getCoreShare(long nowNanos) {
+    return recentHandlerNanos * getDecay(nowNanos) / getHistoryNanos(nowNanos);
+  }
+
+  public ActorLoad getLoad(long nowNanos) {
+    return new ActorLoad(
+        getKindName(),
+        getKey().getName(),
+        getCoreShare(nowNanos),
+        1e9 * recentMessageCount * getDecay(nowNanos) / getHistoryNanos(nowNanos),
+        mailbox == null ? 0 : mailbox.getCount());
+  }
+
+  @Override
+  public String toString() {
+    return getKindName() + "/" + getKey().getName();
+  }
+
+  boolean isEnded() {
+    return phase == ENDED;
+  }
+
+  /** Returns the expected time of the next input. */
+  int getCostNanos() {
+    return costNanos == 0 ? hostedKind.costNanos : costNanos;
+  }
+
+  /**
+   * Accounts for a turn of {@code inputCount} inputs, of which {@code messageCount} were messages.
+   */
+  void addTurn(long nowNanos, long handlerNanos, int inputCount, int messageCount) {
+    int sampleNanos =
+        1
+            + (int)
+                Math.min(
+                    inputCount == 1 ? handlerNanos : handlerNanos / inputCount, MAX_COST_NANOS);
+    costNanos =
+        costNanos == 0 ? sampleNanos : costNanos + ((sampleNanos - costNanos) >> COST_WEIGHT_SHIFT);
+    hostedKind.costNanos += (sampleNanos - hostedKind.costNanos) >> COST_WEIGHT_SHIFT;
+    hostedKind.handlerNanos += handlerNanos;
+    hostedKind.handledCount += messageCount;
+    float decay = getDecay(nowNanos);
+    epoch = (short) (nowNanos >> EPOCH_SHIFT);
+    recentHandlerNanos = recentHandlerNanos * decay + (float) handlerNanos;
+    recentMessageCount = recentMessageCount * decay + messageCount;
+  }
+
+  /** Passes the end of the activation to its move; returns whether that releases the name. */
+  boolean reportEnd(byte @Nullable [] state, @Nullable String loss) {
+    return reportStop(state, loss);
+  }
+
+  void declineMove(MoveResult result) {
+    reportDecline(result);
+  }
+
+  @Override
+  protected void onGranted() {
+    hostedKind.listener.onGranted(this);
+  }
+
+  @Override
+  protected void onDenied(@Nullable Owner winner) {
+    hostedKind.listener.onDenied(this, winner);
+  }
+
+  @Override
+  protected void requestHandOver(HandOverRequest request) {
+    hostedKind.listener.requestHandOver(this, request);
+  }
+
+  @Override
+  protected void deliverBuffered(int slot, Envelope envelope, WireReader payload) {
+    hostedKind.listener.deliverBuffered(this, slot, envelope, payload);
+  }
+
+  @Override
+  protected Object getHostedObject() {
+    return activation;
+  }
+
+  private float getDecay(long nowNanos) {
+    int epochCount = (int) ((nowNanos >> EPOCH_SHIFT) - epoch) & 0xFFFF;
+    return epochCount >= Integer.SIZE - 1 ? 0 : 1f / (1 << epochCount);
+  }
+
+  /** The halved earlier epochs add up to one whole epoch. */
+  private static double getHistoryNanos(long nowNanos) {
+    return (double) ((1L << EPOCH_SHIFT) + (nowNanos & ((1L << EPOCH_SHIFT) - 1)));
+  }
+}

@@ -1,0 +1,41 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.ActorKind;
+import org.jspecify.annotations.Nullable;
+
+/** One kind's run queues and counters on this node. */
+final class HostedKind {
+  final ActorKind<?, ?> kind;
+  final HostedActor.Listener listener;
+  final boolean isParallel;
+  final @Nullable RunQueue[] queues = new RunQueue[RunQueues.QUEUES_PER_KIND];
+
+  /** The mean time of an input, which an activation without a history is assumed to take. */
+  int costNanos;
+
+  int actorCount;
+  int queuedCount;
+  long handledCount;
+  long handlerNanos;
+  long mailboxDelayNanos;
+  long failureCount;
+  long overloadedCount;
+
+  HostedKind(ActorKind<?, ?> kind, HostedActor.Listener listener) {
+    this.kind = kind;
+    this.listener = listener;
+    isParallel = kind.isParallel();
+  }
+
+  KindStatus getStatus() {
+    return new KindStatus(
+        kind.name(),
+        actorCount,
+        queuedCount,
+        handledCount,
+        handlerNanos,
+        mailboxDelayNanos,
+        failureCount,
+        overloadedCount);
+  }
+}

@@ -1,0 +1,94 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.ActorExecutor;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.registry.Predecessor;
+import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.migration.ActorHost;
+import io.kinetra.core.migration.MovableActor;
+import io.kinetra.core.migration.PendingStart;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The kinds that this node runs; it creates the records of their actors. */
+final class HostedKinds implements ActorHost {
+  private final ClusterContext cluster;
+  private final Registrar<HostedActor> registrar;
+  private final Mailboxes mailboxes;
+  private final Admission admission;
+  private final Effects effects;
+  private final ActorExecutor serialExecutor;
+  private final Int2ObjectLinkedOpenHashMap<HostedKind> kindsById =
+      new Int2ObjectLinkedOpenHashMap<>();
+
+  HostedKinds(
+      List<HostedKind> kinds,
+      ClusterContext cluster,
+      Registrar<HostedActor> registrar,
+      Mailboxes mailboxes,
+      Admission admission,
+      Effects effects,
+      ActorExecutor serialExecutor) {
+    this.cluster = cluster;
+    this.registrar = registrar;
+    this.mailboxes = mailboxes;
+    this.admission = admission;
+    this.effects = effects;
+    this.serialExecutor = serialExecutor;
+    kinds.forEach(kind -> kindsById.put(ActorKey.computeKindId(kind.kind.name()), kind));
+  }
+
+  List<KindStatus> getStatuses() {
+    return kindsById.values().stream().map(HostedKind::getStatus).toList();
+  }
+
+  @Nullable HostedActor find(ActorKey key) {
+    return registrar.find(key);
+  }
+
+  /** Returns whether this member advertises the kind of {@code key}. */
+  boolean canHost(ActorKey key) {
+    return cluster.getState().isMember()
+        && cluster.getView().getProfile(cluster.getSelfSlot()).canHost(key.getKindId());
+  }
+
+  /** Creates a record that is not yet registered; {@code start} learns whether its actor starts. */
+  HostedActor createActor(ActorKey key, @Nullable PendingStart start) {
+    HostedActor actor = new HostedActor(getKind(key), key, serialExecutor);
+    mailboxes.getMailbox(actor).pendingStart = start;
+    return actor;
+  }
+
+  @Override
+  public @Nullable Refusal checkAdmission(ActorKey key) {
+    if (!cluster.isLeased() || cluster.isDraining()) {
+      return Refusal.UNAVAILABLE;
+    }
+    return canHost(key) ? admission.checkStart(key, registrar.getCount()) : Refusal.UNKNOWN_KIND;
+  }
+
+  @Override
+  public boolean isActivatedOnDemand(ActorKey key) {
+    return getKind(key).kind.isActivatedOnDemand();
+  }
+
+  @Override
+  public MovableActor claim(ActorKey key, @Nullable Predecessor predecessor, PendingStart start) {
+    HostedActor actor = createActor(key, start);
+    registrar.claim(actor, predecessor);
+    return actor;
+  }
+
+  @Override
+  public boolean areEffectsComplete() {
+    return effects.getPendingCount() == 0;
+  }
+
+  private HostedKind getKind(ActorKey key) {
+    return Objects.requireNonNull(kindsById.get(key.getKindId()));
+  }
+}

@@ -1,0 +1,219 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Output;
+import io.kinetra.core.actor.Watch;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.registry.TokenFloor;
+import io.kinetra.core.data.routing.Request;
+import io.kinetra.core.data.routing.Responder;
+import io.kinetra.core.data.routing.Router;
+import io.kinetra.core.event.EventSink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one place through which the outputs of application code leave, also those for this node. An
+ * actor's messages, replies, updates and effects leave only while it is running, which the
+ * scheduler has checked against a clock reading that followed them.
+ */
+final class OutputDispatcher {
+  /** A call that travels to a name. */
+  private final class CallRequest extends Request {
+    private final @Nullable HostedActor caller;
+    private final Call<?> call;
+
+    CallRequest(MessageType type, @Nullable HostedActor caller, Call<?> call) {
+      super(type, call.getTarget(), call.getTimeoutNanos());
+      this.caller = caller;
+      this.call = call;
+    }
+
+    @Override
+    protected void onReply(int hostSlot, int hostRefutation, long token, byte[] payload) {
+      Object value =
+          call.getType() == Call.Type.ASK
+              ? payload
+              : cluster.createOwner(hostSlot, hostRefutation, token);
+      complete(caller, call, new Outcome.Ok<>(value, cluster.getHostName(hostSlot), token));
+    }
+
+    @Override
+    protected int prefetchCallback() {
+      return (int) call.getTimeoutNanos();
+    }
+
+    @Override
+    protected void onRejection(Outcome<?> outcome) {
+      complete(caller, call, outcome);
+    }
+  }
+
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final EventSink events;
+  private final Router router;
+  private final Responder responder;
+  private final HostedKinds kinds;
+  private final Activations activations;
+  private final Mailboxes mailboxes;
+  private final Admission admission;
+  private final Effects effects;
+  private final Watches watches;
+  private final Subscriptions subscriptions;
+  private final TokenFloor tokenFloor;
+
+  OutputDispatcher(
+      ClusterContext cluster,
+      LoopTime time,
+      EventSink events,
+      Router router,
+      Responder responder,
+      HostedKinds kinds,
+      Activations activations,
+      Mailboxes mailboxes,
+      Admission admission,
+      Effects effects,
+      Watches watches,
+      Subscriptions subscriptions,
+      TokenFloor tokenFloor) {
+    this.tokenFloor = tokenFloor;
+    this.cluster = cluster;
+    this.time = time;
+    this.events = events;
+    this.router = router;
+    this.responder = responder;
+    this.kinds = kinds;
+    this.activations = activations;
+    this.mailboxes = mailboxes;
+    this.admission = admission;
+    this.effects = effects;
+    this.watches = watches;
+    this.subscriptions = subscriptions;
+  }
+
+  /**
+   * Returns false if {@code output} is a one-way message that is refused; {@code source} is null
+   * for the node.
+   */
+  boolean release(@Nullable HostedActor source, Output output) {
+    boolean canSend = source == null || source.isRunning();
+    if (output instanceof Output.Tell tell) {
+      return canSend
+          && router.sendOneWay(tell.target(), tell.payload(), noteOutput(source, tell.target()));
+    }
+    if (output instanceof Output.Answer answer) {
+      Delivery request = (Delivery) answer.request();
+      if (source != null && canSend && request.hasCaller(cluster.getState())) {
+        source.noteOutput(request.callerSlot);
+        responder.reply(
+            request.callerSlot, request.envelope.id(), source.getFencingToken(), answer.payload());
+      }
+    } else if (output instanceof Call<?> call) {
+      startCall(source, call, canSend);
+    } else if (output instanceof Output.StartTimer start) {
+      Input expiry = new Input.Expiry(start.timer());
+      start
+          .timer()
+          .setRegistration(time.scheduleAt(start.dueNanos(), () -> mailboxes.add(source, expiry)));
+    } else {
+      releaseRareOutput(source, output, canSend);
+    }
+    return true;
+  }
+
+  /** Ends {@code request} as refused or unknown, if its caller still waits. */
+  void reject(Delivery request, Outcome<?> outcome) {
+    if (request.hasCaller(cluster.getState())) {
+      responder.reject(request.callerSlot, request.envelope, outcome);
+    }
+  }
+
+  private void releaseRareOutput(@Nullable HostedActor source, Output output, boolean canSend) {
+    if (output instanceof Output.Cancel cancel) {
+      cancel.subscription().cancelRegistration();
+    } else if (output instanceof Watch<?> watch) {
+      noteOutput(source, watch.getTarget());
+      watches.start(source, watch, canSend);
+    } else if (output instanceof Output.RaiseTokenFloor floor) {
+      tokenFloor.raise(floor.token());
+    } else if (output instanceof Output.Failure failure) {
+      events.onApplicationFailure(time.getNowNanos(), failure.subject(), failure.failure());
+    } else if (source != null && !source.isEnded()) {
+      releaseActorOutput(source, output);
+    }
+  }
+
+  private void releaseActorOutput(HostedActor source, Output output) {
+    if (output instanceof Output.Publish publish && source.isRunning()) {
+      subscriptions.publish(source, publish.payload());
+    } else if (output instanceof Output.Rejection rejection && source.isRunning()) {
+      Delivery request = (Delivery) rejection.request();
+      source.noteOutput(request.callerSlot);
+      reject(request, rejection.outcome());
+    } else if (output instanceof Output.Started) {
+      activations.handleStarted(source);
+    } else if (output instanceof Output.Stopped stopped) {
+      activations.end(source, stopped.reason(), stopped.state(), stopped.cause());
+    } else if (output instanceof Output.Declined declined) {
+      activations.handleDeclined(source, declined.isBusy());
+    } else if (output instanceof Output.StopRequest) {
+      mailboxes.addFirst(source, new Input.Stop(StopReason.FINISHED, null));
+    }
+  }
+
+  private void startCall(@Nullable HostedActor source, Call<?> call, boolean canSend) {
+    Refusal refusal = canSend ? call.getRefusal() : Refusal.UNAVAILABLE;
+    if (refusal != null) {
+      complete(source, call, new Outcome.Refused<>(refusal));
+    } else if (call.getType() == Call.Type.EFFECT) {
+      effects.start(call, outcome -> complete(source, call, outcome));
+    } else if (call.getType() == Call.Type.CREATE_LOCALLY
+        && cluster.isLeased()
+        && !cluster.isDraining()
+        && kinds.canHost(call.getTarget().key())) {
+      new LocalCreation(cluster, time, kinds, call, outcome -> complete(source, call, outcome))
+          .tryClaim();
+    } else {
+      MessageType type =
+          call.getType() == Call.Type.ASK
+              ? MessageType.ASK
+              : call.getType() == Call.Type.LOOKUP ? MessageType.LOOKUP : MessageType.CREATE;
+      router.sendRequest(
+          new CallRequest(type, source, call),
+          call.takePayload(),
+          noteOutput(source, call.getTarget()));
+    }
+  }
+
+  private void complete(@Nullable HostedActor caller, Call<?> call, Outcome<?> outcome) {
+    boolean isDropped =
+        !admission.admitsOutcome()
+            && outcome instanceof Outcome.Ok<?> ok
+            && ok.value() instanceof byte[];
+    mailboxes.add(
+        caller,
+        new Input.Result(
+            call,
+            isDropped
+                ? new Outcome.Unknown<>("the caller's mailboxes had no room for the result")
+                : outcome));
+  }
+
+  /** Notes that {@code source} sends to {@code target}, and returns its name. */
+  private static @Nullable ActorKey noteOutput(
+      @Nullable HostedActor source, ActorRef<?, ?> target) {
+    if (source == null) {
+      return null;
+    }
+    source.noteOutput(target.key());
+    return source.getKey();
+  }
+}

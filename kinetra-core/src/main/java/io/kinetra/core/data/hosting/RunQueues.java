@@ -1,0 +1,98 @@
+package io.kinetra.core.data.hosting;
+
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares handler time equally between the run queues that have work (start-time fair queuing). Each
+ * kind has a queue for each order of magnitude of handler time, once for actors with a waiting
+ * request and once for the others. So ten thousand slow actors, or the targets of a broadcast,
+ * together delay another actor by about one turn.
+ */
+final class RunQueues {
+  private static final int COST_CLASS_COUNT = 5;
+  static final int QUEUES_PER_KIND = 2 * COST_CLASS_COUNT;
+
+  private static final int FAST_LIMIT_NANOS = 4_000;
+  private static final int CLASS_RATIO = 8;
+
+  private final long slowNanos;
+  private final ObjectArrayList<RunQueue> activeQueues = new ObjectArrayList<>();
+  private long virtualNanos;
+  private int mailboxCount;
+
+  RunQueues(long slowNanos) {
+    this.slowNanos = slowNanos;
+  }
+
+  int getMailboxCount() {
+    return mailboxCount;
+  }
+
+  /** Returns the queue that {@code actor} would join now. */
+  RunQueue getQueue(HostedActor actor, boolean hasRequest) {
+    int costNanos = actor.getCostNanos();
+    int costClass;
+    if (costNanos >= slowNanos) {
+      costClass = costNanos < slowNanos * CLASS_RATIO ? 3 : 4;
+    } else {
+      costClass =
+          costNanos < FAST_LIMIT_NANOS ? 0 : costNanos < FAST_LIMIT_NANOS * CLASS_RATIO ? 1 : 2;
+    }
+    int index = 2 * costClass + (hasRequest ? 1 : 0);
+    RunQueue queue = actor.hostedKind.queues[index];
+    if (queue == null) {
+      queue =
+          new RunQueue(
+              costClass == 0
+                  ? RunQueue.Speed.FAST
+                  : costClass < 3 ? RunQueue.Speed.MEDIUM : RunQueue.Speed.SLOW,
+              actor.hostedKind.isParallel);
+      actor.hostedKind.queues[index] = queue;
+    }
+    return queue;
+  }
+
+  void add(ActorMailbox mailbox, long nowNanos) {
+    RunQueue queue = getQueue(mailbox.actor, mailbox.isRequestFirst());
+    if (queue.count == 0) {
+      activeQueues.add(queue);
+    }
+    mailbox.readyNanos = nowNanos;
+    queue.add(mailbox);
+    mailboxCount++;
+  }
+
+  /**
+   * Returns the queue that has received the least time, or null.
+   *
+   * @param mayRunSlowParallel whether slow actors of parallel kinds have a thread to run on
+   * @param mayRunSerial whether the other kinds have one
+   */
+  @Nullable RunQueue selectQueue(boolean mayRunSlowParallel, boolean mayRunSerial) {
+    RunQueue selected = null;
+    for (int index = 0; index < activeQueues.size(); index++) {
+      RunQueue queue = activeQueues.get(index);
+      boolean isEligible =
+          queue.isParallel
+              ? mayRunSlowParallel || queue.speed != RunQueue.Speed.SLOW
+              : mayRunSerial;
+      if (isEligible && (selected == null || queue.virtualNanos < selected.virtualNanos)) {
+        selected = queue;
+      }
+    }
+    return selected;
+  }
+
+  /** Takes the next mailbox of {@code queue}; the caller adds the turn's time to the queue. */
+  ActorMailbox removeFirst(RunQueue queue) {
+    // A queue earns no credit while it is empty or has no thread.
+    virtualNanos = Math.max(virtualNanos, queue.virtualNanos);
+    queue.virtualNanos = virtualNanos;
+    mailboxCount--;
+    if (queue.count == 1) {
+      activeQueues.remove(queue);
+    }
+    return queue.removeFirst();
+  }
+}

@@ -1,0 +1,438 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.ActivationRecord;
+import io.kinetra.core.actor.ActorExecutor;
+import io.kinetra.core.actor.DirectPort;
+import io.kinetra.core.actor.ExecutorEnvironment;
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Mailbox;
+import io.kinetra.core.actor.NodeScope;
+import io.kinetra.core.actor.Output;
+import io.kinetra.core.actor.Turn;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills turns from the mailboxes, runs them on the data loop's thread or passes them to workers,
+ * and releases their outputs.
+ */
+final class Scheduler implements DirectPort {
+  /** The handler time after which an actor gives way to the next. */
+  private static final long QUANTUM_NANOS = 250_000;
+
+  /** The time per poll after which no further turn starts on the loop's thread. */
+  private static final long POLL_BUDGET_NANOS = 3_000_000;
+
+  /** The share of that time for handlers that are not fast. */
+  private static final long MEDIUM_BUDGET_NANOS = 400_000;
+
+  /** The waiting work from which handlers of medium speed go to workers. */
+  private static final long BACKLOG_NANOS = 500_000;
+
+  /** The work that each worker may have ahead of it, which bridges the data loop's iterations. */
+  private static final long WORKER_WINDOW_NANOS = 1_000_000;
+
+  /** Bounds a poll in which inputs keep causing inputs. */
+  private static final int MAX_ROUND_COUNT = 4;
+
+  /**
+   * The node's callbacks between clock readings, and the outputs after which a reading is stale.
+   */
+  private static final int CLOCK_STRIDE = 16;
+
+  private static final long WALL_CLOCK_INTERVAL_NANOS = 1_000_000_000;
+
+  /** A turn on a worker; {@code weightNanos} is its share of the workers' window. */
+  private record Assignment(ActorMailbox mailbox, long weightNanos) {}
+
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final ExecutorDriver driver;
+  private final ExecutorEnvironment environment;
+  private final Mailboxes mailboxes;
+  private final RunQueues runQueues;
+  private final Admission admission;
+  private final ActorExecutor serialExecutor;
+  private final NodeScope nodeScope;
+  private final long workerWindowNanos;
+  private final Object2ObjectOpenHashMap<Turn, Assignment> assignments =
+      new Object2ObjectOpenHashMap<>(0);
+  private final ObjectArrayList<Turn> spareTurns = new ObjectArrayList<>(0);
+  private final Listener listener;
+  private ActorExecutor inlineExecutor;
+  private Turn inlineTurn = new Turn();
+
+  /** The mailbox whose turn is running on the loop's thread. */
+  private @Nullable ActorMailbox inlineMailbox;
+
+  private boolean hasSerialThread = true;
+  private long assignedNanos;
+  private long spentNanos;
+  private long spentMediumNanos;
+  private long wallOffsetNanos;
+  private long nextWallClockNanos;
+
+  /** Acts on what turns produce. */
+  interface Listener {
+    /** Suspends the actors if the lease has lapsed by the loop's time. */
+    void checkLease();
+
+    /** Returns whether {@code output} was accepted; {@code source} is null for the node. */
+    boolean release(@Nullable HostedActor source, Output output);
+
+    /** Ends a request that no handler will answer. */
+    void reject(Delivery request, Outcome<?> outcome);
+
+    /** Runs after a turn of an actor that had ended meanwhile. */
+    void onLateTurn(HostedActor actor);
+  }
+
+  Scheduler(
+      Config config,
+      ClusterContext cluster,
+      LoopTime time,
+      ExecutorDriver driver,
+      ExecutorEnvironment environment,
+      Mailboxes mailboxes,
+      Admission admission,
+      Listener listener) {
+    this.cluster = cluster;
+    this.time = time;
+    this.driver = driver;
+    this.environment = environment;
+    this.mailboxes = mailboxes;
+    this.admission = admission;
+    this.listener = listener;
+    runQueues = mailboxes.runQueues;
+    workerWindowNanos =
+        ExecutorConfig.getWorkerCount(config, driver.getCoreCount()) * WORKER_WINDOW_NANOS;
+    serialExecutor = new ActorExecutor(environment, this);
+    inlineExecutor = new ActorExecutor(environment);
+    nodeScope = new NodeScope(serialExecutor);
+  }
+
+  ActorExecutor getSerialExecutor() {
+    return serialExecutor;
+  }
+
+  /** Returns whether {@link #poll} has something to run. */
+  boolean hasWork() {
+    return (hasSerialThread && mailboxes.nodeMailbox.getCount() > 0) || selectQueue() != null;
+  }
+
+  void execute(Consumer<ActorSystem> task) {
+    if (hasSerialThread) {
+      nodeScope.runTask(time.getNowNanos(), task);
+    }
+  }
+
+  /** Runs callbacks and turns for a bounded time. */
+  void poll() {
+    spentNanos = 0;
+    spentMediumNanos = 0;
+    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+      boolean hasRunCallbacks = runNodeCallbacks();
+      if (runQueues.getMailboxCount() == 0) {
+        if (mailboxes.nodeMailbox.getCount() == 0) {
+          return;
+        }
+      } else if (!runTurns(round == 0 && !hasRunCallbacks)) {
+        runNodeCallbacks();
+        return;
+      }
+    }
+  }
+
+  /** Takes back a turn that a worker has run. */
+  void handleTurn(Turn turn) {
+    Assignment assignment = assignments.remove(turn);
+    if (assignment != null) {
+      assignedNanos -= assignment.weightNanos();
+      completeTurn(assignment.mailbox(), turn);
+      spareTurns.add(turn);
+    }
+  }
+
+  /** Treats the turn that kept the loop's previous thread as a worker's. */
+  void handleTakeover() {
+    ActorMailbox mailbox = Objects.requireNonNull(inlineMailbox);
+    assignments.put(inlineTurn, new Assignment(mailbox, 0));
+    hasSerialThread &= mailbox.actor.hostedKind.isParallel;
+    inlineExecutor = new ActorExecutor(environment);
+    inlineTurn = new Turn();
+    inlineMailbox = null;
+  }
+
+  /**
+   * Gives up a turn whose handler does not return, and returns its actor, or null if the turn has
+   * just come back. The outputs are lost, and any of the requests may have been handled.
+   */
+  @Nullable HostedActor abandonTurn(Turn turn, String cause) {
+    Assignment assignment = assignments.remove(turn);
+    if (assignment == null) {
+      return null;
+    }
+    turn.abandon();
+    assignedNanos -= assignment.weightNanos();
+    ActorMailbox mailbox = assignment.mailbox();
+    for (int index = 0; index < turn.getInputCount(); index++) {
+      Input input = turn.getInput(index);
+      if (!input.isUrgent()) {
+        mailboxes.release(mailbox.actor, input);
+      }
+      if (input instanceof Delivery message) {
+        listener.reject(message, new Outcome.Unknown<>(cause, true));
+      }
+    }
+    return mailbox.actor; // The mailbox stays in its turn, so the activation never runs again.
+  }
+
+  @Override
+  public boolean releaseNow(@Nullable ActivationRecord source, Output output) {
+    driver.beginLoopAccess();
+    if (source != null || inlineMailbox != null) {
+      refreshTime();
+    }
+    if (inlineMailbox != null) {
+      releaseOutputs(inlineMailbox.actor, inlineTurn);
+    }
+    boolean isAccepted = listener.release((HostedActor) source, output);
+    driver.endLoopAccess();
+    return isAccepted;
+  }
+
+  @Override
+  public boolean isReady() {
+    return cluster.isLeased() && !cluster.isDraining();
+  }
+
+  @Override
+  public long getClusterId() {
+    return cluster.getState().clusterId();
+  }
+
+  @Override
+  public long getWallOffsetNanos() {
+    if (time.getNowNanos() >= nextWallClockNanos) {
+      nextWallClockNanos = time.getNowNanos() + WALL_CLOCK_INTERVAL_NANOS;
+      long offsetNanos = driver.readWallMillis() * 1_000_000 - driver.readNanos();
+      // Rounding to milliseconds must not make the wall time step back and forth.
+      wallOffsetNanos =
+          Math.abs(offsetNanos - wallOffsetNanos) > 2_000_000 ? offsetNanos : wallOffsetNanos;
+    }
+    return wallOffsetNanos;
+  }
+
+  private void refreshTime() {
+    time.advanceTo(driver.readNanos());
+    listener.checkLease();
+  }
+
+  /** Runs the callbacks that are waiting; returns whether there were any. */
+  private boolean runNodeCallbacks() {
+    Mailbox mailbox = mailboxes.nodeMailbox;
+    int count = hasSerialThread ? mailbox.getCount() : 0;
+    long startNanos = time.getNowNanos();
+    for (int index = 1; index <= count; index++) {
+      nodeScope.runCallback(time.getNowNanos(), Objects.requireNonNull(mailbox.poll(false)));
+      if (index % CLOCK_STRIDE == 0 || index == count) {
+        refreshTime();
+        if (time.getNowNanos() - startNanos > POLL_BUDGET_NANOS) {
+          break;
+        }
+      }
+    }
+    return count > 0;
+  }
+
+  /**
+   * Gives as many turns as there are runnable actors; returns false if the poll must end.
+   *
+   * @param isTimeStale whether other work may have followed the last clock reading
+   */
+  private boolean runTurns(boolean isTimeStale) {
+    if (isTimeStale) {
+      refreshTime();
+    }
+    for (int count = runQueues.getMailboxCount(); count > 0; count--) {
+      RunQueue queue = selectQueue();
+      if (queue == null) {
+        return false;
+      }
+      if (queue.speed != RunQueue.Speed.FAST && queue.isParallel && needsWorker(queue)) {
+        startOnWorker(queue);
+      } else if (hasBudget(queue.speed)) {
+        runInline(queue);
+      } else {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable RunQueue selectQueue() {
+    return runQueues.selectQueue(
+        workerWindowNanos == 0 || assignedNanos < workerWindowNanos, hasSerialThread);
+  }
+
+  private boolean needsWorker(RunQueue queue) {
+    ActorMailbox first = queue.getFirst();
+    return assignedNanos < workerWindowNanos
+        && (queue.speed == RunQueue.Speed.SLOW
+            || spentMediumNanos >= MEDIUM_BUDGET_NANOS
+            || assignedNanos > 0
+            || (long) (queue.count + first.getCount()) * first.actor.getCostNanos()
+                > BACKLOG_NANOS);
+  }
+
+  /** A slow turn waits for the next poll, so that the outputs of earlier turns leave before it. */
+  private boolean hasBudget(RunQueue.Speed speed) {
+    return switch (speed) {
+      case FAST -> spentNanos < POLL_BUDGET_NANOS;
+      case MEDIUM -> spentNanos < POLL_BUDGET_NANOS && spentMediumNanos < MEDIUM_BUDGET_NANOS;
+      case SLOW -> spentNanos == 0;
+    };
+  }
+
+  private void runInline(RunQueue queue) {
+    ActorMailbox mailbox = runQueues.removeFirst(queue);
+    Turn turn = inlineTurn;
+    if (!tryFillTurn(mailbox, turn)) {
+      return;
+    }
+    inlineMailbox = mailbox;
+    driver.runInline(queue.isParallel ? inlineExecutor : serialExecutor, turn, time.getNowNanos());
+    inlineMailbox = null;
+    long handlerNanos = Math.max(1, turn.getHandlerNanos());
+    queue.virtualNanos += handlerNanos;
+    spentNanos += handlerNanos;
+    spentMediumNanos +=
+        queue.speed == RunQueue.Speed.FAST && handlerNanos < QUANTUM_NANOS ? 0 : handlerNanos;
+    boolean hasManyOutputs = turn.getOutputs().size() > CLOCK_STRIDE;
+    completeTurn(mailbox, turn);
+    if (hasManyOutputs) {
+      refreshTime();
+    }
+  }
+
+  private void startOnWorker(RunQueue queue) {
+    ActorMailbox mailbox = runQueues.removeFirst(queue);
+    Turn turn = spareTurns.isEmpty() ? new Turn() : spareTurns.pop();
+    if (!tryFillTurn(mailbox, turn)) {
+      spareTurns.add(turn);
+      return;
+    }
+    long expectedNanos =
+        (long) turn.getInputCount()
+            * Math.max(mailbox.actor.getCostNanos(), WORKER_WINDOW_NANOS / 256);
+    Assignment assignment = new Assignment(mailbox, Math.min(expectedNanos, WORKER_WINDOW_NANOS));
+    queue.virtualNanos += expectedNanos;
+    assignedNanos += assignment.weightNanos();
+    assignments.put(turn, assignment);
+    driver.startTurn(environment, turn);
+  }
+
+  /** Moves about a quantum of inputs into {@code turn}; returns false if there was none. */
+  private boolean tryFillTurn(ActorMailbox mailbox, Turn turn) {
+    HostedActor actor = mailbox.actor;
+    if (mailbox.urgentInput != null) {
+      turn.addInput(mailbox.urgentInput);
+      mailbox.urgentInput = null;
+    } else if (actor.isRunning() && mailbox.isResumeDue) {
+      turn.addInput(new Input.Resume());
+    } else if (actor.isRunning()) {
+      takeInputs(mailbox, turn);
+    }
+    if (turn.getInputCount() == 0) {
+      mailboxes.schedule(mailbox);
+      return false;
+    }
+    mailbox.isInTurn = true;
+    turn.begin(actor.activation, QUANTUM_NANOS);
+    turn.setNodeState(
+        getClusterId(),
+        cluster.getState().leaseExpiryNanos(),
+        cluster.isDraining(),
+        getWallOffsetNanos());
+    return true;
+  }
+
+  private void takeInputs(ActorMailbox mailbox, Turn turn) {
+    HostedActor actor = mailbox.actor;
+    long expectedNanos = 0;
+    while (expectedNanos < QUANTUM_NANOS && turn.getInputCount() < Turn.MAX_INPUT_COUNT) {
+      Input input = mailbox.poll(actor.isGateClosed);
+      if (input == null) {
+        return;
+      }
+      if (input instanceof Delivery message
+          && message.isRequest()
+          && admission.isExpired(message)) {
+        mailboxes.release(actor, input);
+        actor.hostedKind.overloadedCount++;
+        listener.reject(
+            message,
+            new Outcome.Refused<>(
+                Refusal.OVERLOADED, "the request waited too long in the actor's mailbox"));
+      } else {
+        turn.addInput(input);
+        expectedNanos += actor.getCostNanos();
+      }
+    }
+  }
+
+  /** The lease is checked on the clock reading that followed the last handler. */
+  private void completeTurn(ActorMailbox mailbox, Turn turn) {
+    HostedActor actor = mailbox.actor;
+    int messageCount = 0;
+    for (int index = turn.getInputCount() - 1; index >= 0; index--) {
+      Input input = turn.getInput(index);
+      boolean isHandled = index < turn.getHandledCount();
+      if (input.isUrgent()) {
+        mailbox.isResumeDue &=
+            !(isHandled && input instanceof Input.Resume && mailbox.urgentInput == null);
+      } else if (!isHandled) {
+        mailbox.addFirst(input, input.getQueuedNanos());
+      } else {
+        mailboxes.release(actor, input);
+        if (input instanceof Delivery) {
+          messageCount++;
+          actor.hostedKind.mailboxDelayNanos += turn.getStartNanos() - input.getQueuedNanos();
+        }
+      }
+    }
+    time.advanceTo(turn.getEndNanos());
+    listener.checkLease();
+    if (turn.getHandledCount() > 0) {
+      actor.addTurn(
+          time.getNowNanos(), turn.getHandlerNanos(), turn.getHandledCount(), messageCount);
+    }
+    actor.isGateClosed = actor.activation.isHoldingMessages();
+    boolean hadEnded = actor.isEnded();
+    releaseOutputs(actor, turn);
+    turn.clear();
+    mailbox.isInTurn = false;
+    if (hadEnded) {
+      listener.onLateTurn(actor);
+    }
+    mailboxes.schedule(mailbox);
+  }
+
+  private void releaseOutputs(HostedActor actor, Turn turn) {
+    List<Output> outputs = turn.getOutputs();
+    for (int index = 0; index < outputs.size(); index++) {
+      listener.release(actor, outputs.get(index));
+    }
+    turn.clearOutputs();
+  }
+}

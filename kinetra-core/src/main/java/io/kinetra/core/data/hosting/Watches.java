@@ -1,0 +1,145 @@
+package io.kinetra.core.data.hosting;
+
+import io.kinetra.api.Cancellable;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Watch;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.MessageType;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.routing.Request;
+import io.kinetra.core.data.routing.Router;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The watcher's side of {@code watch}. */
+final class Watches {
+  private static final int NOT_ATTACHED = -1;
+
+  /** The request that attaches a watch, and then the watch's state. */
+  private final class Attachment extends Request implements Cancellable {
+    final long watchId = nextId++;
+    final @Nullable HostedActor watcher;
+    final Watch<?> watch;
+    int attachedSlot = NOT_ATTACHED;
+
+    Attachment(@Nullable HostedActor watcher, Watch<?> watch) {
+      super(MessageType.WATCH, watch.getTarget(), timeoutNanos);
+      this.watcher = watcher;
+      this.watch = watch;
+    }
+
+    @Override
+    public void cancel() {
+      if (attachments.remove(watchId) != null && attachedSlot != NOT_ATTACHED) {
+        sendUnwatch(attachedSlot, watchId);
+      }
+    }
+
+    @Override
+    protected void onReply(int hostSlot, int hostRefutation, long token, byte[] payload) {
+      attachedSlot = hostSlot;
+      if (attachments.containsKey(watchId)) {
+        mailboxes.add(
+            watcher,
+            new Input.WatchChange(watch, cluster.createOwner(hostSlot, hostRefutation, token)));
+      } else {
+        sendUnwatch(hostSlot, watchId);
+      }
+    }
+
+    @Override
+    protected void onRejection(Outcome<?> outcome) {
+      terminate();
+    }
+
+    void handleUpdate(long token, long sequence, byte[] payload) {
+      if (watcher != null && watcher.isEnded()) {
+        cancel();
+      } else if (admission.admitsUpdate(watcher)) {
+        mailboxes.add(watcher, new Input.Update(watch, token, sequence, payload));
+      }
+    }
+
+    void terminate() {
+      attachments.remove(watchId);
+      mailboxes.add(watcher, new Input.WatchChange(watch, null));
+    }
+  }
+
+  private final ClusterContext cluster;
+  private final DataSender sender;
+  private final Router router;
+  private final Mailboxes mailboxes;
+  private final Admission admission;
+  private final int maxWatchCount;
+  private final long timeoutNanos;
+  private final Long2ObjectLinkedOpenHashMap<Attachment> attachments =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private long nextId = 1;
+
+  Watches(
+      Config config,
+      ClusterContext cluster,
+      DataSender sender,
+      Router router,
+      Mailboxes mailboxes,
+      Admission admission) {
+    this.cluster = cluster;
+    this.sender = sender;
+    this.router = router;
+    this.mailboxes = mailboxes;
+    this.admission = admission;
+    maxWatchCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
+    timeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
+  }
+
+  /** Starts {@code watch}, or terminates it at once unless {@code canSend}. */
+  void start(@Nullable HostedActor watcher, Watch<?> watch, boolean canSend) {
+    Attachment attachment = new Attachment(watcher, watch);
+    watch.setRegistration(attachment);
+    if (canSend && !watch.isRefused() && attachments.size() < maxWatchCount) {
+      attachments.put(attachment.watchId, attachment);
+      router.sendRequest(attachment, Codecs.toBytes(Codecs.LONG, attachment.watchId), null);
+    } else {
+      attachment.terminate();
+    }
+  }
+
+  /** Handles an {@code UPDATE} or {@code TERMINATED} message. */
+  void handleMessage(MessageType type, int slot, WireReader reader) {
+    long id = reader.readVarLong();
+    Attachment attachment = attachments.get(id);
+    if (attachment == null || attachment.attachedSlot != slot) {
+      if (type == MessageType.UPDATE) {
+        sendUnwatch(slot, id); // The host attached after the request had timed out.
+      }
+    } else if (type == MessageType.UPDATE) {
+      attachment.handleUpdate(
+          reader.readVarLong(), reader.readVarLong(), reader.readRawBytes(reader.getRemaining()));
+    } else {
+      attachment.terminate();
+    }
+  }
+
+  /** Terminates the watches whose hosts {@code previous} had and the current view lacks. */
+  void handleView(ShardTable previous) {
+    for (Attachment attachment : new ArrayList<>(attachments.values())) {
+      if (attachment.attachedSlot != NOT_ATTACHED
+          && !cluster.getShards().hasSameMember(attachment.attachedSlot, previous)) {
+        attachment.terminate();
+      }
+    }
+  }
+
+  private void sendUnwatch(int slot, long id) {
+    sender.beginMessage(MessageType.UNWATCH).writeVarLong(id);
+    sender.sendMessage(slot);
+  }
+}

@@ -1,0 +1,16 @@
+package io.kinetra.core.data.routing;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the messages that a node sends to itself, without the encoding that a link needs. */
+public interface LocalReceiver {
+  /**
+   * Handles {@code envelope} as if it had come over a link, but returns a refusal instead of
+   * sending it.
+   *
+   * @param sender the sending actor, or null for the node
+   */
+  @Nullable Refusal receiveLocally(Envelope envelope, byte[] payload, @Nullable ActorKey sender);
+}

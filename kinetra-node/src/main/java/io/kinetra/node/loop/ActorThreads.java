@@ -1,0 +1,322 @@
+package io.kinetra.node.loop;
+
+import io.kinetra.core.actor.ActivationObserver;
+import io.kinetra.core.actor.ActorExecutor;
+import io.kinetra.core.actor.ExecutorEnvironment;
+import io.kinetra.core.actor.ThreadAbandonedError;
+import io.kinetra.core.actor.Turn;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.data.hosting.ExecutorConfig;
+import io.kinetra.core.data.hosting.ExecutorDriver;
+import io.kinetra.node.DaemonThreads;
+import io.kinetra.node.NodeConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads that run actors. The data loop's thread runs cheap turns itself, and workers are
+ * added as turns wait for one.
+ *
+ * <p>Java cannot preempt a handler. If one keeps the loop's thread, the loop moves to a new thread
+ * instead; if one keeps any thread beyond {@code actor.handler_timeout}, that thread is given up.
+ * Time is counted in calls of {@link #checkProgress}, so a pause of the process accuses no actor.
+ */
+final class ActorThreads implements ExecutorDriver {
+
+  /** Stuck threads may each spin on a core, so the node exits at this many. */
+  private static final int MAX_STUCK_COUNT = 8;
+
+  /** Receives what the threads and their supervision produce, on any thread. */
+  interface Listener {
+    /** Some turns are in {@link #pollCompletedTurn}. */
+    void onTurnsCompleted();
+
+    /** A new thread must continue the loop, and first call {@link #adoptLoop}. */
+    void onTakeover();
+
+    void onStuckTurn(Turn turn, Throwable evidence);
+
+    /** The node cannot continue; {@code needsNotice} leaves it time to quarantine a name. */
+    void onFatalFailure(Throwable failure, boolean needsNotice);
+  }
+
+  /** A turn on a thread other than the loop's. */
+  private static final class Run {
+    final Turn turn;
+    final Thread thread;
+
+    /** The checks that have seen this run; only the supervising thread uses it. */
+    int checkCount;
+
+    Run(Turn turn, Thread thread) {
+      this.turn = turn;
+      this.thread = thread;
+    }
+  }
+
+  private final LongSupplier clock;
+  private final ActivationObserver.Factory observers;
+  private final Listener listener;
+  private final int maxWorkerCount;
+  private final long checkIntervalNanos;
+  private final long parallelTimeoutNanos;
+  private final long serialTimeoutNanos;
+  private final ThreadPoolExecutor workers;
+
+  @SuppressWarnings("ThreadLocalUsage") // Only this node's workers use it, and they end with it.
+  private final ThreadLocal<ActorExecutor> executors = new ThreadLocal<>();
+
+  private final Map<Thread, Run> runs = new ConcurrentHashMap<>();
+  private final Set<Thread> stuckThreads = ConcurrentHashMap.newKeySet();
+  private final Queue<Turn> completedTurns = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isCompletionReported = new AtomicBoolean();
+
+  /** Odd while the loop's thread is in a turn; whoever makes it even again owns the loop. */
+  private final AtomicLong inlineState = new AtomicLong();
+
+  private final HeapMonitor heap;
+  private volatile @Nullable Thread loopThread;
+  private @Nullable Turn inlineTurn;
+
+  /** The odd state of the running turn, or 0. */
+  private long inlineSequence;
+
+  private long lastSequence = -1;
+  private int startedCount;
+  private long checkedSequence;
+  private int inlineCheckCount;
+
+  ActorThreads(
+      Config config,
+      LongSupplier clock,
+      ActivationObserver.Factory observers,
+      HeapMonitor heap,
+      Listener listener) {
+    this.clock = clock;
+    this.observers = observers;
+    this.heap = heap;
+    this.listener = listener;
+    maxWorkerCount = ExecutorConfig.getWorkerCount(config, getCoreCount());
+    checkIntervalNanos = getCheckIntervalNanos(config);
+    parallelTimeoutNanos = config.get(ExecutorConfig.HANDLER_TIMEOUT);
+    // Later the node is no member any more, and could tell nobody which name to quarantine.
+    serialTimeoutNanos =
+        Math.min(
+            parallelTimeoutNanos,
+            config.get(ControlConfig.STUCK_TIMEOUT) - TimeUnit.SECONDS.toNanos(1));
+    workers = DaemonThreads.createPool("actor", 1, new LinkedBlockingQueue<>());
+    workers.setMaximumPoolSize(maxWorkerCount + MAX_STUCK_COUNT + 1);
+    workers.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  static long getCheckIntervalNanos(Config config) {
+    return config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD) / LoopWatchdog.CHECKS_PER_THRESHOLD;
+  }
+
+  @Override
+  public long readNanos() {
+    return clock.getAsLong();
+  }
+
+  @Override
+  public long readWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public int getCoreCount() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public long getMaxHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
+  public ActivationObserver.Factory getObservers() {
+    return observers;
+  }
+
+  /** Makes the calling thread the loop's. */
+  void adoptLoop() {
+    inlineSequence = 0;
+    loopThread = Thread.currentThread();
+  }
+
+  @Nullable Thread getLoopThread() {
+    return loopThread;
+  }
+
+  /** Returns, on any thread, the actor that is running on the loop's thread, or null. */
+  @Nullable String getInlineActorName() {
+    Turn turn = inlineState.get() % 2 == 0 ? null : inlineTurn;
+    return turn == null ? null : turn.describeActivation();
+  }
+
+  @Override
+  public void runInline(ActorExecutor executor, Turn turn, long nowNanos) {
+    long sequence = lastSequence += 2;
+    inlineTurn = turn;
+    inlineSequence = sequence;
+    inlineState.lazySet(sequence);
+    heap.runTurn(executor, turn, nowNanos);
+    if (!inlineState.compareAndSet(sequence, sequence + 1)) {
+      runs.remove(Thread.currentThread());
+      complete(turn);
+      throw new ThreadAbandonedError();
+    }
+    inlineSequence = 0;
+  }
+
+  @Override
+  public void beginLoopAccess() {
+    long sequence = inlineSequence;
+    if (!Thread.currentThread().equals(loopThread)) {
+      throw new IllegalStateException(
+          "thread '"
+              + Thread.currentThread().getName()
+              + "' is not the data loop's; use KinetraNode.execute");
+    }
+    if (sequence != 0 && !inlineState.compareAndSet(sequence, sequence + 1)) {
+      throw new ThreadAbandonedError();
+    }
+  }
+
+  @Override
+  public void endLoopAccess() {
+    if (inlineSequence != 0) {
+      inlineState.lazySet(inlineSequence);
+    }
+  }
+
+  @Override
+  public void startTurn(ExecutorEnvironment environment, Turn turn) {
+    startedCount++;
+    int coreSize = workers.getCorePoolSize();
+    if (startedCount > coreSize
+        && coreSize < maxWorkerCount + Math.min(stuckThreads.size(), MAX_STUCK_COUNT)) {
+      workers.setCorePoolSize(coreSize + 1);
+    }
+    workers.execute(() -> runOnWorker(environment, turn));
+  }
+
+  /** Runs on the loop's thread before it takes the completed turns. */
+  void beginPollingTurns() {
+    isCompletionReported.set(false);
+  }
+
+  @Nullable Turn pollCompletedTurn() {
+    Turn turn = completedTurns.poll();
+    startedCount = Math.max(0, startedCount - (turn == null ? 0 : 1));
+    return turn;
+  }
+
+  /** Runs on one thread at the interval of {@link #getCheckIntervalNanos}. */
+  void checkProgress() {
+    checkLoopThread();
+    for (Run run : List.copyOf(runs.values())) {
+      if (++run.checkCount * checkIntervalNanos > parallelTimeoutNanos
+          && runs.remove(run.thread, run)) {
+        abandon(run, parallelTimeoutNanos);
+      }
+    }
+    stuckThreads.removeIf(thread -> !thread.isAlive());
+  }
+
+  void shutDown() {
+    workers.shutdownNow();
+  }
+
+  private void runOnWorker(ExecutorEnvironment environment, Turn turn) {
+    Thread thread = Thread.currentThread();
+    try {
+      ActorExecutor executor = executors.get();
+      if (executor == null) {
+        executor = new ActorExecutor(environment);
+        executors.set(executor);
+      }
+      runs.put(thread, new Run(turn, thread));
+      heap.runTurn(executor, turn, clock.getAsLong());
+      runs.remove(thread);
+      stuckThreads.remove(thread);
+      complete(turn);
+    } catch (RuntimeException | Error failure) {
+      listener.onFatalFailure(failure, false);
+    }
+  }
+
+  private void complete(Turn turn) {
+    completedTurns.add(turn);
+    if (!isCompletionReported.get() && !isCompletionReported.getAndSet(true)) {
+      listener.onTurnsCompleted();
+    }
+  }
+
+  private void checkLoopThread() {
+    long state = inlineState.get();
+    // A turn that calls into the loop makes its state even meanwhile, and so does its end.
+    long sequence = (state - 1) | 1;
+    inlineCheckCount = sequence == checkedSequence ? inlineCheckCount + (int) (state % 2) : 0;
+    checkedSequence = sequence;
+    Turn turn = inlineTurn;
+    Thread thread = loopThread;
+    if (state % 2 == 0 || inlineCheckCount == 0 || turn == null || thread == null) {
+      return;
+    }
+    boolean isParallel = turn.isParallel();
+    if (!isParallel && inlineCheckCount * checkIntervalNanos < serialTimeoutNanos) {
+      return;
+    }
+    Run run = new Run(turn, thread);
+    runs.put(thread, run);
+    if (!inlineState.compareAndSet(state, state + 1)) {
+      runs.remove(thread);
+      return;
+    }
+    loopThread = null;
+    thread.setName("kinetra-actor");
+    listener.onTakeover();
+    if (!isParallel) {
+      runs.remove(thread);
+      abandon(run, serialTimeoutNanos);
+    }
+  }
+
+  private void abandon(Run run, long timeoutNanos) {
+    Throwable evidence =
+        new IllegalStateException(
+            "a handler of actor "
+                + run.turn.describeActivation()
+                + " did not return within actor.handler_timeout="
+                + TimeUnit.NANOSECONDS.toMillis(timeoutNanos)
+                + "ms");
+    evidence.setStackTrace(run.thread.getStackTrace());
+    boolean isParallel = run.turn.isParallel();
+    stuckThreads.add(run.thread);
+    listener.onStuckTurn(run.turn, evidence);
+    if (!isParallel) {
+      listener.onFatalFailure(
+          new IllegalStateException(
+              "an actor of a kind without parallel execution is stuck, and may hold state that others share",
+              evidence),
+          true);
+    } else if (stuckThreads.size() >= MAX_STUCK_COUNT) {
+      listener.onFatalFailure(
+          new IllegalStateException(MAX_STUCK_COUNT + " threads are stuck in actors", evidence),
+          true);
+    }
+  }
+}

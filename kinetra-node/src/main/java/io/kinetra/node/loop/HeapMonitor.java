@@ -1,0 +1,150 @@
+package io.kinetra.node.loop;
+
+import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.ActorExecutor;
+import io.kinetra.core.actor.Turn;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the long-lived part of the heap. As it fills, the node first finds an actor that leaks,
+ * then starts no further actor, then drains, and exits before the collector takes all of its time.
+ */
+final class HeapMonitor {
+  /**
+   * From this share of the long-lived space, garbage included, each actor's allocations are
+   * counted.
+   */
+  private static final double TRACKING_SHARE = 0.5;
+
+  /** From this share, a collection finds out how much of it is live. */
+  private static final double COLLECTION_SHARE = 0.85;
+
+  // Shares of live objects.
+  private static final double LOW_SHARE = 0.75;
+  private static final double DRAIN_SHARE = 0.9;
+  private static final double EXIT_SHARE = 0.97;
+
+  /**
+   * Requested collections take at most one part in this many of the time, unless the space fills.
+   */
+  private static final int COLLECTION_PAUSE_FACTOR = 50;
+
+  /** Receives the decisions, on the monitoring thread. */
+  interface Listener {
+    void onHeapLow(boolean isLow);
+
+    void onLeak(Activation<?, ?> activation, Throwable evidence);
+
+    /** The node must leave; it has time to drain if {@code canDrain}. */
+    void onHeapExhausted(Throwable failure, boolean canDrain);
+  }
+
+  private final Listener listener;
+  private volatile @Nullable AllocationTracker tracker;
+  private @Nullable MemoryPoolMXBean pool;
+  private long trackedSinceBytes;
+  private long liveBytes;
+  private long nextCollectionNanos = System.nanoTime();
+  private int lowCollectionCount;
+
+  HeapMonitor(Listener listener) {
+    this.listener = listener;
+  }
+
+  void runTurn(ActorExecutor executor, Turn turn, long nowNanos) {
+    AllocationTracker current = tracker;
+    if (current == null) {
+      executor.run(turn, nowNanos);
+    } else {
+      current.runTurn(executor, turn, nowNanos);
+    }
+  }
+
+  /** Runs on one thread, several times a second. */
+  void checkHeap() {
+    Runtime runtime = Runtime.getRuntime();
+    // The management classes take time and memory to load, and most nodes never need them.
+    if (tracker == null && runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 4) {
+      return;
+    }
+    MemoryUsage usage = getPool().getUsage();
+    long maxBytes = usage.getMax() > 0 ? usage.getMax() : runtime.maxMemory();
+    long usedBytes = usage.getUsed();
+    if (usedBytes < TRACKING_SHARE * maxBytes && lowCollectionCount == 0) {
+      tracker = null;
+      return;
+    }
+    boolean isGrowing = usedBytes > liveBytes + (maxBytes - liveBytes) / 3;
+    if (tracker == null) {
+      restartTracking(usedBytes);
+    } else if ((usedBytes >= COLLECTION_SHARE * maxBytes && isGrowing)
+        || (lowCollectionCount > 0 && System.nanoTime() - nextCollectionNanos >= 0)) {
+      collect(maxBytes);
+    }
+  }
+
+  private void collect(long maxBytes) {
+    long startNanos = System.nanoTime();
+    System.gc();
+    long endNanos = System.nanoTime();
+    nextCollectionNanos =
+        endNanos
+            + Math.max(
+                TimeUnit.SECONDS.toNanos(1), COLLECTION_PAUSE_FACTOR * (endNanos - startNanos));
+    // A full collection leaves live objects that did not fit in the young space.
+    liveBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    double share = (double) liveBytes / maxBytes;
+    lowCollectionCount = share >= LOW_SHARE ? lowCollectionCount + 1 : 0;
+    listener.onHeapLow(lowCollectionCount > 0);
+    String summary =
+        "live objects take "
+            + (liveBytes >> 20)
+            + " of the "
+            + (maxBytes >> 20)
+            + " MiB that the heap has for them";
+    long growthBytes = liveBytes - trackedSinceBytes;
+    Activation<?, ?> suspect =
+        tracker == null || lowCollectionCount == 0 || growthBytes < maxBytes / 32
+            ? null
+            : tracker.findSuspect(growthBytes);
+    if (suspect != null) {
+      listener.onLeak(
+          suspect,
+          new IllegalStateException(
+              "actor "
+                  + suspect
+                  + " has allocated most of the last "
+                  + (growthBytes >> 20)
+                  + " MiB, and "
+                  + summary));
+    } else if (share >= DRAIN_SHARE && lowCollectionCount > 1) {
+      listener.onHeapExhausted(new IllegalStateException(summary), share < EXIT_SHARE);
+    }
+    if (suspect != null || lowCollectionCount == 0) {
+      restartTracking(liveBytes);
+    }
+  }
+
+  private void restartTracking(long usedBytes) {
+    tracker = new AllocationTracker();
+    trackedSinceBytes = usedBytes;
+  }
+
+  /** Returns the pool of long-lived objects, which is the one with a usage threshold. */
+  private MemoryPoolMXBean getPool() {
+    if (pool == null) {
+      pool =
+          ManagementFactory.getMemoryPoolMXBeans().stream()
+              .filter(candidate -> candidate.getType() == MemoryType.HEAP)
+              .max(Comparator.comparing(MemoryPoolMXBean::isUsageThresholdSupported))
+              .orElseThrow();
+    }
+    return pool;
+  }
+}
