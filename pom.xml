@@ -14,6 +14,9 @@
   <modules>
     <module>kinetra-core</module>
     <module>kinetra-config</module>
+    <module>kinetra-scenario</module>
+    <module>kinetra-trace</module>
+    <module>kinetra-workload</module>
     <module>kinetra-verify</module>
     <module>kinetra-sim</module>
     <module>kinetra-testkit</module>
@@ -45,6 +48,9 @@
     <dependencies>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-core</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-config</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-scenario</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-trace</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-workload</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-testkit</artifactId><version>${project.version}</version></dependency>

@@ -11,6 +11,7 @@
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-workload</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>
   </dependencies>

@@ -10,6 +10,7 @@
   <description>The seeded in-memory fabric, scheduler and virtual clock.</description>
 
   <dependencies>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-workload</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId></dependency>
   </dependencies>
 </project>

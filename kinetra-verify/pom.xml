@@ -7,14 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>kinetra-verify</artifactId>
-  <description>Scenarios, workloads, traces and invariant checkers for both transports.</description>
+  <description>The checkers of the promises, their report, and the index of a checked trace.</description>
 
   <dependencies>
-    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-core</artifactId></dependency>
-    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-config</artifactId></dependency>
-    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId></dependency>
-    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
-    <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
-    <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-trace</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-workload</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -1,6 +1,8 @@
-package io.kinetra.verify.workload;
+package io.kinetra.verify.check;
 
-import io.kinetra.verify.check.ScriptedHistory;
+import io.kinetra.verify.trace.NameSample;
+import io.kinetra.verify.workload.Instruments;
+import io.kinetra.verify.workload.LocalChecks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,7 +16,7 @@ class LocalChecksTest {
         1,
         2,
         trace -> {
-          LocalChecks checks = new LocalChecks(trace);
+          LocalChecks checks = Instruments.create(trace, NameSample.ALL, false).checks();
           for (int sequence = 100_000; sequence > 0; sequence--) {
             checks.checkOrder(0, sequence % 1_000, 5, sequence / 1_000, sequence);
           }
@@ -29,7 +31,7 @@ class LocalChecksTest {
         1,
         2,
         trace -> {
-          LocalChecks checks = new LocalChecks(trace);
+          LocalChecks checks = Instruments.create(trace, NameSample.ALL, false).checks();
           checks.checkOrder(0, 7, 5, 3, 9);
           checks.checkOrder(0, 7, 5, 4, 1);
           checks.checkOrder(0, 7, 5, 3, sequence);
