@@ -5,6 +5,8 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.AsyncEffectHandler;
+import io.kinetra.api.BatchEffectHandler;
+import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
@@ -24,6 +26,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The kinds, effects and start tasks of one node. It does not change after {@link #of}. */
 public final class ApplicationCatalog {
+  /** Encodes the inputs, and the outputs, of one call to a batch handler. */
+  public static final Codec<List<byte[]>> BATCH_CODEC =
+      Codecs.of(
+          (values, writer) -> values.forEach(writer::writeBytes),
+          reader -> {
+            List<byte[]> values = new ArrayList<>();
+            while (reader.getRemaining() > 0) {
+              values.add(reader.readBytes());
+            }
+            return values;
+          });
+
   private record Binding<I, O>(Effect<I, O> effect, EffectHandler<I, O> handler) {
     void execute(byte[] encodedInput, Consumer<EffectResult> callback) {
       EffectResult result;
@@ -55,6 +69,23 @@ public final class ApplicationCatalog {
     }
   }
 
+  /** Presents a batch as one call, whose input and output are lists of encoded values. */
+  private static <I, O> Binding<?, ?> bindBatches(Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
+    EffectHandler<List<byte[]>, List<byte[]>> encodedHandler =
+        inputs -> {
+          List<O> outputs =
+              handler.handle(inputs.stream().map(input -> Codecs.fromBytes(effect.inputCodec(), input)).toList());
+          if (outputs.size() != inputs.size()) {
+            throw new IllegalStateException(
+                "the handler returned " + outputs.size() + " results for " + inputs.size() + " inputs");
+          }
+          return outputs.stream().map(output -> Codecs.toBytes(effect.outputCodec(), output)).toList();
+        };
+    return new Binding<>(
+        new Effect<>(effect.name(), BATCH_CODEC, BATCH_CODEC, effect.maxConcurrency(), effect.timeout()),
+        encodedHandler);
+  }
+
   private final class Builder implements ApplicationBuilder {
     @Override
     public ApplicationBuilder addKind(ActorKind<?, ?> kind) {
@@ -66,6 +97,9 @@ public final class ApplicationCatalog {
                 + "' has the same id as actor kind '"
                 + existing.name()
                 + "'; rename one of them");
+      }
+      if (existing == null && kind.factory() instanceof Application parts) {
+        parts.configure(this);
       }
       return this;
     }
@@ -79,6 +113,12 @@ public final class ApplicationCatalog {
     @Override
     public <I, O> ApplicationBuilder addEffect(Effect<I, O> effect, EffectHandler<I, O> handler) {
       bindings.put(effect.name(), new Binding<>(effect, handler));
+      return this;
+    }
+
+    @Override
+    public <I, O> ApplicationBuilder addBatchEffect(Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
+      bindings.put(effect.name(), bindBatches(effect, handler));
       return this;
     }
 
@@ -139,6 +179,11 @@ public final class ApplicationCatalog {
 
   public boolean isAsyncEffect(String name) {
     return getBinding(name).handler() instanceof AsyncEffectHandler;
+  }
+
+  /** Returns whether {@link #executeEffect} takes and gives values in {@link #BATCH_CODEC}. */
+  public boolean isBatchEffect(String name) {
+    return getBinding(name).effect().inputCodec() == BATCH_CODEC;
   }
 
   public List<Consumer<ActorSystem>> getStartTasks() {

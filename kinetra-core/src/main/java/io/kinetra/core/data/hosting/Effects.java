@@ -1,6 +1,7 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.Cancellable;
+import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
@@ -15,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,21 +29,27 @@ final class Effects {
   /** An asynchronous handler needs no thread while it waits. */
   private static final int DEFAULT_ASYNC_CONCURRENCY = 256;
 
-  /** The calls of one effect. */
+  private static final int MAX_BATCH_COUNT = 1_024;
+  private static final int MAX_BATCH_BYTES = 8 << 20;
+
+  /** The calls of one effect; a batch counts once in {@code runningCount}. */
   private static final class EffectQueue {
     final String name;
     final boolean isAsync;
+    final boolean isBatched;
     final int maxRunningCount;
     final ObjectLinkedOpenHashSet<Invocation> waiting = new ObjectLinkedOpenHashSet<>(0);
     int runningCount;
+    int unfinishedCount;
     long byteCount;
     long startedCount;
     long failedCount;
     long totalNanos;
 
-    EffectQueue(String name, boolean isAsync, int maxRunningCount) {
+    EffectQueue(String name, boolean isAsync, boolean isBatched, int maxRunningCount) {
       this.name = name;
       this.isAsync = isAsync;
+      this.isBatched = isBatched;
       this.maxRunningCount = maxRunningCount;
     }
   }
@@ -85,7 +93,7 @@ final class Effects {
   private final long maxBytes;
   private final Object2ObjectLinkedOpenHashMap<String, EffectQueue> queues =
       new Object2ObjectLinkedOpenHashMap<>();
-  private final Long2ObjectOpenHashMap<Invocation> running = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<List<Invocation>> running = new Long2ObjectOpenHashMap<>();
   private long nextId = 1;
   private int pendingCount;
 
@@ -110,6 +118,7 @@ final class Effects {
           new EffectQueue(
               effect.name(),
               isAsync,
+              catalog.isBatchEffect(effect.name()),
               effect.maxConcurrency() == 0 ? defaultConcurrency : effect.maxConcurrency()));
     }
   }
@@ -125,7 +134,7 @@ final class Effects {
             queue ->
                 new EffectStatus(
                     queue.name,
-                    queue.waiting.size() + queue.runningCount,
+                    queue.waiting.size() + queue.unfinishedCount,
                     queue.startedCount,
                     queue.failedCount,
                     queue.totalNanos))
@@ -154,14 +163,23 @@ final class Effects {
   }
 
   void handleResult(long effectId, EffectResult result) {
-    Invocation invocation = running.get(effectId);
-    if (invocation != null) {
-      invocation.complete(
-          result.isSuccess()
-              ? new Outcome.Ok<>(result.bytes(), nodeAddress, 0)
-              : new Outcome.Unknown<>(new String(result.bytes(), StandardCharsets.UTF_8), true));
-      finish(invocation);
+    List<Invocation> batch = running.get(effectId);
+    if (batch == null) {
+      return;
     }
+    if (result.isSuccess()) {
+      List<byte[]> outputs =
+          batch.get(0).queue.isBatched
+              ? Codecs.fromBytes(ApplicationCatalog.BATCH_CODEC, result.bytes())
+              : List.of(result.bytes());
+      for (int index = 0; index < batch.size(); index++) {
+        batch.get(index).complete(new Outcome.Ok<>(outputs.get(index), nodeAddress, 0));
+      }
+    } else {
+      Outcome<?> failure = new Outcome.Unknown<>(new String(result.bytes(), StandardCharsets.UTF_8), true);
+      batch.forEach(invocation -> invocation.complete(failure));
+    }
+    finish(effectId);
   }
 
   /** A blocking handler keeps its thread, and so its share of the concurrency, until it returns. */
@@ -177,27 +195,41 @@ final class Effects {
     invocation.complete(
         new Outcome.Unknown<>("effect '" + queue.name + "' did not finish within its timeout"));
     if (queue.isAsync) {
-      finish(invocation);
+      finish(invocation.id);
     }
   }
 
-  private void finish(Invocation invocation) {
-    EffectQueue queue = invocation.queue;
-    running.remove(invocation.id);
+  private void finish(long effectId) {
+    List<Invocation> batch = running.remove(effectId);
+    EffectQueue queue = batch.get(0).queue;
     queue.runningCount--;
-    queue.byteCount -= invocation.size;
-    queue.totalNanos += time.getNowNanos() - invocation.startNanos;
+    queue.unfinishedCount -= batch.size();
+    for (Invocation invocation : batch) {
+      queue.byteCount -= invocation.size;
+      queue.totalNanos += time.getNowNanos() - invocation.startNanos;
+    }
     startWaiting(queue);
   }
 
   private void startWaiting(EffectQueue queue) {
     while (queue.runningCount < queue.maxRunningCount && !queue.waiting.isEmpty()) {
-      Invocation invocation = queue.waiting.removeFirst();
-      invocation.startNanos = time.getNowNanos();
+      List<Invocation> batch = new ArrayList<>(1);
+      List<byte[]> inputs = new ArrayList<>(1);
+      long byteCount = 0;
+      do {
+        Invocation invocation = queue.waiting.removeFirst();
+        invocation.startNanos = time.getNowNanos();
+        byteCount += invocation.size;
+        batch.add(invocation);
+        inputs.add(invocation.call.takePayload());
+      } while (queue.isBatched && !queue.waiting.isEmpty() && batch.size() < MAX_BATCH_COUNT && byteCount < MAX_BATCH_BYTES);
       queue.runningCount++;
-      queue.startedCount++;
-      running.put(invocation.id, invocation);
-      output.startEffect(invocation.id, queue.name, invocation.call.takePayload());
+      queue.unfinishedCount += batch.size();
+      queue.startedCount += batch.size();
+      long effectId = batch.get(0).id;
+      running.put(effectId, batch);
+      output.startEffect(
+          effectId, queue.name, queue.isBatched ? Codecs.toBytes(ApplicationCatalog.BATCH_CODEC, inputs) : inputs.get(0));
     }
   }
 }
