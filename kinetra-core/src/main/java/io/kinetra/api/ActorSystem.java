@@ -59,6 +59,15 @@ public interface ActorSystem {
       ActorRef<M, R> target, M message, Duration timeout, Consumer<Outcome<R>> callback);
 
   /**
+   * Like {@link #ask(ActorRef, Object, Consumer)}, with the reply type that {@code request}
+   * declares.
+   */
+  default <M, R, T extends R> void request(
+      ActorRef<M, R> target, Request<M, T> request, Consumer<Outcome<T>> callback) {
+    ask(target, request.toMessage(), outcome -> callback.accept(request.narrowOutcome(outcome)));
+  }
+
+  /**
    * Registers the name and starts an actor. Of several concurrent calls exactly one succeeds; the
    * others are refused with {@link Refusal#ALREADY_EXISTS}.
    */

@@ -5,7 +5,10 @@ import java.util.function.Consumer;
 
 /** Collects the parts of an {@link Application}. */
 public interface ApplicationBuilder {
-  /** Lets this node host actors of {@code kind}. Every node must add the same kinds. */
+  /**
+   * Lets this node host actors of {@code kind}. Every node must add the same kinds. If the kind's
+   * factory is an {@link Application}, that is configured too.
+   */
   ApplicationBuilder addKind(ActorKind<?, ?> kind);
 
   /**

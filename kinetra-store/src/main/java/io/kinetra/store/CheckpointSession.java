@@ -5,6 +5,7 @@ import io.kinetra.api.ActorLocal;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.store.CheckpointStore.Loaded;
+import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class CheckpointSession implements ActorLocal {
   private final Writer writer;
   private List<WriteCallback> waitingCallbacks = List.of();
   private @Nullable StoredState waitingState;
+  private @Nullable WakeUp waitingWakeUp;
 
   /** Null until this activation has seen the stored state. */
   private @Nullable StateRewriter rewriter;
@@ -62,21 +64,30 @@ final class CheckpointSession implements ActorLocal {
             onFailure.accept(describeFailure(outcome));
           } else if (checkOwner(ok.value())) {
             StateRewriter loadedRewriter = new StateRewriter(ok.value().state(), schema);
-            rewriter = rewriter == null ? loadedRewriter : rewriter;
+            rewriter = rewriter == null || !rewriter.hasSchema(schema) ? loadedRewriter : rewriter;
             onLoaded.accept(ok.value().state(), loadedRewriter);
           }
         });
   }
 
-  /** Writes {@code state}, or deletes the checkpoint if it is null. */
-  void write(@Nullable StoredState state, WriteCallback callback) {
+  StoredState addUnknownComponents(StoredState state) {
+    return rewriter == null ? state : rewriter.rewrite(state);
+  }
+
+  void discardUnknownComponents() {
+    rewriter = new StateRewriter(null, new byte[0]);
+  }
+
+  /** Writes {@code state} and {@code wakeUp}, for which null means as in {@link Write}. */
+  void write(@Nullable StoredState state, @Nullable WakeUp wakeUp, WriteCallback callback) {
     if (state == null) {
-      rewriter = new StateRewriter(null, new byte[0]);
+      discardUnknownComponents();
     }
     if (rewriter != null) {
       rewriter.checkRewritable();
     }
     waitingState = state;
+    waitingWakeUp = wakeUp;
     waitingCallbacks = waitingCallbacks.isEmpty() ? new ArrayList<>(2) : waitingCallbacks;
     waitingCallbacks.add(callback);
     if (!isWriting) {
@@ -98,10 +109,12 @@ final class CheckpointSession implements ActorLocal {
     }
     waitingCallbacks = List.of();
     waitingState = null;
-    if (state != null && rewriter != null) {
-      state = rewriter.rewrite(state);
-    }
-    Write write = new Write(writer, ++sequence, state == null ? null : state.toBytes());
+    Write write =
+        new Write(
+            writer,
+            ++sequence,
+            state == null ? null : addUnknownComponents(state).toBytes(),
+            waitingWakeUp);
     if (rewriter != null || state == null) {
       context.runEffect(CheckpointStore.SAVE, write, outcome -> handleSaved(outcome, callbacks));
     } else {
@@ -161,6 +174,6 @@ final class CheckpointSession implements ActorLocal {
     if (reason == Refusal.TOO_LARGE) {
       throw new IllegalArgumentException("the checkpoint exceeds actor.max_message_size");
     }
-    return "the node refused the call to the store: " + reason;
+    return "the node refused the call to the checkpoint store: " + reason;
   }
 }

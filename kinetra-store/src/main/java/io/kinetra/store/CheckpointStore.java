@@ -2,8 +2,10 @@ package io.kinetra.store;
 
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public interface CheckpointStore extends Application {
   Effect<Writer, Loaded> LOAD =
-      new Effect<>(
+      defineBatchEffect(
           "kinetra.checkpoint.load", Codecs.forType(Writer.class), Codecs.forType(Loaded.class));
   Effect<Write, Boolean> SAVE =
-      new Effect<>("kinetra.checkpoint.save", Codecs.forType(Write.class), Codecs.BOOLEAN);
+      defineBatchEffect("kinetra.checkpoint.save", Codecs.forType(Write.class), Codecs.BOOLEAN);
 
   /**
    * The activation on whose behalf the store is called.
@@ -49,8 +51,10 @@ public interface CheckpointStore extends Application {
    *
    * @param sequence orders the writes of one activation, which may reach the store in any order
    * @param state null to delete the checkpoint; the claim is kept
+   * @param wakeUp the name's new wake-up, written atomically with the state, or null to keep the
+   *     old
    */
-  record Write(Writer writer, long sequence, byte @Nullable [] state) {
+  record Write(Writer writer, long sequence, byte @Nullable [] state, @Nullable WakeUp wakeUp) {
     public static final int SEQUENCE_BITS = 33;
 
     public Write {
@@ -58,6 +62,37 @@ public interface CheckpointStore extends Application {
         throw new IllegalArgumentException(
             "sequence=" + sequence + " must be between 0 and 2^" + SEQUENCE_BITS + " - 1");
       }
+    }
+
+    public Write(Writer writer, long sequence, byte @Nullable [] state) {
+      this(writer, sequence, state, null);
+    }
+  }
+
+  /**
+   * When a durable actor must be started without a message. Times are Unix milliseconds.
+   *
+   * @param dueMillis when it must be started for its earliest reminder
+   * @param wakeMillis when a poll takes this wake-up
+   * @param host the node whose loss makes it due at once, or empty
+   */
+  record WakeUp(long dueMillis, long wakeMillis, String host) {
+    public static final long NEVER = Long.MAX_VALUE;
+  }
+
+  /**
+   * One node's request for the due wake-ups of a kind.
+   *
+   * @param host the node, if the kind restarts after a host's loss, or else empty
+   * @param isHostNew whether actors that name {@code host} may have been lost since its last poll
+   */
+  record Poll(
+      String kind, long nowMillis, String host, boolean isHostNew, List<Running> runningActors) {
+    /** An actor that was running when its wake-up was taken until {@code leaseEndMillis}. */
+    public record Running(String name, long leaseEndMillis) {}
+
+    long getLeaseEndMillis() {
+      return nowMillis + WakeUps.LEASE_MILLIS;
     }
   }
 
@@ -89,6 +124,14 @@ public interface CheckpointStore extends Application {
     return 0;
   }
 
+  /**
+   * Returns names whose wake-ups are due, and leases those, so that other polls skip them for a
+   * while. Only durable actors need this.
+   */
+  default List<String> takeWakeUps(Poll poll) throws Exception {
+    throw new UnsupportedOperationException(getClass().getName() + " keeps no wake-ups");
+  }
+
   /** Performs {@link #load} for each writer. After an exception, any of them may have happened. */
   default List<Loaded> loadAll(List<Writer> writers) throws Exception {
     List<Loaded> results = new ArrayList<>();
@@ -110,5 +153,13 @@ public interface CheckpointStore extends Application {
   @Override
   default void configure(ApplicationBuilder builder) {
     StoreEffects.addEffects(this, builder);
+  }
+
+  /** With two batches at once, one is encoded or sent while the database commits the other. */
+  private static <I, O> Effect<I, O> defineBatchEffect(
+      String name, Codec<I> inputCodec, Codec<O> outputCodec) {
+    return new Effect<>(name, inputCodec, outputCodec)
+        .withMaxConcurrency(2)
+        .withTimeout(Duration.ofSeconds(15));
   }
 }

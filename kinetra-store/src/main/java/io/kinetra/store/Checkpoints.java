@@ -74,6 +74,7 @@ public final class Checkpoints<S> {
   private void write(@Nullable StoredState state, Consumer<Boolean> callback) {
     session.write(
         state,
+        null,
         cause -> {
           failure = cause;
           callback.accept(cause == null);

@@ -18,7 +18,7 @@ final class ConnectionPools {
   private static final int POSTGRESQL_POOL_SIZE = 4;
   private static final int STATEMENT_TIMEOUT_SECONDS = 10;
 
-  /** Shorter than a request's timeout, so that a caller learns that the store is unreachable. */
+  /** The pool reports why it cannot connect only after this time. */
   private static final int CONNECTION_TIMEOUT_SECONDS = 2;
 
   private static final String HOST = "(\\[[0-9A-Fa-f:.]+]|[\\w.-]+)(:[0-9]{1,5})?";

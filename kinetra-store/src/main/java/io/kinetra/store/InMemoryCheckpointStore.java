@@ -9,6 +9,7 @@ import java.util.Map;
  */
 public final class InMemoryCheckpointStore implements CheckpointStore {
   private final Map<List<String>, Write> writes = new HashMap<>();
+  private final Map<String, InMemoryWakeUps> wakeUpsByKind = new HashMap<>();
   private long highestToken;
 
   @Override
@@ -25,8 +26,16 @@ public final class InMemoryCheckpointStore implements CheckpointStore {
         stored.writer().equals(write.writer()) && stored.sequence() <= write.sequence();
     if (isAccepted) {
       writes.put(getKey(write.writer()), write);
+      if (write.wakeUp() != null) {
+        getWakeUps(write.writer().kind()).put(write.writer().name(), write.wakeUp());
+      }
     }
     return isAccepted;
+  }
+
+  @Override
+  public synchronized List<String> takeWakeUps(Poll poll) {
+    return getWakeUps(poll.kind()).take(poll);
   }
 
   @Override
@@ -44,6 +53,10 @@ public final class InMemoryCheckpointStore implements CheckpointStore {
             stored.writer().fencingToken() < writer.fencingToken()
                 ? new Write(writer, 0, stored.state())
                 : stored);
+  }
+
+  private InMemoryWakeUps getWakeUps(String kind) {
+    return wakeUpsByKind.computeIfAbsent(kind, unused -> new InMemoryWakeUps());
   }
 
   private static List<String> getKey(Writer writer) {

@@ -114,6 +114,12 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
   }
 
   @Override
+  public List<String> takeWakeUps(Poll poll) throws SQLException {
+    return database.execute(
+        (dialect, connection) -> new WakeUpTable(dialect, connection, poll).takeWakeUps());
+  }
+
+  @Override
   public void close() {
     database.close();
   }

@@ -1,6 +1,7 @@
 package io.kinetra.store;
 
 import io.kinetra.store.CheckpointStore.Loaded;
+import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -10,6 +11,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,14 +52,30 @@ final class PostgresDialect implements SqlDialect {
             WHERE kind = input.kind AND name = input.name LIMIT 1) AS stored
           ORDER BY number""";
 
-  private static final String SAVE_SQL =
+  private static final String WRITE_SQL =
       INPUT_SQL
           + ", written AS ("
           + INSERT_SQL
           + DURABLE_ROWS_SQL
           + ON_SAVE_CONFLICT_SQL
-          + " RETURNING kind, name)"
-          + " SELECT number FROM input WHERE (kind, name) NOT IN (SELECT kind, name FROM written)";
+          + " RETURNING kind, name)";
+
+  /** The names are joined by hashing, which stays linear whatever the planner expects. */
+  private static final String WRITE_WAKE_UPS_SQL =
+      ", woken AS ("
+          + WakeUpTable.INSERT_SQL
+          + """
+          SELECT kind, name, (?::bigint[])[number], (?::bigint[])[number], (?::text[])[number] FROM input
+          WHERE (?::boolean[])[number] AND ((kind, name) IN (SELECT kind, name FROM written)) IS TRUE"""
+          + WakeUpTable.ON_CONFLICT_SQL
+          + ")";
+
+  private static final String LIST_REJECTED_SQL =
+      " SELECT number FROM input WHERE (kind, name) NOT IN (SELECT kind, name FROM written)";
+  private static final String SAVE_SQL = WRITE_SQL + LIST_REJECTED_SQL;
+  private static final String SAVE_WITH_WAKE_UPS_SQL =
+      WRITE_SQL + WRITE_WAKE_UPS_SQL + LIST_REJECTED_SQL;
+  private static final WakeUp UNCHANGED = new WakeUp(0, 0, "");
 
   @Override
   public void prepareTables(Connection connection) throws SQLException {
@@ -96,19 +114,53 @@ final class PostgresDialect implements SqlDialect {
   public List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException {
     Boolean[] results = new Boolean[writes.size()];
     Arrays.fill(results, true);
-    try (PreparedStatement statement = prepare(connection, SAVE_SQL, writes);
-        ResultSet rejectedRows = statement.executeQuery()) {
-      while (rejectedRows.next()) {
-        results[rejectedRows.getInt(1) - 1] = false;
+    boolean hasWakeUps = writes.stream().anyMatch(write -> write.wakeUp() != null);
+    try (PreparedStatement statement =
+        prepare(connection, hasWakeUps ? SAVE_WITH_WAKE_UPS_SQL : SAVE_SQL, writes)) {
+      if (hasWakeUps) {
+        bindWakeUps(statement, writes);
+      }
+      try (ResultSet rejectedRows = statement.executeQuery()) {
+        while (rejectedRows.next()) {
+          results[rejectedRows.getInt(1) - 1] = false;
+        }
       }
     }
     return List.of(results);
+  }
+
+  @Override
+  public String selectUnlockedRows(String table, String condition) {
+    return "ctid = ANY (ARRAY(SELECT ctid FROM "
+        + table
+        + " WHERE "
+        + condition
+        + " FOR UPDATE SKIP LOCKED))";
+  }
+
+  private static void bindWakeUps(PreparedStatement statement, List<Write> writes)
+      throws SQLException {
+    List<WakeUp> wakeUps =
+        writes.stream()
+            .map(write -> Objects.requireNonNullElse(write.wakeUp(), UNCHANGED))
+            .toList();
+    statement.setObject(6, wakeUps.stream().mapToLong(WakeUp::dueMillis).toArray());
+    statement.setObject(7, wakeUps.stream().mapToLong(WakeUp::wakeMillis).toArray());
+    statement.setObject(8, wakeUps.stream().map(WakeUp::host).toArray(String[]::new));
+    statement.setObject(
+        9, writes.stream().map(write -> write.wakeUp() != null).toArray(Boolean[]::new));
   }
 
   /** {@code IF NOT EXISTS} alone fails for a user without the CREATE privilege. */
   private static void createMissingTables(Statement statement) throws SQLException {
     if (isTrue(statement, "to_regclass('kinetra_checkpoint_v1') IS NULL")) {
       statement.execute(CREATE_TABLE_SQL + ";" + CREATE_INDEX_SQL);
+    }
+    // Only durable actors need these, and their first poll reports it if they are missing.
+    if (isTrue(
+        statement,
+        "to_regclass('kinetra_wake_up_v1') IS NULL AND has_schema_privilege(current_schema(), 'CREATE')")) {
+      statement.execute(String.join(";", WakeUpTable.CREATE_SQL));
     }
   }
 

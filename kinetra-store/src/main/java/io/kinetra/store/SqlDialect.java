@@ -57,6 +57,11 @@ interface SqlDialect {
 
   List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException;
 
+  /**
+   * Returns a condition for the rows that meet {@code condition} and that nobody else has locked.
+   */
+  String selectUnlockedRows(String table, String condition);
+
   static long getSequenceColumn(Write write) {
     return (long) write.writer().claimId() << Write.SEQUENCE_BITS | write.sequence();
   }

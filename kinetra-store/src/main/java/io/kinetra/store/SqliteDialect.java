@@ -25,6 +25,9 @@ final class SqliteDialect implements SqlDialect {
     try (Statement statement = connection.createStatement()) {
       statement.execute(CREATE_TABLE_SQL);
       statement.execute(CREATE_INDEX_SQL);
+      for (String sql : WakeUpTable.CREATE_SQL) {
+        statement.execute(sql);
+      }
     }
   }
 
@@ -49,7 +52,32 @@ final class SqliteDialect implements SqlDialect {
 
   @Override
   public List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException {
-    return runTransaction(connection, () -> upsertRows(connection, ON_SAVE_CONFLICT_SQL, writes));
+    return runTransaction(
+        connection,
+        () -> {
+          List<Boolean> results = upsertRows(connection, ON_SAVE_CONFLICT_SQL, writes);
+          try (PreparedStatement statement =
+              connection.prepareStatement(
+                  WakeUpTable.INSERT_SQL
+                      + "VALUES (?, ?, ?, ?, ?)"
+                      + WakeUpTable.ON_CONFLICT_SQL)) {
+            for (int index = 0; index < writes.size(); index++) {
+              CheckpointStore.WakeUp wakeUp = writes.get(index).wakeUp();
+              if (wakeUp != null && results.get(index)) {
+                bindKey(statement, writes.get(index)).setLong(3, wakeUp.dueMillis());
+                statement.setLong(4, wakeUp.wakeMillis());
+                statement.setString(5, wakeUp.host());
+                statement.executeUpdate();
+              }
+            }
+          }
+          return results;
+        });
+  }
+
+  @Override
+  public String selectUnlockedRows(String table, String condition) {
+    return "rowid IN (SELECT rowid FROM " + table + " WHERE " + condition + ")";
   }
 
   private static List<Boolean> upsertRows(

@@ -52,7 +52,8 @@ final class StateRewriter {
     }
     return new StoredState(
         unknownComponents.insertInto(state.value()),
-        unknownComponents.createMergedSchema().toBytes());
+        unknownComponents.createMergedSchema().toBytes(),
+        state.reminders());
   }
 
   private void inspect(StoredState stored) {

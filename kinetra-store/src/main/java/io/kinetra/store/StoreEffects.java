@@ -24,7 +24,17 @@ final class StoreEffects {
       new Effect<>(
           "kinetra.checkpoint.load_and_save",
           CheckpointStore.SAVE.inputCodec(),
-          CheckpointStore.LOAD.outputCodec());
+          CheckpointStore.LOAD.outputCodec(),
+          CheckpointStore.SAVE.maxConcurrency(),
+          CheckpointStore.SAVE.timeout());
+
+  record Names(List<String> names) {}
+
+  static final Effect<CheckpointStore.Poll, Names> TAKE_WAKE_UPS =
+      new Effect<>(
+          "kinetra.checkpoint.take_wake_ups",
+          Codecs.forType(CheckpointStore.Poll.class),
+          Codecs.forType(Names.class));
 
   private static final Effect<Boolean, Long> GET_HIGHEST_TOKEN =
       new Effect<>("kinetra.checkpoint.get_highest_token", Codecs.BOOLEAN, Codecs.LONG);
@@ -39,6 +49,7 @@ final class StoreEffects {
         .addBatchEffect(CheckpointStore.SAVE, store::saveAll)
         .addBatchEffect(LOAD_AND_SAVE, writes -> loadAndSaveAll(store, writes))
         .addEffect(GET_HIGHEST_TOKEN, unused -> store.getHighestToken())
+        .addEffect(TAKE_WAKE_UPS, poll -> new Names(store.takeWakeUps(poll)))
         .addStartTask(system -> reportHighestToken(system, MIN_RETRY_NANOS));
   }
 
@@ -86,6 +97,7 @@ final class StoreEffects {
   private static Write mergeWrite(Write write, Loaded loaded) {
     StoredState state = StoredState.fromBytes(Objects.requireNonNull(write.state()));
     StateRewriter rewriter = new StateRewriter(loaded.state(), state.schema());
-    return new Write(write.writer(), write.sequence(), rewriter.rewrite(state).toBytes());
+    return new Write(
+        write.writer(), write.sequence(), rewriter.rewrite(state).toBytes(), write.wakeUp());
   }
 }

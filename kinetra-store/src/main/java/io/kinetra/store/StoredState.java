@@ -10,14 +10,15 @@ import java.util.Arrays;
 
 /**
  * The content of a checkpoint. Layout: the value; the format version (uint8); the schema (with a
- * length prefix); the value's length (int32); a magic number (int64). The value comes first, so a
- * codec can read it as it is. Bytes without the magic number are a value alone.
+ * length prefix); the reminders; the value's length (int32); a magic number (int64). The value
+ * comes first, so a codec can read it as it is. Bytes without the magic number are a value alone.
  *
  * @param value the output of the application's codec
  * @param schema the encoded {@link Schema} of {@code value}, or empty if its codec has none
+ * @param reminders the encoded {@link Reminders} of a durable actor, or empty
  */
-record StoredState(byte[] value, byte[] schema) {
-  private static final byte[] NO_SCHEMA = {};
+record StoredState(byte[] value, byte[] schema, byte[] reminders) {
+  private static final byte[] EMPTY = {};
   private static final int VERSION = 1;
 
   /** No string ends with this, because 0xFF is not UTF-8. */
@@ -26,22 +27,22 @@ record StoredState(byte[] value, byte[] schema) {
   private static final int FOOTER_LENGTH = Integer.BYTES + Long.BYTES;
 
   static <S> StoredState encode(Codec<S> codec, S state) {
-    return new StoredState(Codecs.toBytes(codec, state), getSchema(codec));
+    return new StoredState(Codecs.toBytes(codec, state), getSchema(codec), EMPTY);
   }
 
   static byte[] getSchema(Codec<?> codec) {
-    return codec instanceof Schema.Provider provider ? provider.getEncodedSchema() : NO_SCHEMA;
+    return codec instanceof Schema.Provider provider ? provider.getEncodedSchema() : EMPTY;
   }
 
   static StoredState fromBytes(byte[] bytes) {
     int footerOffset = bytes.length - FOOTER_LENGTH;
     if (footerOffset < 0) {
-      return new StoredState(bytes, NO_SCHEMA);
+      return new StoredState(bytes, EMPTY, EMPTY);
     }
     WireReader reader = new WireReader().wrap(bytes, footerOffset, FOOTER_LENGTH);
     int valueLength = reader.readInt();
     if (reader.readLong() != MAGIC) {
-      return new StoredState(bytes, NO_SCHEMA);
+      return new StoredState(bytes, EMPTY, EMPTY);
     }
     reader.wrap(bytes, 0, footerOffset).skip(valueLength);
     int version = reader.readUnsignedByte();
@@ -49,14 +50,18 @@ record StoredState(byte[] value, byte[] schema) {
       throw new IncompatibleSchemaException(
           "the state has format version=" + version + ", but this release reads " + VERSION);
     }
-    return new StoredState(Arrays.copyOf(bytes, valueLength), reader.readBytes());
+    return new StoredState(
+        Arrays.copyOf(bytes, valueLength),
+        reader.readBytes(),
+        reader.readRawBytes(reader.getRemaining()));
   }
 
   byte[] toBytes() {
-    return new WireWriter(value.length + schema.length + 2 * FOOTER_LENGTH)
+    return new WireWriter(value.length + schema.length + reminders.length + 2 * FOOTER_LENGTH)
         .writeRawBytes(value, 0, value.length)
         .writeByte(VERSION)
         .writeBytes(schema)
+        .writeRawBytes(reminders, 0, reminders.length)
         .writeInt(value.length)
         .writeLong(MAGIC)
         .toByteArray();

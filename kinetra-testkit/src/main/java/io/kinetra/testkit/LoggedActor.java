@@ -4,6 +4,7 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Owner;
+import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
@@ -34,9 +35,24 @@ record LoggedActor<M, R>(Actor<M, R> actor, ActorKind<M, R> kind, int node, Call
     actor.onMessage(
         context,
         message,
-        value -> {
-          log.add(node, context.getSelf() + " replied", kind.replyCodec(), value);
-          reply.send(value);
+        new Reply<>() {
+          @Override
+          public void send(R value) {
+            log.add(node, context.getSelf() + " replied", kind.replyCodec(), value);
+            reply.send(value);
+          }
+
+          @Override
+          public void fail(String cause) {
+            log.add(node, context.getSelf() + " failed a request: " + cause);
+            reply.fail(cause);
+          }
+
+          @Override
+          public void refuse(Refusal reason, String detail) {
+            log.add(node, context.getSelf() + " refused a request as " + reason + ": " + detail);
+            reply.refuse(reason, detail);
+          }
         });
   }
 
@@ -59,6 +75,11 @@ record LoggedActor<M, R>(Actor<M, R> actor, ActorKind<M, R> kind, int node, Call
   @Override
   public byte @Nullable [] saveState() {
     return actor.saveState();
+  }
+
+  @Override
+  public boolean isStateDurable() {
+    return actor.isStateDurable();
   }
 
   @Override

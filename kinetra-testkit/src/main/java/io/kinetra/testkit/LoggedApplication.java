@@ -4,8 +4,11 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.AsyncEffectHandler;
+import io.kinetra.api.BatchEffectHandler;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Adds an application's kinds and effects with wrappers that write to a {@link CallLog}. */
@@ -17,6 +20,9 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
           @Override
           public ApplicationBuilder addKind(ActorKind<?, ?> kind) {
             target.addKind(wrapKind(kind));
+            if (kind.factory() instanceof Application parts) {
+              parts.configure(this);
+            }
             return this;
           }
 
@@ -25,13 +31,26 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
               Effect<I, O> effect, EffectHandler<I, O> handler) {
             target.addEffect(
                 effect,
-                input -> {
-                  log.add(
-                      node, "effect " + effect.name() + " received", effect.inputCodec(), input);
-                  O output = handler.handle(input);
-                  log.add(
-                      node, "effect " + effect.name() + " returned", effect.outputCodec(), output);
-                  return output;
+                handler instanceof AsyncEffectHandler<I, O> async
+                    ? EffectHandler.ofAsync(
+                        input ->
+                            async
+                                .start(logInput(effect, input))
+                                .thenApply(output -> logOutput(effect, output)))
+                    : input -> logOutput(effect, handler.handle(logInput(effect, input))));
+            return this;
+          }
+
+          @Override
+          public <I, O> ApplicationBuilder addBatchEffect(
+              Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
+            target.addBatchEffect(
+                effect,
+                inputs -> {
+                  inputs.forEach(input -> logInput(effect, input));
+                  List<O> outputs = handler.handle(inputs);
+                  outputs.forEach(output -> logOutput(effect, output));
+                  return outputs;
                 });
             return this;
           }
@@ -48,6 +67,16 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
             return this;
           }
         });
+  }
+
+  private <I> I logInput(Effect<I, ?> effect, I input) {
+    log.add(node, "effect " + effect.name() + " received", effect.inputCodec(), input);
+    return input;
+  }
+
+  private <O> O logOutput(Effect<?, O> effect, O output) {
+    log.add(node, "effect " + effect.name() + " returned", effect.outputCodec(), output);
+    return output;
   }
 
   private <M, R> ActorKind<M, R> wrapKind(ActorKind<M, R> kind) {

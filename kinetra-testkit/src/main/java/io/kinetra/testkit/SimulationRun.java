@@ -63,6 +63,14 @@ public final class SimulationRun {
     return builder.start();
   }
 
+  /** Like {@link #startCluster(int, Application...)}, with each node's version first. */
+  public SimulatedCluster startCluster(
+      int nodeCount, Deployment deployment, Application... applications) {
+    ClusterBuilder builder = buildCluster(nodeCount).addNodeApplication(deployment::getVersion);
+    Stream.of(applications).forEach(builder::addApplication);
+    return builder.start();
+  }
+
   /** Returns a builder for one cluster with this run's seed. */
   public ClusterBuilder buildCluster(int nodeCount) {
     int index = clusterRuns.size();

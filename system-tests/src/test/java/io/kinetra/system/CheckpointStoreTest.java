@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.store.CheckpointStore;
+import io.kinetra.store.CheckpointStore.Poll;
+import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.InMemoryCheckpointStore;
@@ -129,6 +131,58 @@ class CheckpointStoreTest {
         .extracting(CheckpointStore.Loaded::state)
         .containsExactly(null, new byte[] {2}, new byte[] {3}, null);
     assertThat(store.getHighestToken()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  private static Write createWakeUp(String kind, String name, long token, WakeUp wakeUp) {
+    return new Write(new Writer(kind, name, token), 1, null, wakeUp);
+  }
+
+  private static List<String> poll(
+      CheckpointStore store,
+      String kind,
+      long nowMillis,
+      String host,
+      Poll.Running... runningActors)
+      throws Exception {
+    return store.takeWakeUps(new Poll(kind, nowMillis, host, false, List.of(runningActors)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("openStores")
+  void leasesDueWakeUpsUntilTheirOwnerReplacesThem(CheckpointStore store) throws Exception {
+    WakeUp never = new WakeUp(WakeUp.NEVER, WakeUp.NEVER, "");
+    store.saveAll(
+        List.of(
+            createWakeUp("alarm", "plain", 2, null),
+            createWakeUp("alarm", "Zo\u00eb\0", 2, new WakeUp(100, 100, "")),
+            createWakeUp("alarm", "later", 2, new WakeUp(1_000, 1_000, "")),
+            createWakeUp("other", "a", 2, new WakeUp(0, 0, ""))));
+
+    assertThat(poll(store, "alarm", 99, "")).isEmpty();
+    assertThat(poll(store, "alarm", 100, "")).containsExactly("Zo\u00eb\0");
+    assertThat(poll(store, "alarm", 1_000, "")).containsExactly("later");
+    assertThat(store.save(createWakeUp("alarm", "later", 1, never))).as("a predecessor").isFalse();
+    store.save(createWakeUp("alarm", "later", 3, null));
+    store.save(createWakeUp("alarm", "Zo\u00eb\0", 3, never));
+
+    assertThat(poll(store, "alarm", 2_999, "")).isEmpty();
+    assertThat(poll(store, "alarm", 3_000, "")).containsExactly("later");
+  }
+
+  @ParameterizedTest
+  @MethodSource("openStores")
+  void wakesTheActorsOfASilentOrRestartedHost(CheckpointStore store) throws Exception {
+    store.save(createWakeUp("world", "a", 1, new WakeUp(WakeUp.NEVER, 300_000, "host-a")));
+    store.save(createWakeUp("world", "b", 1, new WakeUp(WakeUp.NEVER, 300_000, "host-b")));
+    assertThat(poll(store, "world", 0, "host-a")).isEmpty();
+    assertThat(poll(store, "world", 4_000, "host-b")).isEmpty();
+
+    assertThat(poll(store, "world", 4_001, "host-b")).containsExactly("a");
+    assertThat(poll(store, "world", 5_000, "host-a", new Poll.Running("a", 6_001))).isEmpty();
+    assertThat(poll(store, "world", 7_000, "host-b")).as("postponed").isEmpty();
+
+    assertThat(store.takeWakeUps(new Poll("world", 8_000, "host-b", true, List.of())))
+        .containsExactly("b");
   }
 
   @ParameterizedTest

@@ -70,19 +70,30 @@ public final class ApplicationCatalog {
   }
 
   /** Presents a batch as one call, whose input and output are lists of encoded values. */
-  private static <I, O> Binding<?, ?> bindBatches(Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
+  private static <I, O> Binding<?, ?> bindBatches(
+      Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
     EffectHandler<List<byte[]>, List<byte[]>> encodedHandler =
         inputs -> {
           List<O> outputs =
-              handler.handle(inputs.stream().map(input -> Codecs.fromBytes(effect.inputCodec(), input)).toList());
+              handler.handle(
+                  inputs.stream()
+                      .map(input -> Codecs.fromBytes(effect.inputCodec(), input))
+                      .toList());
           if (outputs.size() != inputs.size()) {
             throw new IllegalStateException(
-                "the handler returned " + outputs.size() + " results for " + inputs.size() + " inputs");
+                "the handler returned "
+                    + outputs.size()
+                    + " results for "
+                    + inputs.size()
+                    + " inputs");
           }
-          return outputs.stream().map(output -> Codecs.toBytes(effect.outputCodec(), output)).toList();
+          return outputs.stream()
+              .map(output -> Codecs.toBytes(effect.outputCodec(), output))
+              .toList();
         };
     return new Binding<>(
-        new Effect<>(effect.name(), BATCH_CODEC, BATCH_CODEC, effect.maxConcurrency(), effect.timeout()),
+        new Effect<>(
+            effect.name(), BATCH_CODEC, BATCH_CODEC, effect.maxConcurrency(), effect.timeout()),
         encodedHandler);
   }
 
@@ -117,7 +128,8 @@ public final class ApplicationCatalog {
     }
 
     @Override
-    public <I, O> ApplicationBuilder addBatchEffect(Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
+    public <I, O> ApplicationBuilder addBatchEffect(
+        Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
       bindings.put(effect.name(), bindBatches(effect, handler));
       return this;
     }

@@ -176,7 +176,8 @@ final class Effects {
         batch.get(index).complete(new Outcome.Ok<>(outputs.get(index), nodeAddress, 0));
       }
     } else {
-      Outcome<?> failure = new Outcome.Unknown<>(new String(result.bytes(), StandardCharsets.UTF_8), true);
+      Outcome<?> failure =
+          new Outcome.Unknown<>(new String(result.bytes(), StandardCharsets.UTF_8), true);
       batch.forEach(invocation -> invocation.complete(failure));
     }
     finish(effectId);
@@ -222,14 +223,19 @@ final class Effects {
         byteCount += invocation.size;
         batch.add(invocation);
         inputs.add(invocation.call.takePayload());
-      } while (queue.isBatched && !queue.waiting.isEmpty() && batch.size() < MAX_BATCH_COUNT && byteCount < MAX_BATCH_BYTES);
+      } while (queue.isBatched
+          && !queue.waiting.isEmpty()
+          && batch.size() < MAX_BATCH_COUNT
+          && byteCount < MAX_BATCH_BYTES);
       queue.runningCount++;
       queue.unfinishedCount += batch.size();
       queue.startedCount += batch.size();
       long effectId = batch.get(0).id;
       running.put(effectId, batch);
       output.startEffect(
-          effectId, queue.name, queue.isBatched ? Codecs.toBytes(ApplicationCatalog.BATCH_CODEC, inputs) : inputs.get(0));
+          effectId,
+          queue.name,
+          queue.isBatched ? Codecs.toBytes(ApplicationCatalog.BATCH_CODEC, inputs) : inputs.get(0));
     }
   }
 }

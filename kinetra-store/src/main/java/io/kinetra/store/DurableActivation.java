@@ -1,0 +1,138 @@
+package io.kinetra.store;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.Cancellable;
+import io.kinetra.api.Owner;
+import io.kinetra.api.Refusal;
+import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.core.codec.MalformedMessageException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The actor that the runtime sees for a {@link DurableActor}. It restores the state while messages
+ * wait in the mailbox, and then passes everything to a {@link RestoredActor}.
+ */
+final class DurableActivation<S, M, R> implements Actor<M, R> {
+  /** How long a name refuses a state that it cannot use, before another node may try. */
+  private static final long REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Below the default {@code actor.max_mailbox_delay}, whose refusal would not name the store. */
+  private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+  private static final byte[] NO_STATE = {};
+
+  private final DurableKind.Definition<S, M, R> definition;
+  private @Nullable RestoredActor<S, M, R> restored;
+  private Refusal refusal = Refusal.UNAVAILABLE;
+  private String refusalDetail = StateWriter.NO_ANSWER;
+
+  /** What the previous host had not written, until it is durable. */
+  private byte[] migratedState = NO_STATE;
+
+  DurableActivation(DurableKind.Definition<S, M, R> definition) {
+    this.definition = definition;
+  }
+
+  @Override
+  public void restoreState(byte[] state) {
+    migratedState = state;
+  }
+
+  @Override
+  public void onStart(ActorContext<M, R> context, StartReason reason) {
+    new Restore(context, reason).attempt();
+  }
+
+  @Override
+  public void onMessage(ActorContext<M, R> context, M message, Reply<R> reply) {
+    if (restored == null) {
+      reply.refuse(refusal, refusalDetail);
+    } else {
+      restored.handleMessage(message, reply);
+    }
+  }
+
+  @Override
+  public byte[] saveState() {
+    return restored == null ? migratedState : restored.encodeUnsavedState();
+  }
+
+  @Override
+  public boolean isStateDurable() {
+    return restored == null ? migratedState.length == 0 : restored.isSaved();
+  }
+
+  @Override
+  public void onStop(ActorContext<M, R> context, StopReason reason, @Nullable Owner winner) {
+    if (restored != null) {
+      restored.handleStop(reason);
+    }
+  }
+
+  /** The attempts to restore. Messages wait for them, but are refused once the store is overdue. */
+  private final class Restore {
+    private final ActorContext<M, R> context;
+    private final StartReason reason;
+    private final CheckpointSession session;
+    private final Cancellable messageHold;
+    private final Cancellable holdTimer;
+    private long retryNanos = Checkpoints.MIN_RETRY_NANOS;
+
+    Restore(ActorContext<M, R> context, StartReason reason) {
+      this.context = context;
+      this.reason = reason;
+      session = CheckpointSession.of(context);
+      messageHold = context.holdMessages();
+      holdTimer = context.schedule(MAX_HOLD_NANOS, messageHold::cancel);
+    }
+
+    void attempt() {
+      if (migratedState.length == 0) {
+        session.load(StoredState.getSchema(definition.stateCodec()), this::complete, this::retry);
+        return;
+      }
+      // The bytes are written as they came, so even a release that cannot read them loses nothing.
+      StoredState state = StoredState.fromBytes(migratedState);
+      session.write(
+          state,
+          WakeUps.create(context, new Reminders(state.reminders()), definition.isRestarted()),
+          failure -> {
+            if (failure == null) {
+              migratedState = NO_STATE;
+              attempt();
+            } else {
+              retry(failure);
+            }
+          });
+    }
+
+    private void retry(String failure) {
+      refusalDetail = failure;
+      context.schedule(retryNanos, this::attempt);
+      retryNanos = Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS);
+    }
+
+    private void complete(byte @Nullable [] bytes, StateRewriter rewriter) {
+      holdTimer.cancel();
+      messageHold.cancel();
+      DurableState<S> state;
+      try {
+        rewriter.checkReadable();
+        rewriter.checkRewritable();
+        state = new DurableState<>(definition.stateCodec(), definition.initialState(), bytes);
+      } catch (IncompatibleSchemaException | MalformedMessageException e) {
+        refusal = Refusal.START_FAILED;
+        refusalDetail = String.valueOf(e.getMessage());
+        context.schedule(REFUSAL_NANOS, context::stop);
+        return;
+      }
+      restored = new RestoredActor<>(context, definition, state);
+      restored.start(reason);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.kinetra.store;
+
+import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
+import io.kinetra.api.StopReason;
+import java.time.Instant;
+
+/**
+ * An actor whose state is restored before its first callback; see {@link DurableKind}. A callback
+ * that throws writes and sends nothing, and the next activation restores the last durable state.
+ *
+ * @param <S> the state type
+ * @param <M> the message type
+ * @param <R> the type of replies and published updates
+ */
+public interface DurableActor<S, M, R> {
+  /** Runs once, after the restore and before the first message. */
+  default void onStart(DurableContext<S, M, R> context, StartReason reason) {}
+
+  /** Handles one message; {@code reply} may be completed now or from a later callback. */
+  void onMessage(DurableContext<S, M, R> context, M message, Reply<R> reply);
+
+  /**
+   * Runs at least once for each reminder, and never before {@code dueTime}. The reminder is removed
+   * in the same write as this callback's {@link DurableContext#persist}, so that change happens
+   * exactly once.
+   */
+  default void onReminder(DurableContext<S, M, R> context, String name, Instant dueTime) {}
+
+  /** Runs last, if {@link #onStart} has run. Nothing waits for a write that begins here. */
+  default void onStop(DurableContext<S, M, R> context, StopReason reason) {}
+}

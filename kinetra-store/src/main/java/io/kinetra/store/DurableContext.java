@@ -1,0 +1,52 @@
+package io.kinetra.store;
+
+import io.kinetra.api.ActorContext;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+
+/**
+ * The context of a {@link DurableActor}. Its outputs (replies, messages, updates, creations,
+ * effects and {@link #stop}) leave in order, after their callback has returned and everything
+ * persisted until then is durable. So {@link #tell} always returns true.
+ */
+public interface DurableContext<S, M, R> extends ActorContext<M, R> {
+  /** Returns the latest state, which may not be durable yet. */
+  S getState();
+
+  /**
+   * Replaces the state, and holds the outputs of this and later callbacks until it is durable. The
+   * write is repeated while the store fails.
+   */
+  void persist(S state);
+
+  /**
+   * Replaces the state in memory only, and holds nothing. The next write includes it, as do a move,
+   * a passivation and {@link #stop}; a crash loses it.
+   */
+  void setState(S state);
+
+  /**
+   * Writes the latest state once, and holds nothing. {@code callback} receives the store's failure,
+   * or an empty value if the state is durable.
+   */
+  void saveInBackground(Consumer<Optional<String>> callback);
+
+  /** Like {@link #persist} of the initial state, but removes the checkpoint and all reminders. */
+  void deleteState();
+
+  /**
+   * Persists a reminder, replacing any of the same name. It fires whether or not the actor is
+   * running then; one that became due during a failure fires late.
+   *
+   * @throws IllegalArgumentException past 1,024 reminders, or 255 characters in {@code name}
+   */
+  void setReminder(String name, Instant dueTime);
+
+  /** Persists the removal of a reminder, if it exists. */
+  void cancelReminder(String name);
+
+  /** Returns the due times of the reminders that have not fired, by name. */
+  SortedMap<String, Instant> getReminders();
+}

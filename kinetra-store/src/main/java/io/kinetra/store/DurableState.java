@@ -1,0 +1,74 @@
+package io.kinetra.store;
+
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state and reminders of a durable actor, with a version that counts their changes. */
+final class DurableState<S> {
+  final Reminders reminders;
+
+  private final Codec<S> codec;
+  private final Supplier<S> initialState;
+  private S value;
+  private boolean isAbsent;
+  private long version;
+
+  /** The version at which the reminders, or anything else that the wake-up depends on, changed. */
+  private long wakeUpVersion;
+
+  /** {@code storedBytes} is null for an absent checkpoint. */
+  DurableState(Codec<S> codec, Supplier<S> initialState, byte @Nullable [] storedBytes) {
+    this.codec = codec;
+    this.initialState = initialState;
+    StoredState stored = storedBytes == null ? null : StoredState.fromBytes(storedBytes);
+    isAbsent = stored == null;
+    value = stored == null ? initialState.get() : Codecs.fromBytes(codec, stored.value());
+    reminders = new Reminders(stored == null ? new byte[0] : stored.reminders());
+  }
+
+  S getValue() {
+    return value;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  long getWakeUpVersion() {
+    return wakeUpVersion;
+  }
+
+  void setValue(S newValue) {
+    value = Objects.requireNonNull(newValue, "state");
+    isAbsent = false;
+    version++;
+  }
+
+  void markWakeUpChanged() {
+    wakeUpVersion = ++version;
+  }
+
+  void delete() {
+    value = initialState.get();
+    isAbsent = true;
+    version++;
+    if (reminders.findEarliest() != null) {
+      reminders.clear();
+      markWakeUpChanged();
+    }
+  }
+
+  /** Returns the checkpoint, or null if there should be none. */
+  @Nullable StoredState encode() {
+    return isAbsent && reminders.findEarliest() == null ? null : encodeValue();
+  }
+
+  /** Like {@link #encode}, with the initial state for an absent checkpoint. */
+  StoredState encodeValue() {
+    return new StoredState(
+        Codecs.toBytes(codec, value), StoredState.getSchema(codec), reminders.toBytes());
+  }
+}

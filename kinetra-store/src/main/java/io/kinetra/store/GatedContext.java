@@ -1,0 +1,241 @@
+package io.kinetra.store;
+
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorLocal;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Cancellable;
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Effect;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
+import io.kinetra.api.Placement;
+import io.kinetra.api.Refusal;
+import io.kinetra.api.Reply;
+import io.kinetra.api.Tick;
+import io.kinetra.api.Watcher;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A context that puts every output into an {@link OutputGate}, and wraps every callback. */
+abstract class GatedContext<M, R> implements ActorContext<M, R> {
+  final ActorContext<M, R> context;
+  final OutputGate gate = new OutputGate();
+  private int pendingCallCount;
+
+  GatedContext(ActorContext<M, R> context) {
+    this.context = context;
+  }
+
+  /** Runs application code, and then decides on the outputs that it has added to the gate. */
+  abstract void runCallback(Runnable callback);
+
+  final boolean isAwaitingOutcome() {
+    return pendingCallCount > 0;
+  }
+
+  final Reply<R> wrapReply(Reply<R> reply) {
+    return new Reply<>() {
+      @Override
+      public void send(R value) {
+        addOutput(getSelf().kind().replyCodec(), value, reply::send, reply);
+      }
+
+      @Override
+      public void fail(String cause) {
+        gate.addOutput(() -> reply.fail(cause), reply, cause.length());
+      }
+
+      @Override
+      public void refuse(Refusal reason, String detail) {
+        gate.addOutput(() -> reply.refuse(reason, detail), reply, detail.length());
+      }
+    };
+  }
+
+  @Override
+  public final void publish(R update) {
+    addOutput(getSelf().kind().replyCodec(), update, context::publish, null);
+  }
+
+  @Override
+  public final <T> boolean tell(ActorRef<T, ?> target, T message) {
+    addOutput(target.kind().messageCodec(), message, copy -> context.tell(target, copy), null);
+    return true;
+  }
+
+  @Override
+  public final <T, U> void ask(ActorRef<T, U> target, T message, Consumer<Outcome<U>> callback) {
+    Consumer<Outcome<U>> bound = bindCallback(callback);
+    addOutput(
+        target.kind().messageCodec(), message, copy -> context.ask(target, copy, bound), null);
+  }
+
+  @Override
+  public final <T, U> void ask(
+      ActorRef<T, U> target, T message, Duration timeout, Consumer<Outcome<U>> callback) {
+    Consumer<Outcome<U>> bound = bindCallback(callback);
+    addOutput(
+        target.kind().messageCodec(),
+        message,
+        copy -> context.ask(target, copy, timeout, bound),
+        null);
+  }
+
+  @Override
+  public final <I, O> void runEffect(Effect<I, O> effect, I input, Consumer<Outcome<O>> callback) {
+    Consumer<Outcome<O>> bound = bindCallback(callback);
+    addOutput(effect.inputCodec(), input, copy -> context.runEffect(effect, copy, bound), null);
+  }
+
+  @Override
+  public final void create(
+      ActorRef<?, ?> target, Placement placement, Consumer<Outcome<Owner>> callback) {
+    Consumer<Outcome<Owner>> bound = bindCallback(callback);
+    gate.addOutput(() -> context.create(target, placement, bound), null, 0);
+  }
+
+  @Override
+  public final void lookup(ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
+    Consumer<Outcome<Owner>> bound = bindCallback(callback);
+    gate.addOutput(() -> context.lookup(target, bound), null, 0);
+  }
+
+  @Override
+  public final <U> Cancellable watch(ActorRef<?, U> target, Watcher<U> watcher) {
+    GatedWatch<U> watch = new GatedWatch<>(watcher);
+    gate.addOutput(() -> watch.start(target), null, 0);
+    return watch;
+  }
+
+  @Override
+  public final Cancellable schedule(long delayNanos, Runnable task) {
+    return context.schedule(delayNanos, () -> runCallback(task));
+  }
+
+  @Override
+  public final Cancellable scheduleAtFixedRate(long periodNanos, Tick tick) {
+    return context.scheduleAtFixedRate(
+        periodNanos,
+        (skippedCount, latenessNanos) -> runCallback(() -> tick.run(skippedCount, latenessNanos)));
+  }
+
+  @Override
+  public final Cancellable holdMessages() {
+    return context.holdMessages();
+  }
+
+  @Override
+  public final Cancellable holdMigration() {
+    return context.holdMigration();
+  }
+
+  @Override
+  public final <T extends ActorLocal> T getLocal(Class<T> type, Supplier<T> factory) {
+    return context.getLocal(type, factory);
+  }
+
+  @Override
+  public final ActorRef<M, R> getSelf() {
+    return context.getSelf();
+  }
+
+  @Override
+  public final long getFencingToken() {
+    return context.getFencingToken();
+  }
+
+  @Override
+  public final void raiseFencingTokenFloor(long token) {
+    context.raiseFencingTokenFloor(token);
+  }
+
+  @Override
+  public final long getClusterId() {
+    return context.getClusterId();
+  }
+
+  @Override
+  public final long getNanoTime() {
+    return context.getNanoTime();
+  }
+
+  @Override
+  public final Instant getWallTime() {
+    return context.getWallTime();
+  }
+
+  @Override
+  public final RandomGenerator getRandom() {
+    return context.getRandom();
+  }
+
+  @Override
+  public final String getNodeAddress() {
+    return context.getNodeAddress();
+  }
+
+  @Override
+  public final boolean isReady() {
+    return context.isReady();
+  }
+
+  /** Holds the encoded value, because a later callback may change a mutable one. */
+  private <T> void addOutput(
+      Codec<T> codec, T value, Consumer<T> sender, @Nullable Reply<?> reply) {
+    byte[] bytes = Codecs.toBytes(codec, value);
+    gate.addOutput(() -> sender.accept(Codecs.fromBytes(codec, bytes)), reply, bytes.length);
+  }
+
+  private <T> Consumer<T> bindCallback(Consumer<T> callback) {
+    pendingCallCount++;
+    return outcome -> {
+      pendingCallCount--;
+      runCallback(() -> callback.accept(outcome));
+    };
+  }
+
+  /**
+   * A watch that begins after the outputs before it, such as the message that starts its target.
+   */
+  private final class GatedWatch<U> implements Watcher<U>, Cancellable {
+    private final Watcher<U> watcher;
+    private @Nullable Cancellable started;
+    private boolean isCancelled;
+
+    GatedWatch(Watcher<U> watcher) {
+      this.watcher = watcher;
+    }
+
+    void start(ActorRef<?, U> target) {
+      started = isCancelled ? null : context.watch(target, this);
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      if (started != null) {
+        started.cancel();
+      }
+    }
+
+    @Override
+    public void onAttached(Owner owner) {
+      runCallback(() -> watcher.onAttached(owner));
+    }
+
+    @Override
+    public void onUpdate(long fencingToken, long sequence, U update) {
+      runCallback(() -> watcher.onUpdate(fencingToken, sequence, update));
+    }
+
+    @Override
+    public void onTerminated() {
+      runCallback(watcher::onTerminated);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.kinetra.store;
+
+import io.kinetra.store.CheckpointStore.Poll;
+import io.kinetra.store.CheckpointStore.WakeUp;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The wake-ups of one kind in an {@link InMemoryCheckpointStore}, as {@link WakeUpTable} keeps
+ * them.
+ */
+final class InMemoryWakeUps {
+  private record Row(String name, WakeUp wakeUp) {
+    long getWakeMillis() {
+      return wakeUp.wakeMillis();
+    }
+  }
+
+  private final Map<String, Row> rowsByName = new TreeMap<>();
+  private final NavigableSet<Row> rowsByTime =
+      new TreeSet<>(Comparator.comparingLong(Row::getWakeMillis).thenComparing(Row::name));
+  private final Map<String, Long> hostExpiries = new TreeMap<>();
+
+  void put(String name, WakeUp wakeUp) {
+    Row row = new Row(name, wakeUp);
+    Row previous = rowsByName.put(name, row);
+    if (previous != null) {
+      rowsByTime.remove(previous);
+    }
+    rowsByTime.add(row);
+  }
+
+  List<String> take(Poll poll) {
+    if (!poll.host().isEmpty()) {
+      poll.runningActors().forEach(running -> postpone(running, poll.nowMillis()));
+      long expiryMillis = poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS;
+      hostExpiries.put(poll.host(), expiryMillis);
+      for (String host : List.copyOf(hostExpiries.keySet())) {
+        if (host.equals(poll.host())
+            ? poll.isHostNew()
+            : hostExpiries.getOrDefault(host, 0L) < poll.nowMillis()) {
+          hostExpiries.put(host, expiryMillis);
+          rowsByTime.stream()
+              .filter(row -> row.wakeUp().host().equals(host))
+              .toList()
+              .forEach(row -> setWakeMillis(row, 0));
+        }
+      }
+    }
+    List<Row> dueRows =
+        rowsByTime.stream()
+            .takeWhile(row -> row.getWakeMillis() <= poll.nowMillis())
+            .limit(WakeUps.MAX_TAKEN_COUNT)
+            .toList();
+    dueRows.forEach(row -> setWakeMillis(row, poll.getLeaseEndMillis()));
+    return dueRows.stream().map(Row::name).toList();
+  }
+
+  private void postpone(Poll.Running running, long nowMillis) {
+    Row row = rowsByName.get(running.name());
+    if (row != null
+        && row.getWakeMillis() == running.leaseEndMillis()
+        && row.wakeUp().dueMillis() > row.getWakeMillis()) {
+      setWakeMillis(
+          row, Math.min(row.wakeUp().dueMillis(), nowMillis + WakeUps.CHECK_INTERVAL_MILLIS));
+    }
+  }
+
+  private void setWakeMillis(Row row, long wakeMillis) {
+    put(row.name(), new WakeUp(row.wakeUp().dueMillis(), wakeMillis, row.wakeUp().host()));
+  }
+}

@@ -1,0 +1,79 @@
+package io.kinetra.store;
+
+import io.kinetra.api.Reply;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The outputs of one durable actor, in order, each waiting for a version of the state. */
+final class OutputGate {
+  private static final int MAX_HELD_BYTES = 32 << 20;
+
+  /** What an output takes beside its payload, so that tiny outputs are bounded too. */
+  private static final int OUTPUT_OVERHEAD_BYTES = 128;
+
+  /** Past this, the actor's messages wait in its mailbox, where admission control sees them. */
+  private static final int BACKLOG_BYTES = 1 << 20;
+
+  private static final long UNSEALED = Long.MAX_VALUE;
+
+  private static final class Output {
+    final Runnable release;
+    final @Nullable Reply<?> reply;
+    final int byteCount;
+    long version = UNSEALED;
+
+    Output(Runnable release, @Nullable Reply<?> reply, int byteCount) {
+      this.release = release;
+      this.reply = reply;
+      this.byteCount = byteCount;
+    }
+  }
+
+  private final ArrayDeque<Output> outputs = new ArrayDeque<>(2);
+  private long heldBytes;
+
+  /**
+   * Adds an output of the running callback; {@code reply} is the request that it answers, if any.
+   */
+  void addOutput(Runnable release, @Nullable Reply<?> reply, int payloadLength) {
+    Output output = new Output(release, reply, payloadLength + OUTPUT_OVERHEAD_BYTES);
+    outputs.add(output);
+    heldBytes += output.byteCount;
+    if (heldBytes > MAX_HELD_BYTES) {
+      throw new IllegalStateException(
+          "the outputs that wait for a write exceed " + MAX_HELD_BYTES + " bytes");
+    }
+  }
+
+  /** Makes the outputs of the callback that has just returned wait for {@code version}. */
+  void sealOutputs(long version) {
+    for (var iterator = outputs.descendingIterator(); iterator.hasNext(); ) {
+      Output output = iterator.next();
+      if (output.version != UNSEALED) {
+        return;
+      }
+      output.version = version;
+    }
+  }
+
+  void releaseOutputs(long durableVersion) {
+    while (!outputs.isEmpty() && outputs.element().version <= durableVersion) {
+      Output output = outputs.remove();
+      heldBytes -= output.byteCount;
+      output.release.run();
+    }
+  }
+
+  /** Ends every waiting request as unknown. The other outputs go on waiting. */
+  void failReplies(String cause) {
+    for (Output output : outputs) {
+      if (output.reply != null) {
+        output.reply.fail(cause);
+      }
+    }
+  }
+
+  boolean isBacklogged() {
+    return heldBytes > BACKLOG_BYTES;
+  }
+}

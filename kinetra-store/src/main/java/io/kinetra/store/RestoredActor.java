@@ -1,0 +1,248 @@
+package io.kinetra.store;
+
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.Cancellable;
+import io.kinetra.api.Refusal;
+import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
+import io.kinetra.api.StopReason;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link DurableActor} from its restore to its stop, with its reminders and idle timeout.
+ */
+final class RestoredActor<S, M, R> extends GatedContext<M, R> implements DurableContext<S, M, R> {
+  /** A longer wait is taken in steps, because the wall clock can be set meanwhile. */
+  private static final long MAX_REMINDER_DELAY_MILLIS = 60_000;
+
+  private static final long IDLE_RECHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final DurableKind.Definition<S, M, R> definition;
+  private final DurableState<S> state;
+  private final StateWriter writer;
+  private final DurableActor<S, M, R> actor;
+  private @Nullable Cancellable reminderTimer;
+  private @Nullable Cancellable messageHold;
+  private long armedWakeUpVersion = -1;
+  private long lastActivityNanos;
+  private boolean isPersistRequested;
+  private boolean isStopping;
+
+  RestoredActor(
+      ActorContext<M, R> context,
+      DurableKind.Definition<S, M, R> definition,
+      DurableState<S> state) {
+    super(context);
+    this.definition = definition;
+    this.state = state;
+    writer =
+        new StateWriter(
+            context,
+            state,
+            () -> WakeUps.create(context, state.reminders, definition.isRestarted() && !isStopping),
+            this::updateGates);
+    actor = Objects.requireNonNull(definition.factory().get(), "the factory returned null");
+  }
+
+  void start(StartReason reason) {
+    // A wake-up with nothing to do is left over from another release, and would repeat for ever.
+    if (definition.isRestarted() || (reason == StartReason.CREATED && !isReminderNear())) {
+      persistWakeUp();
+    }
+    lastActivityNanos = getNanoTime();
+    Duration idleTimeout = definition.idleTimeout();
+    if (idleTimeout != null) {
+      checkIdle(idleTimeout.toNanos());
+    }
+    runCallback(() -> actor.onStart(this, reason));
+  }
+
+  void handleMessage(M message, Reply<R> reply) {
+    String overdueCause = writer.findOverdueCause();
+    if (overdueCause != null) {
+      reply.refuse(Refusal.UNAVAILABLE, overdueCause);
+      return;
+    }
+    lastActivityNanos = getNanoTime();
+    runCallback(() -> actor.onMessage(this, message, wrapReply(reply)));
+  }
+
+  void handleStop(StopReason reason) {
+    gate.failReplies("the actor stopped as " + reason + " before its write was durable");
+    actor.onStop(this, reason);
+    // After a failure the state may be half changed, and in a move it has already been sent.
+    if ((reason == StopReason.FINISHED || reason == StopReason.SHUTDOWN) && !isSaved()) {
+      writer.startWrite();
+    }
+    if (reason != StopReason.FAILED && !isPersistRequested) {
+      gate.sealOutputs(writer.getRequiredVersion());
+      gate.releaseOutputs(writer.getDurableVersion());
+    }
+  }
+
+  boolean isSaved() {
+    return writer.getDurableVersion() == state.getVersion();
+  }
+
+  /** Returns what a successor must write before it restores, or no bytes. */
+  byte[] encodeUnsavedState() {
+    return isSaved()
+        ? new byte[0]
+        : CheckpointSession.of(context).addUnknownComponents(state.encodeValue()).toBytes();
+  }
+
+  @Override
+  void runCallback(Runnable callback) {
+    if (isStopping) {
+      return;
+    }
+    callback.run();
+    if (isStopping) {
+      addStopOutput();
+    }
+    if (isPersistRequested) {
+      isPersistRequested = false;
+      writer.requireCurrentVersion();
+    }
+    gate.sealOutputs(writer.getRequiredVersion());
+    writer.flush();
+    updateGates();
+    if (armedWakeUpVersion != state.getWakeUpVersion()) {
+      armReminderTimer();
+    }
+  }
+
+  @Override
+  public S getState() {
+    return state.getValue();
+  }
+
+  @Override
+  public void persist(S value) {
+    state.setValue(value);
+    isPersistRequested = true;
+  }
+
+  @Override
+  public void setState(S value) {
+    state.setValue(value);
+  }
+
+  @Override
+  public void saveInBackground(Consumer<Optional<String>> callback) {
+    writer.addBackgroundCallback(
+        failure -> runCallback(() -> callback.accept(Optional.ofNullable(failure))));
+  }
+
+  @Override
+  public void deleteState() {
+    state.delete();
+    CheckpointSession.of(context).discardUnknownComponents();
+    isPersistRequested = true;
+  }
+
+  @Override
+  public void setReminder(String name, Instant dueTime) {
+    state.reminders.set(name, Objects.requireNonNull(dueTime, "dueTime"));
+    persistWakeUp();
+  }
+
+  @Override
+  public void cancelReminder(String name) {
+    if (state.reminders.remove(name)) {
+      persistWakeUp();
+    }
+  }
+
+  @Override
+  public SortedMap<String, Instant> getReminders() {
+    return state.reminders.copyDueTimes();
+  }
+
+  @Override
+  public void stop() {
+    isStopping = true;
+  }
+
+  private void addStopOutput() {
+    // A near reminder's wake-up may have been taken, and found this activation running.
+    if (definition.isRestarted() || isReminderNear()) {
+      persistWakeUp();
+    }
+    isPersistRequested |= !isSaved();
+    gate.addOutput(context::stop, null, 0);
+  }
+
+  private void persistWakeUp() {
+    state.markWakeUpChanged();
+    isPersistRequested = true;
+  }
+
+  private void updateGates() {
+    gate.releaseOutputs(writer.getDurableVersion());
+    String overdueCause = writer.findOverdueCause();
+    if (overdueCause != null) {
+      gate.failReplies(overdueCause);
+    }
+    boolean holdsMessages = overdueCause == null && (isStopping || gate.isBacklogged());
+    if (holdsMessages && messageHold == null) {
+      messageHold = context.holdMessages();
+    } else if (!holdsMessages && messageHold != null) {
+      messageHold.cancel();
+      messageHold = null;
+    }
+  }
+
+  private boolean isReminderNear() {
+    return WakeUps.isNear(state.reminders.getEarliestMillis(), getWallTime().toEpochMilli());
+  }
+
+  private void armReminderTimer() {
+    armedWakeUpVersion = state.getWakeUpVersion();
+    if (reminderTimer != null) {
+      reminderTimer.cancel();
+      reminderTimer = null;
+    }
+    long dueMillis = state.reminders.getEarliestMillis();
+    if (dueMillis != Long.MAX_VALUE && !isStopping) {
+      long delayMillis = Math.max(0, dueMillis - getWallTime().toEpochMilli());
+      reminderTimer =
+          context.schedule(
+              TimeUnit.MILLISECONDS.toNanos(Math.min(delayMillis, MAX_REMINDER_DELAY_MILLIS)),
+              this::fireReminder);
+    }
+  }
+
+  private void fireReminder() {
+    Map.Entry<String, Instant> reminder = state.reminders.findEarliest();
+    if (reminder == null || isStopping || reminder.getValue().isAfter(getWallTime())) {
+      armReminderTimer();
+      return;
+    }
+    lastActivityNanos = getNanoTime();
+    state.reminders.remove(reminder.getKey());
+    state.markWakeUpChanged();
+    runCallback(() -> actor.onReminder(this, reminder.getKey(), reminder.getValue()));
+    // If the handler persisted nothing, its outputs leave before the removal is written.
+    writer.requireCurrentVersion();
+    writer.flush();
+  }
+
+  private void checkIdle(long timeoutNanos) {
+    long remainingNanos = lastActivityNanos + timeoutNanos - getNanoTime();
+    if (remainingNanos <= 0 && !isAwaitingOutcome() && !isReminderNear()) {
+      runCallback(this::stop);
+    } else {
+      context.schedule(
+          remainingNanos > 0 ? remainingNanos : IDLE_RECHECK_NANOS, () -> checkIdle(timeoutNanos));
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.kinetra.store;
+
+import io.kinetra.store.CheckpointStore.Poll;
+import io.kinetra.store.CheckpointStore.WakeUp;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The statements of {@link CheckpointStore#takeWakeUps}. None waits for a lock, and none needs a
+ * durable commit: a change that is lost only makes a wake-up be taken again.
+ */
+final class WakeUpTable {
+  private static final String PENDING_SQL = "wake_millis < " + WakeUp.NEVER;
+
+  static final List<String> CREATE_SQL =
+      List.of(
+          """
+          CREATE TABLE IF NOT EXISTS kinetra_wake_up_v1 (
+            kind TEXT NOT NULL, name BYTEA NOT NULL, due_millis BIGINT NOT NULL,
+            wake_millis BIGINT NOT NULL, host TEXT NOT NULL, PRIMARY KEY (kind, name))""",
+          "CREATE INDEX IF NOT EXISTS kinetra_wake_up_v1_time ON kinetra_wake_up_v1 (kind, wake_millis) WHERE "
+              + PENDING_SQL,
+          "CREATE INDEX IF NOT EXISTS kinetra_wake_up_v1_host ON kinetra_wake_up_v1 (kind, host) WHERE host <> ''",
+          """
+          CREATE TABLE IF NOT EXISTS kinetra_host_v1 (
+            kind TEXT NOT NULL, host TEXT NOT NULL, expiry_millis BIGINT NOT NULL,
+            PRIMARY KEY (kind, host))""");
+
+  static final String INSERT_SQL =
+      "INSERT INTO kinetra_wake_up_v1 (kind, name, due_millis, wake_millis, host) ";
+  static final String ON_CONFLICT_SQL =
+      " ON CONFLICT (kind, name) DO UPDATE SET due_millis = excluded.due_millis,"
+          + " wake_millis = excluded.wake_millis, host = excluded.host";
+
+  private final SqlDialect dialect;
+  private final Connection connection;
+  private final Poll poll;
+
+  WakeUpTable(SqlDialect dialect, Connection connection, Poll poll) {
+    this.dialect = dialect;
+    this.connection = connection;
+    this.poll = poll;
+  }
+
+  List<String> takeWakeUps() throws SQLException {
+    if (!poll.host().isEmpty()) {
+      postponeRunningActors();
+      renewHost();
+      wakeActorsOfExpiredHosts();
+    }
+    return queryNames(
+        createUpdate(
+                "kinetra_wake_up_v1",
+                "wake_millis = ?",
+                "kind = ? AND wake_millis <= ? AND "
+                    + PENDING_SQL
+                    + " ORDER BY wake_millis LIMIT "
+                    + WakeUps.MAX_TAKEN_COUNT)
+            + " RETURNING name",
+        poll.getLeaseEndMillis(),
+        poll.kind(),
+        poll.nowMillis());
+  }
+
+  private void postponeRunningActors() throws SQLException {
+    long checkMillis = poll.nowMillis() + WakeUps.CHECK_INTERVAL_MILLIS;
+    try (PreparedStatement statement =
+        connection.prepareStatement(
+            createUpdate(
+                "kinetra_wake_up_v1",
+                "wake_millis = CASE WHEN due_millis < ? THEN due_millis ELSE ? END",
+                "kind = ? AND name = ? AND wake_millis = ? AND due_millis > wake_millis"))) {
+      for (Poll.Running running : poll.runningActors()) {
+        byte[] name = running.name().getBytes(StandardCharsets.UTF_8);
+        bind(statement, checkMillis, checkMillis, poll.kind(), name, running.leaseEndMillis())
+            .addBatch();
+      }
+      statement.executeBatch();
+    }
+  }
+
+  private void renewHost() throws SQLException {
+    executeUpdate(
+        "INSERT INTO kinetra_host_v1 VALUES (?, ?, ?)"
+            + " ON CONFLICT (kind, host) DO UPDATE SET expiry_millis = excluded.expiry_millis",
+        poll.kind(),
+        poll.host(),
+        poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS);
+    if (poll.isHostNew()) {
+      wakeActorsOf(poll.host());
+    }
+  }
+
+  /** A host that only lacks the store may die later, so it expires again while rows name it. */
+  private void wakeActorsOfExpiredHosts() throws SQLException {
+    long nextExpiryMillis = poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS;
+    String expireSql =
+        createUpdate("kinetra_host_v1", "expiry_millis = ?", "kind = ? AND expiry_millis < ?");
+    for (String host :
+        queryNames(
+            expireSql + " RETURNING host", nextExpiryMillis, poll.kind(), poll.nowMillis())) {
+      if (wakeActorsOf(host) == 0) {
+        executeUpdate(
+            "DELETE FROM kinetra_host_v1 WHERE kind = ? AND host = ? AND expiry_millis = ?",
+            poll.kind(),
+            host,
+            nextExpiryMillis);
+      }
+    }
+  }
+
+  private int wakeActorsOf(String host) throws SQLException {
+    return executeUpdate(
+        createUpdate(
+            "kinetra_wake_up_v1", "wake_millis = 0", "kind = ? AND host = ? AND host <> ''"),
+        poll.kind(),
+        host);
+  }
+
+  private String createUpdate(String table, String assignment, String condition) {
+    return "UPDATE "
+        + table
+        + " SET "
+        + assignment
+        + " WHERE "
+        + dialect.selectUnlockedRows(table, condition);
+  }
+
+  private int executeUpdate(String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      return bind(statement, parameters).executeUpdate();
+    }
+  }
+
+  private List<String> queryNames(String sql, Object... parameters) throws SQLException {
+    List<String> names = new ArrayList<>();
+    try (PreparedStatement statement = connection.prepareStatement(sql);
+        ResultSet rows = bind(statement, parameters).executeQuery()) {
+      while (rows.next()) {
+        names.add(new String(rows.getBytes(1), StandardCharsets.UTF_8));
+      }
+    }
+    return names;
+  }
+
+  private static PreparedStatement bind(PreparedStatement statement, Object... parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+    return statement;
+  }
+}

@@ -1,0 +1,45 @@
+package io.kinetra.store;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.store.CheckpointStore.WakeUp;
+
+/**
+ * The times that actors, pollers and stores agree on. A wake-up only starts an actor, a little
+ * early; the actor's own timer then fires the reminder on time.
+ */
+final class WakeUps {
+  static final long POLL_INTERVAL_MILLIS = 1_000;
+  static final int MAX_TAKEN_COUNT = 256;
+
+  /** How long a taken wake-up is left to its poller, before any poller takes it again. */
+  static final long LEASE_MILLIS = 2_000;
+
+  /** How long a host may miss its polls, before the actors that name it are looked up. */
+  static final long HOST_TIMEOUT_MILLIS = 4_000;
+
+  /** How often a restarted actor is looked up although its host polls; it may have thrown. */
+  static final long CHECK_INTERVAL_MILLIS = 300_000;
+
+  /** Covers one poll interval and a second attempt. */
+  private static final long LEAD_MILLIS = POLL_INTERVAL_MILLIS + LEASE_MILLIS;
+
+  private WakeUps() {}
+
+  static WakeUp create(ActorSystem system, Reminders reminders, boolean isRestarted) {
+    long earliestMillis = reminders.getEarliestMillis();
+    long dueMillis = earliestMillis == WakeUp.NEVER ? WakeUp.NEVER : earliestMillis - LEAD_MILLIS;
+    return isRestarted
+        ? new WakeUp(
+            dueMillis,
+            Math.min(dueMillis, system.getWallTime().toEpochMilli() + CHECK_INTERVAL_MILLIS),
+            system.getNodeAddress())
+        : new WakeUp(dueMillis, dueMillis, "");
+  }
+
+  /**
+   * Returns whether the wake-up for {@code reminderMillis} may be taken, by a slightly fast clock.
+   */
+  static boolean isNear(long reminderMillis, long nowMillis) {
+    return reminderMillis <= nowMillis + LEAD_MILLIS + POLL_INTERVAL_MILLIS;
+  }
+}
