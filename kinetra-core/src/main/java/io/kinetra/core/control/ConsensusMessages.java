@@ -78,11 +78,23 @@ public final class ConsensusMessages {
     }
   }
 
-  /** Paxos phase 2b; a refusal if {@code promisedBallot} exceeds {@code acceptedBallot}. */
-  public record Accepted(ViewRef view, long promisedBallot, long acceptedBallot)
+  /**
+   * Paxos phase 2b; a refusal if {@code promisedBallot} exceeds {@code acceptedBallot}.
+   *
+   * @param vouchAgeNanos for how long the sender has vouched for no lease issuer but the receiver
+   */
+  public record Accepted(ViewRef view, long promisedBallot, long acceptedBallot, long vouchAgeNanos)
       implements ViewMessage {
     static Accepted read(WireReader reader) {
-      return new Accepted(ViewRef.read(reader), reader.readVarLong(), reader.readVarLong());
+      return new Accepted(
+          ViewRef.read(reader),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          Timestamps.read(reader));
+    }
+
+    public Accepted withVouchAge(long ageNanos) {
+      return new Accepted(view, promisedBallot, acceptedBallot, ageNanos);
     }
 
     @Override
@@ -95,6 +107,7 @@ public final class ConsensusMessages {
       view.write(writer);
       writer.writeVarLong(promisedBallot);
       writer.writeVarLong(acceptedBallot);
+      Timestamps.write(vouchAgeNanos, writer);
     }
   }
 
@@ -122,16 +135,23 @@ public final class ConsensusMessages {
    * States that {@code next} follows {@code parent}. It is valid from any sender.
    *
    * @param latestViewNumber the number of the sender's view
+   * @param fenceRemainingNanos the time within which the leases of all members evicted up to {@code
+   *     next} end
    * @param value omitted if it is large and the receiver may have accepted it
    */
   public record Decision(
-      ViewRef parent, ViewRef next, int latestViewNumber, @Nullable ViewDelta value)
+      ViewRef parent,
+      ViewRef next,
+      int latestViewNumber,
+      long fenceRemainingNanos,
+      @Nullable ViewDelta value)
       implements ControlMessage {
     static Decision read(WireReader reader) {
       return new Decision(
           ViewRef.read(reader),
           ViewRef.read(reader),
           ViewRef.readNumber(reader),
+          Timestamps.read(reader),
           readOptionalDelta(reader));
     }
 
@@ -145,6 +165,7 @@ public final class ConsensusMessages {
       parent.write(writer);
       next.write(writer);
       writer.writeVarLong(latestViewNumber);
+      Timestamps.write(fenceRemainingNanos + Timestamps.UNIT_NANOS - 1, writer);
       writeOptionalDelta(value, writer);
     }
   }

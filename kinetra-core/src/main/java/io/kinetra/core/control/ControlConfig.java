@@ -26,7 +26,7 @@ public record ControlConfig(
           "4s",
           "400ms",
           "60s",
-          "How long a lease lasts, and so how long an evicted member's names stay blocked. Members"
+          "How long a lease lasts, and so how long a failed member's names stay blocked. Members"
               + " renew eight times per duration. All members must use the same value.");
   public static final ConfigKey<Integer> MAX_DRIFT_PPM =
       ConfigKey.ofInt(
@@ -73,19 +73,27 @@ public record ControlConfig(
         config.get(STUCK_TIMEOUT));
   }
 
-  /** Returns whether a side without a quorum keeps serving. */
-  public boolean isAvailable() {
-    return policy == OwnershipPolicy.AVAILABLE;
+  public SplitPolicy getSplitPolicy() {
+    return policy == OwnershipPolicy.AVAILABLE
+        ? AvailablePolicy.INSTANCE
+        : ExclusivePolicy.INSTANCE;
   }
 
-  /** Returns the interval between a member's votes. */
+  /** Returns for how long an issuer leads after its last contact with a quorum: above a pause. */
+  public long getLeaderTimeoutNanos() {
+    return 6 * getRenewNanos();
+  }
+
+  /** Returns the interval between a member's lease renewals. */
   public long getRenewNanos() {
     return leaseNanos / 8;
   }
 
   /** Returns a hash of the settings on which all members must agree. */
   public int getFingerprint() {
-    return (int) SeededRandom.deriveSeed(leaseNanos, maxDriftPpm * 2L + (isAvailable() ? 1 : 0));
+    return (int)
+        SeededRandom.deriveSeed(
+            leaseNanos, maxDriftPpm * 2L + (policy == OwnershipPolicy.AVAILABLE ? 1 : 0));
   }
 
   /** Returns the least that any clock advances while one advances by the signed {@code nanos}. */

@@ -48,6 +48,11 @@ public final class JoinMessages {
           readPadding(reader));
     }
 
+    /** Returns whether the sender's view has the receiver's {@code generation}. */
+    public boolean containsReceiver(int generation) {
+      return subjectGeneration == generation && removalViewNumber == 0;
+    }
+
     @Override
     public MessageType getType() {
       return MessageType.VIEW_NOTICE;
@@ -227,7 +232,7 @@ public final class JoinMessages {
   /** Writes the flag and, if it is set, zeros until the datagram has the full size. */
   private static void writePadding(boolean isPadded, WireWriter writer) {
     writer.writeBoolean(isPadded);
-    int count = isPadded ? Transport.MAX_DATAGRAM_LENGTH - writer.getLength() : 0;
+    int count = isPadded ? Transport.BASE_DATAGRAM_LENGTH - writer.getLength() : 0;
     writer.writeRawBytes(new byte[count], 0, count);
   }
 }

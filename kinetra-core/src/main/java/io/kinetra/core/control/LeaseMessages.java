@@ -1,29 +1,40 @@
 package io.kinetra.core.control;
 
+import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.SlotLists;
 import io.kinetra.core.model.ViewRef;
 import it.unimi.dsi.fastutil.ints.IntList;
 
-/** The messages that renew leases and find silent members. */
+/** The messages between a member and the issuer of its lease. */
 public final class LeaseMessages {
   private LeaseMessages() {}
 
+  /** A message that can travel through a relay. */
+  public sealed interface Relayable extends ViewMessage permits Renewal, RenewalAck, Poll {}
+
   /**
-   * A member vouches for its view and asks for a lease.
+   * Asks for a lease. Unless the sender has accepted a proposal, it vouches for the receiver until
+   * {@code echoNanos + heldNanos} on the receiver's clock.
    *
-   * @param sentNanos the voter's clock, which the grant echoes
-   * @param vouchedNanos a time on the relay's clock until which the voter certainly vouched, or 0
-   * @param hasRecentGrant whether the voter hears the relay, which a deaf node does not
+   * @param sentNanos the sender's clock, which the ack echoes
+   * @param echoNanos the latest {@code issuerNanos} that the sender has received, or 0
+   * @param heldNanos a lower bound on the time since then, at most one renewal interval
+   * @param isEchoDirect whether {@code echoNanos} arrived without a relay
    */
-  public record Vote(
-      ViewRef view, long sentNanos, long vouchedNanos, boolean hasRecentGrant, Report report)
-      implements ViewMessage {
-    static Vote read(WireReader reader) {
-      return new Vote(
+  public record Renewal(
+      ViewRef view,
+      long sentNanos,
+      long echoNanos,
+      long heldNanos,
+      boolean isEchoDirect,
+      Report report)
+      implements Relayable {
+    static Renewal read(WireReader reader) {
+      return new Renewal(
           ViewRef.read(reader),
+          Timestamps.read(reader),
           Timestamps.read(reader),
           Timestamps.read(reader),
           reader.readBoolean(),
@@ -32,64 +43,67 @@ public final class LeaseMessages {
 
     @Override
     public MessageType getType() {
-      return MessageType.VOTE;
+      return MessageType.RENEWAL;
     }
 
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
       Timestamps.write(sentNanos, writer);
-      Timestamps.write(vouchedNanos, writer);
-      writer.writeBoolean(hasRecentGrant);
+      Timestamps.write(echoNanos, writer);
+      Timestamps.write(heldNanos, writer);
+      writer.writeBoolean(isEchoDirect);
       report.write(writer);
     }
   }
 
   /**
-   * A relay's answer to a vote, or its unsolicited news.
+   * Answers a renewal. All times but {@code echoNanos} are on the issuer's clock.
    *
-   * @param echoNanos the {@code sentNanos} of the answered vote, or 0 if unsolicited
-   * @param relayNanos the relay's clock when it sent the grant
-   * @param evidenceNanos a time on the relay's clock until which a quorum vouched, or 0
-   * @param isUnilateral whether only the relay vouched, which {@code available} permits
+   * @param echoNanos the {@code sentNanos} of the renewal
+   * @param leaseStartNanos the time from which the receiver's lease runs, or 0 if it gets none
+   * @param quorumNanos when a quorum was last in direct contact with the issuer, or 0
    */
-  public record Grant(
+  public record RenewalAck(
       ViewRef view,
       long echoNanos,
-      long relayNanos,
-      long evidenceNanos,
-      boolean isUnilateral,
+      long issuerNanos,
+      long leaseStartNanos,
+      long quorumNanos,
       int settledViewNumber)
-      implements ViewMessage {
-    static Grant read(WireReader reader) {
-      return new Grant(
+      implements Relayable {
+    static RenewalAck read(WireReader reader) {
+      return new RenewalAck(
           ViewRef.read(reader),
           Timestamps.read(reader),
           Timestamps.read(reader),
           Timestamps.read(reader),
-          reader.readBoolean(),
+          Timestamps.read(reader),
           ViewRef.readNumber(reader));
     }
 
     @Override
     public MessageType getType() {
-      return MessageType.GRANT;
+      return MessageType.RENEWAL_ACK;
     }
 
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
       Timestamps.write(echoNanos, writer);
-      Timestamps.write(relayNanos, writer);
-      Timestamps.write(evidenceNanos, writer);
-      writer.writeBoolean(isUnilateral).writeVarLong(settledViewNumber);
+      Timestamps.write(issuerNanos, writer);
+      Timestamps.write(leaseStartNanos, writer);
+      Timestamps.write(quorumNanos, writer);
+      writer.writeVarLong(settledViewNumber);
     }
   }
 
-  /** Asks a member whose votes have stopped for a reply to the proposer at {@code origin}. */
-  public record Poll(ViewRef view, NodeAddress origin) implements ViewMessage {
+  /**
+   * Asks for a renewal at once. {@code issuerNanos} numbers the poll, and the renewal echoes it.
+   */
+  public record Poll(ViewRef view, long issuerNanos) implements Relayable {
     static Poll read(WireReader reader) {
-      return new Poll(ViewRef.read(reader), NodeAddress.read(reader));
+      return new Poll(ViewRef.read(reader), Timestamps.read(reader));
     }
 
     @Override
@@ -100,14 +114,14 @@ public final class LeaseMessages {
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
-      origin.write(writer);
+      Timestamps.write(issuerNanos, writer);
     }
   }
 
-  /** Asks a member to poll {@code slots} on behalf of the sender. */
-  public record PollRequest(ViewRef view, IntList slots) implements ViewMessage {
+  /** Asks a member to relay the sender's poll to {@code slots}. */
+  public record PollRequest(ViewRef view, long issuerNanos, IntList slots) implements ViewMessage {
     static PollRequest read(WireReader reader) {
-      return new PollRequest(ViewRef.read(reader), SlotLists.read(reader));
+      return new PollRequest(ViewRef.read(reader), Timestamps.read(reader), SlotLists.read(reader));
     }
 
     @Override
@@ -118,46 +132,65 @@ public final class LeaseMessages {
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
+      Timestamps.write(issuerNanos, writer);
       SlotLists.write(slots, writer);
     }
   }
 
   /**
-   * Answers a poll, directly or through the member that forwarded it.
+   * Carries {@code message} on either hop through a third member.
    *
-   * @param subjectView the view of the polled member, to which {@code report} belongs
+   * @param view the view of the sender of this hop
    */
-  public record PollReply(
-      ViewRef view,
-      NodeAddress origin,
-      int subjectSlot,
-      int subjectGeneration,
-      ViewRef subjectView,
-      Report report)
+  public record Relayed(
+      ViewRef view, int originSlot, int originGeneration, int destinationSlot, Relayable message)
       implements ViewMessage {
-    static PollReply read(WireReader reader) {
-      return new PollReply(
+    static Relayed read(WireReader reader) {
+      return new Relayed(
           ViewRef.read(reader),
-          NodeAddress.read(reader),
           ViewRef.readSlot(reader),
           ViewRef.readNumber(reader),
-          ViewRef.read(reader),
-          Report.read(reader));
+          ViewRef.readSlot(reader),
+          readRelayable(reader));
+    }
+
+    private static Relayable readRelayable(WireReader reader) {
+      int code = reader.readUnsignedByte();
+      if (code != MessageType.RELAYED.getCode()
+          && MessageType.readMessage(code, reader) instanceof Relayable relayable) {
+        return relayable;
+      }
+      throw new MalformedMessageException("type=" + code + " cannot be relayed");
     }
 
     @Override
     public MessageType getType() {
-      return MessageType.POLL_REPLY;
+      return MessageType.RELAYED;
     }
 
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
-      origin.write(writer);
-      writer.writeVarLong(subjectSlot);
-      writer.writeVarLong(subjectGeneration);
-      subjectView.write(writer);
-      report.write(writer);
+      writer.writeVarLong(originSlot).writeVarLong(originGeneration).writeVarLong(destinationSlot);
+      message.write(writer.writeByte(message.getType().getCode()));
+    }
+  }
+
+  /** States that every member of {@code view} has completed {@code settledViewNumber}. */
+  public record ViewSettled(ViewRef view, int settledViewNumber) implements ViewMessage {
+    static ViewSettled read(WireReader reader) {
+      return new ViewSettled(ViewRef.read(reader), ViewRef.readNumber(reader));
+    }
+
+    @Override
+    public MessageType getType() {
+      return MessageType.VIEW_SETTLED;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      view.write(writer);
+      writer.writeVarLong(settledViewNumber);
     }
   }
 }

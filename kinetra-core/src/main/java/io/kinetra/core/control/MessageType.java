@@ -13,11 +13,12 @@ import io.kinetra.core.control.JoinMessages.SnapshotPage;
 import io.kinetra.core.control.JoinMessages.SnapshotRequest;
 import io.kinetra.core.control.JoinMessages.ViewNotice;
 import io.kinetra.core.control.JoinMessages.Welcome;
-import io.kinetra.core.control.LeaseMessages.Grant;
 import io.kinetra.core.control.LeaseMessages.Poll;
-import io.kinetra.core.control.LeaseMessages.PollReply;
 import io.kinetra.core.control.LeaseMessages.PollRequest;
-import io.kinetra.core.control.LeaseMessages.Vote;
+import io.kinetra.core.control.LeaseMessages.Relayed;
+import io.kinetra.core.control.LeaseMessages.Renewal;
+import io.kinetra.core.control.LeaseMessages.RenewalAck;
+import io.kinetra.core.control.LeaseMessages.ViewSettled;
 import io.kinetra.core.control.RecoveryMessages.DiscoveryReply;
 import io.kinetra.core.control.RecoveryMessages.DiscoveryRequest;
 import io.kinetra.core.control.RecoveryMessages.StateReport;
@@ -27,11 +28,12 @@ import java.util.List;
 /** The kinds of control message. Their order defines the type bytes, so new kinds are appended. */
 public enum MessageType {
   FRAGMENT,
-  VOTE,
-  GRANT,
+  RENEWAL,
+  RENEWAL_ACK,
   POLL,
   POLL_REQUEST,
-  POLL_REPLY,
+  RELAYED,
+  VIEW_SETTLED,
   PREPARE,
   PROMISE,
   ACCEPT,
@@ -66,11 +68,12 @@ public enum MessageType {
     }
     return switch (VALUES.get(code - FIRST_CODE)) {
       case FRAGMENT -> Fragment.read(reader);
-      case VOTE -> Vote.read(reader);
-      case GRANT -> Grant.read(reader);
+      case RENEWAL -> Renewal.read(reader);
+      case RENEWAL_ACK -> RenewalAck.read(reader);
       case POLL -> Poll.read(reader);
       case POLL_REQUEST -> PollRequest.read(reader);
-      case POLL_REPLY -> PollReply.read(reader);
+      case RELAYED -> Relayed.read(reader);
+      case VIEW_SETTLED -> ViewSettled.read(reader);
       case PREPARE -> Prepare.read(reader);
       case PROMISE -> Promise.read(reader);
       case ACCEPT -> Accept.read(reader);

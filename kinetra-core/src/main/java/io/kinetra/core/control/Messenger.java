@@ -16,7 +16,7 @@ import java.util.List;
  * of the cluster, also one that the receiver marked dead during a split.
  */
 public final class Messenger {
-  private static final int FRAGMENT_CONTENT_LENGTH = Transport.MAX_DATAGRAM_LENGTH - 40;
+  private static final int FRAGMENT_CONTENT_LENGTH = Transport.BASE_DATAGRAM_LENGTH - 40;
   private static final int DATAGRAM_OVERHEAD_BYTES = 64;
   private static final long BURST_NANOS = 2 * Durations.MILLISECOND;
 
@@ -45,7 +45,7 @@ public final class Messenger {
   /** Sends {@code message} once, in fragments if it exceeds a datagram. */
   public void send(NodeAddress destination, ControlMessage message) {
     writeDatagram(message, message);
-    if (writer.getLength() <= Transport.MAX_DATAGRAM_LENGTH) {
+    if (writer.getLength() <= Transport.BASE_DATAGRAM_LENGTH) {
       transport.send(destination, writer.getBuffer(), 0, writer.getLength());
     } else {
       encode(message)
@@ -65,7 +65,7 @@ public final class Messenger {
   List<byte[]> encode(ControlMessage message) {
     int headerLength = writeDatagram(message, message);
     List<byte[]> datagrams = new ArrayList<>();
-    if (writer.getLength() <= Transport.MAX_DATAGRAM_LENGTH) {
+    if (writer.getLength() <= Transport.BASE_DATAGRAM_LENGTH) {
       datagrams.add(writer.toByteArray());
       return datagrams;
     }

@@ -4,9 +4,13 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 
-/** Encodes clock readings in units of 1,024 ns. Rounding down only ever shortens a lease. */
+/**
+ * Encodes clock readings in units of about a millisecond. Rounding down only ever shortens a lease.
+ */
 public final class Timestamps {
-  private static final int SHIFT = 10;
+  private static final int SHIFT = 20;
+
+  public static final long UNIT_NANOS = 1L << SHIFT;
 
   private Timestamps() {}
 

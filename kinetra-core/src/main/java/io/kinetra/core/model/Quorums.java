@@ -19,21 +19,24 @@ public final class Quorums {
         view.getMemberCount());
   }
 
-  /**
-   * Returns the latest time t for which the members with {@code nanosBySlot[slot] >= t} form a
-   * quorum of {@code view}.
-   */
-  public static long findQuorumNanos(View view, long[] nanosBySlot) {
+  /** Returns the highest t for which the members with {@code values[slot] >= t} form a quorum. */
+  public static long findQuorumValue(View view, long[] values) {
+    return findQuorumValue(view, values, IntList.of());
+  }
+
+  /** The same among the members of {@code view} other than {@code absentSlots}. */
+  public static long findQuorumValue(View view, long[] values, IntList absentSlots) {
+    long[] present = absentSlots.isEmpty() ? values : values.clone();
+    absentSlots.forEach(slot -> present[slot] = Long.MIN_VALUE);
     long[] sorted = new long[view.getMemberCount()];
     int count = 0;
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      if (view.isOccupied(slot)) {
-        sorted[count++] = nanosBySlot[slot];
+      if (view.isOccupied(slot) && present[slot] != Long.MIN_VALUE) {
+        sorted[count++] = present[slot];
       }
     }
-    Arrays.sort(sorted);
-    long majorityNanos = sorted[(count - 1) / 2];
-    long halfNanos = Math.min(sorted[count / 2], nanosBySlot[view.getOldestSlot()]);
-    return Math.max(majorityNanos, halfNanos);
+    Arrays.sort(sorted, 0, count);
+    long halfValue = Math.min(sorted[count / 2], present[view.getOldestSlot()]);
+    return Math.max(sorted[(count - 1) / 2], halfValue);
   }
 }

@@ -5,12 +5,12 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 
 /**
- * The order in which members serve as relay and proposer. The oldest member is first, because it is
- * on the surviving side of an even split. The others follow by a hash of their address, distinct
- * machines first, so that a few ranks reach either side of any split. Draining members are last.
+ * The order in which members serve as lease issuer and proposer. The oldest member is first,
+ * because it is on the surviving side of an even split. The others follow by a hash of their
+ * address, distinct machines first, so that a few ranks reach either side of any split. Draining
+ * members are last.
  */
 public final class Ranking {
   /** The number of ranks that are computed. */
@@ -21,8 +21,8 @@ public final class Ranking {
 
   private Ranking() {}
 
-  /** Returns the best ranked of the occupied slots that satisfy {@code isEligible}. */
-  public static int[] rankSlots(View view, IntPredicate isEligible) {
+  /** Returns the best ranked slots, which depend on nothing but {@code view}. */
+  public static int[] rankSlots(View view) {
     long[] bestKeys = new long[2 * MAX_RANK_COUNT];
     Arrays.fill(bestKeys, Long.MAX_VALUE);
     long oldestKey = Long.MAX_VALUE;
@@ -30,15 +30,10 @@ public final class Ranking {
       if (view.isOccupied(slot)) {
         long base = (view.isDraining(slot) ? DRAINING_PENALTY : 0) | slot;
         oldestKey = Math.min(oldestKey, base | (long) view.getGeneration(slot) << Integer.SIZE);
-        if (isEligible.test(slot)) {
-          insertKey(bestKeys, base | (view.getAddress(slot).getDigest() >>> 2 & ~SLOT_MASK));
-        }
+        insertKey(bestKeys, base | (view.getAddress(slot).getDigest() >>> 2 & ~SLOT_MASK));
       }
     }
-    // The next oldest must not displace a member that has taken over from a dead oldest one.
-    int oldestSlot = (int) oldestKey & SLOT_MASK;
-    int[] slots = orderByMachine(view, oldestSlot, bestKeys);
-    return isEligible.test(oldestSlot) ? slots : Arrays.copyOfRange(slots, 1, slots.length);
+    return orderByMachine(view, (int) oldestKey & SLOT_MASK, bestKeys);
   }
 
   private static void insertKey(long[] sortedKeys, long key) {

@@ -220,16 +220,15 @@ class ViewTest {
       }
       assertThat(Quorums.remainsQuorum(view, sides.get(0)))
           .isNotEqualTo(Quorums.remainsQuorum(view, sides.get(1)))
-          .isEqualTo(Quorums.findQuorumNanos(view, nanos) == 1);
+          .isEqualTo(Quorums.findQuorumValue(view, nanos) == 1);
     }
   }
 
   @Test
   void ranksTheOldestFirstAndThenOtherMachinesInAStableOrder() {
     View view = createView(1_000);
-    int[] slots = Ranking.rankSlots(view, slot -> true);
+    int[] slots = Ranking.rankSlots(view);
     assertThat(slots).hasSize(Ranking.MAX_RANK_COUNT).startsWith(0);
     assertThat(IntStream.of(slots).map(view::getMachineId)).doesNotHaveDuplicates();
-    assertThat(Ranking.rankSlots(view, slot -> slot != 0)).startsWith(slots[1], slots[2]);
   }
 }

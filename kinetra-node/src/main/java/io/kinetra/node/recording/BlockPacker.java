@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Rewrites a block of entries, without loss, into a form that deflates several times better if it
- * holds periodic datagrams, as a lease relay's does. A packed block is two byte strings: a layout,
+ * holds periodic datagrams, as a lease issuer's does. A packed block is two byte strings: a layout,
  * which repeats, and values, which are mostly the noise of clocks. An instance either packs or
  * unpacks the blocks of one segment, in order. journal/recorder.md has the measurements.
  */
@@ -20,9 +20,13 @@ final class BlockPacker {
     static final List<Form> ALL = List.of(values());
   }
 
-  private final DatagramModel datagrams = new DatagramModel();
+  private final DatagramModel datagrams;
   private final WireWriter deadlinePayload = new WireWriter();
   private long deadlineNanos;
+
+  BlockPacker(int formatVersion) {
+    datagrams = new DatagramModel(formatVersion);
+  }
 
   /** Appends the packed form of {@code block}, which follows an entry at {@code startNanos}. */
   void packBlock(byte[] block, long startNanos, WireWriter output) {

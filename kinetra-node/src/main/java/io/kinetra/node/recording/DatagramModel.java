@@ -20,9 +20,6 @@ final class DatagramModel {
   private static final int MAX_PEER_COUNT = 8_192;
   private static final int MAX_REFERENCE_COUNT = 32_768;
 
-  /** Messages hold clock readings in units of 1,024 ns. */
-  private static final int TICK_SHIFT = 10;
-
   private static final long MAX_RESIDUAL = 1 << 20;
 
   /** Where a token comes from. The file stores the index; the last two are followed by a value. */
@@ -48,10 +45,17 @@ final class DatagramModel {
   private long[] lastReceivedTokens = new long[0];
   private long[] lastSentTokens = new long[0];
 
+  private final int tickShift;
+
   // The current entry.
   private long[] referenceTokens = new long[0];
   private long nowTicks;
   private long elapsedTicks;
+
+  /** Messages hold clock readings in units of 2^10 ns up to format version 2, and then 2^20 ns. */
+  DatagramModel(int formatVersion) {
+    tickShift = formatVersion < 3 ? 10 : 20;
+  }
 
   /** Writes what repeats among entries to {@code layout}, and the rest to {@code values}. */
   void encodePayload(
@@ -156,8 +160,8 @@ final class DatagramModel {
 
   private void beginEntry(Reference reference, int prefixLength, long timeNanos) {
     referenceTokens = Tokens.splitBytes(reference.payload(), prefixLength);
-    nowTicks = timeNanos >> TICK_SHIFT;
-    elapsedTicks = nowTicks - (reference.timeNanos() >> TICK_SHIFT);
+    nowTicks = timeNanos >> tickShift;
+    elapsedTicks = nowTicks - (reference.timeNanos() >> tickShift);
   }
 
   private void finishEntry(EntryType type, long key, Reference entry, long[] tokens) {

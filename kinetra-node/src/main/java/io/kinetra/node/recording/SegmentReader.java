@@ -40,7 +40,7 @@ public final class SegmentReader implements Closeable {
 
   private final DataInputStream input;
   private final WireReader block = new WireReader();
-  private final BlockPacker packer = new BlockPacker();
+  private final BlockPacker packer;
   private final int version;
   private final String buildId;
   private final SegmentHeader header;
@@ -53,6 +53,7 @@ public final class SegmentReader implements Closeable {
       throw new IOException("not a recording");
     }
     version = input.readInt();
+    packer = new BlockPacker(version);
     if (version < 1 || version > SegmentWriter.FORMAT_VERSION) {
       throw new IOException(
           "format version="

@@ -38,7 +38,7 @@ public final class SegmentWriter implements Closeable {
   /** Writes the beginning of a segment to {@code file}, which {@link #close} closes. */
   public SegmentWriter(OutputStream file, String buildId, SegmentHeader header) throws IOException {
     this.file = file;
-    packer = header.channel() == Channel.CONTROL ? new BlockPacker() : null;
+    packer = header.channel() == Channel.CONTROL ? new BlockPacker(FORMAT_VERSION) : null;
     timeNanos = header.startNanos();
     output =
         new DataOutputStream(

@@ -6,8 +6,8 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.control.ControlMessage;
-import io.kinetra.core.control.LeaseMessages.Grant;
-import io.kinetra.core.control.LeaseMessages.Vote;
+import io.kinetra.core.control.LeaseMessages.Renewal;
+import io.kinetra.core.control.LeaseMessages.RenewalAck;
 import io.kinetra.core.control.Report;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.ViewRef;
@@ -22,12 +22,12 @@ import org.junit.jupiter.api.Test;
 
 class BlockPackerTest {
   private static final long START_NANOS = 7_000_000_000_000L;
-  private static final int VOTER_COUNT = 300;
+  private static final int MEMBER_COUNT = 300;
   private static final ViewRef VIEW = new ViewRef(200, 0x9ABC_DEF0_8000_80F1L);
 
   private final Random random = new Random(1);
-  private final BlockPacker packer = new BlockPacker();
-  private final BlockPacker unpacker = new BlockPacker();
+  private final BlockPacker packer = new BlockPacker(SegmentWriter.FORMAT_VERSION);
+  private final BlockPacker unpacker = new BlockPacker(SegmentWriter.FORMAT_VERSION);
   private final WireWriter block = new WireWriter();
   private long blockStartNanos = START_NANOS;
   private long nowNanos = START_NANOS;
@@ -41,12 +41,12 @@ class BlockPackerTest {
   }
 
   @Test
-  void shrinksTheVotesAndGrantsOfARelayToAThird() throws IOException {
+  void shrinksTheRenewalsAndAcksOfAnIssuerToAThird() throws IOException {
     ByteArrayOutputStream plain = new ByteArrayOutputStream();
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     for (int round = 0; round < 40; round++) {
-      for (int voter = 0; voter < VOTER_COUNT; voter++) {
-        appendVoteAndGrant(voter);
+      for (int member = 0; member < MEMBER_COUNT; member++) {
+        appendRenewalAndAck(member);
       }
       plain.write(block.toByteArray());
       packed.write(packAndVerifyBlock());
@@ -63,7 +63,8 @@ class BlockPackerTest {
       byte[] damaged = packed.clone();
       damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
       try {
-        new BlockPacker().unpackBlock(new WireReader().wrap(damaged), START_NANOS);
+        new BlockPacker(SegmentWriter.FORMAT_VERSION)
+            .unpackBlock(new WireReader().wrap(damaged), START_NANOS);
       } catch (MalformedMessageException e) {
         malformedCount++;
       }
@@ -87,21 +88,25 @@ class BlockPackerTest {
     }
   }
 
-  private void appendVoteAndGrant(int voter) {
+  private void appendRenewalAndAck(int member) {
     long elapsedNanos = random.nextInt(800_000);
     long receivedNanos = nowNanos + elapsedNanos;
-    long sentNanos = receivedNanos + voter * 12_345_678_901L - random.nextInt(200_000);
-    long vouchedNanos = receivedNanos - random.nextInt(400_000);
+    long sentNanos = receivedNanos + member * 12_345_678_901L - random.nextInt(200_000);
+    long heldNanos = 494_000_000 + random.nextInt(400_000);
     long tallyNanos = receivedNanos / 100_000_000 * 100_000_000;
-    Report report = new Report(VIEW.number(), Report.Intent.STAY, false);
+    Report report = new Report(VIEW.number(), Report.Intent.STAY, false, false);
     appendEntry(
         EntryType.DATAGRAM,
         elapsedNanos,
-        encodeDatagram(voter, voter, new Vote(VIEW, sentNanos, vouchedNanos, true, report)));
+        encodeDatagram(
+            member,
+            member,
+            new Renewal(VIEW, sentNanos, receivedNanos - 500_000_000, heldNanos, true, report)));
     appendEntry(
         EntryType.SEND,
         0,
-        encodeDatagram(voter, 1, new Grant(VIEW, sentNanos, nowNanos, tallyNanos, false, 200)));
+        encodeDatagram(
+            member, 1, new RenewalAck(VIEW, sentNanos, nowNanos, tallyNanos, tallyNanos, 200)));
     appendEntry(EntryType.POLL, random.nextInt(16_000), new WireWriter());
     appendEntry(
         EntryType.DEADLINE,
@@ -109,9 +114,9 @@ class BlockPackerTest {
         new WireWriter().writeSignedVarLong(tallyNanos + 100_000_000 - nowNanos));
   }
 
-  private static WireWriter encodeDatagram(int voter, int generation, ControlMessage message) {
+  private static WireWriter encodeDatagram(int member, int generation, ControlMessage message) {
     WireWriter payload =
-        NodeAddress.parse("10.0.0.1:" + (7_400 + 2 * voter)).write(new WireWriter());
+        NodeAddress.parse("10.0.0.1:" + (7_400 + 2 * member)).write(new WireWriter());
     DatagramHeader.write(payload, 0x1234_8765_00FF_80AAL, generation, 0);
     message.write(payload.writeByte(message.getType().ordinal()));
     return payload;

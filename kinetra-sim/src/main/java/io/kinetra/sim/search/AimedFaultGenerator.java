@@ -93,7 +93,7 @@ final class AimedFaultGenerator {
   }
 
   private int[] drawRelaySlots(View view) {
-    int[] ranked = Ranking.rankSlots(view, slot -> true);
+    int[] ranked = Ranking.rankSlots(view);
     return Arrays.copyOf(ranked, draws.drawInteger(1, Math.min(MAX_RELAY_COUNT, ranked.length)));
   }
 

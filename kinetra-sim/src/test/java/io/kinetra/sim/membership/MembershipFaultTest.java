@@ -62,7 +62,7 @@ class MembershipFaultTest {
   @ValueSource(strings = {"from", "to"})
   void nodeWhoseFullSizeDatagramsAreDroppedIsEvictedOnce(String direction) {
     String fault =
-        "{at: 1s, for: 28s, type: loss, rate: 1, min_size: 1200B, " + direction + ": [13]}";
+        "{at: 1s, for: 28s, type: loss, rate: 1, min_size: 1100B, " + direction + ": [13]}";
 
     assertEvictionCount(run(LIGHT_LOAD, fault), 1);
   }

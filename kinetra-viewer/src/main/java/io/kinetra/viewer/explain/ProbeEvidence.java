@@ -16,7 +16,15 @@ import java.util.Optional;
 /** Summarizes the control datagrams between an accuser and the accused before an accusation. */
 final class ProbeEvidence {
   private static final List<String> ONE_WAY_TYPES =
-      List.of("ack", "indirect_ack", "grant", "gossip", "poll_reply");
+      List.of(
+          "ack",
+          "indirect_ack",
+          "grant",
+          "gossip",
+          "poll_reply",
+          "renewal_ack",
+          "path_probe_ack",
+          "view_settled");
 
   private static final List<String> ANSWER_TYPES = List.of("ack", "poll_reply");
 

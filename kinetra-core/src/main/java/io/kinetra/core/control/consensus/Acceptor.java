@@ -20,7 +20,7 @@ public final class Acceptor {
   private long promisedBallot;
   private long acceptedBallot;
   private @Nullable ViewDelta acceptedValue;
-  private long firstAcceptNanos = Durations.NEVER;
+
   private long lastChangeNanos = Durations.DISTANT_PAST;
 
   public Acceptor(View view, ProposalLog log) {
@@ -67,10 +67,10 @@ public final class Acceptor {
       promisedBallot = accept.ballot();
       acceptedBallot = accept.ballot();
       acceptedValue = accept.value();
-      firstAcceptNanos = Math.min(firstAcceptNanos, nowNanos);
+
       lastChangeNanos = nowNanos;
     }
-    return new Accepted(view.getRef(), promisedBallot, acceptedBallot);
+    return new Accepted(view.getRef(), promisedBallot, acceptedBallot, /* vouchAgeNanos= */ 0);
   }
 
   /** Returns whether {@link #handleAccept} would change the accepted ballot. */
@@ -80,14 +80,6 @@ public final class Acceptor {
 
   public @Nullable ViewDelta getAcceptedValue() {
     return acceptedValue;
-  }
-
-  /**
-   * Returns until when this member has vouched for the view. It stops at its first accept, so no
-   * quorum has vouched past the moment at which a successor was decided.
-   */
-  public long getVouchedNanos(long nowNanos) {
-    return Math.min(nowNanos, firstAcceptNanos);
   }
 
   /** Returns when a proposer last made progress here. */

@@ -43,16 +43,19 @@ public final class Learner {
     }
     noteNewerView(nowNanos, source, senderView.number());
     if (isRequest(message.getType())) {
-      sendDecision(source, senderView, /* isRequested= */ false);
+      sendDecision(nowNanos, source, senderView, /* isRequested= */ false);
     }
     return false;
   }
 
   /** Sends the decision that followed {@code parent}, if it is logged. */
-  public void sendDecision(NodeAddress destination, ViewRef parent, boolean isRequested) {
+  public void sendDecision(
+      long nowNanos, NodeAddress destination, ViewRef parent, boolean isRequested) {
     ViewDelta delta = history.findDelta(parent);
     if (delta != null) {
-      context.send(destination, createDecision(parent, delta, isRequested));
+      context.send(
+          destination,
+          createDecision(parent, delta, history.getFenceNanos() - nowNanos, isRequested));
     }
   }
 
@@ -77,18 +80,19 @@ public final class Learner {
   }
 
   /** Announces that {@code delta} follows the current view, before this node installs it. */
-  public void announce(long nowNanos, ViewDelta delta, int selfSlot) {
+  public void announce(long nowNanos, ViewDelta delta, long fenceNanos, int selfSlot) {
     View view = history.getView();
     announcement.start(
-        createDecision(view.getRef(), delta, /* isRequested= */ false),
+        createDecision(view.getRef(), delta, fenceNanos - nowNanos, /* isRequested= */ false),
         Broadcast.listPeers(view, selfSlot),
         ANNOUNCEMENT_ROUND_COUNT);
     announcement.poll(nowNanos);
   }
 
   /** Returns the complete decision that {@code delta} follows the current view. */
-  public Decision createCompleteDecision(ViewDelta delta) {
-    return createDecision(history.getView().getRef(), delta, /* isRequested= */ true);
+  public Decision createCompleteDecision(ViewDelta delta, long fenceRemainingNanos) {
+    return createDecision(
+        history.getView().getRef(), delta, fenceRemainingNanos, /* isRequested= */ true);
   }
 
   public boolean isAnnouncing() {
@@ -115,15 +119,19 @@ public final class Learner {
 
   /** Replies that arrive just after a decision are normal, and need no answer. */
   private static boolean isRequest(MessageType type) {
-    return type != MessageType.PROMISE && type != MessageType.ACCEPTED && type != MessageType.GRANT;
+    return type != MessageType.PROMISE
+        && type != MessageType.ACCEPTED
+        && type != MessageType.RENEWAL_ACK;
   }
 
-  private Decision createDecision(ViewRef parent, ViewDelta delta, boolean isRequested) {
+  private Decision createDecision(
+      ViewRef parent, ViewDelta delta, long fenceRemainingNanos, boolean isRequested) {
     boolean includesValue = isRequested || delta.encode().length <= MAX_UNSOLICITED_LENGTH;
     return new Decision(
         parent,
         delta.deriveRef(parent),
         Math.max(delta.number(), history.getView().getNumber()),
+        Math.max(0, fenceRemainingNanos),
         includesValue ? delta : null);
   }
 }

@@ -140,7 +140,10 @@ public final class Proposer {
     broadcast.acknowledge(view.getAddress(slot));
     if (electorate.addAnswer(slot)) {
       state = stateAtQuorum;
-      broadcast.stop();
+      // A decided value is still sent, because further accepts can bring its fence forward.
+      if (state == State.PREPARED) {
+        broadcast.stop();
+      }
     }
   }
 

@@ -2,76 +2,70 @@ package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
+import java.util.Locale;
 
 /**
- * One generation's evidence that a quorum vouched for its view, and the settled view number that
- * travels with it. The lease of an earlier view stays valid in later ones: it ends before any fence
- * that those views set.
+ * What one generation has learned from issuers: its lease, the last sign of a quorum and the
+ * settled view number. A lease stays valid in later views, until the fence of the one that evicts
+ * its holder.
  */
 public final class Lease {
-  private final long durationNanos;
-  private long evidenceNanos = Durations.DISTANT_PAST;
-  private long latestEvidenceNanos = Durations.DISTANT_PAST;
-  private int currentViewNumber;
-  private int evidenceViewNumber;
+  private final ControlConfig config;
+  private long startNanos = Durations.DISTANT_PAST;
+  private long quorumNanos = Durations.DISTANT_PAST;
+  private int viewNumber;
   private int settledViewNumber;
 
-  public Lease(ControlConfig config) {
-    durationNanos = config.getLowerBound(config.leaseNanos());
-  }
-
-  public void enterView(int viewNumber) {
-    currentViewNumber = viewNumber;
-    evidenceNanos = Durations.DISTANT_PAST;
+  Lease(ControlConfig config) {
+    this.config = config;
   }
 
   /** Returns the local time at which the lease ends, or 0 if there never was one. */
   public long getExpiryNanos() {
-    return Math.max(0, latestEvidenceNanos + durationNanos);
+    return Math.max(0, startNanos + config.getLowerBound(config.leaseNanos()));
   }
 
-  /** Returns the number of the view whose quorum gave the lease. */
+  /** Returns the number of the view in which the lease was issued. */
   public int getViewNumber() {
-    return evidenceViewNumber;
+    return viewNumber;
   }
 
-  /** Returns whether a quorum has vouched for the current view within three renewal intervals. */
+  /** Returns whether a quorum was in contact with an issuer within three renewal intervals. */
   public boolean hasFreshQuorum(long nowNanos) {
-    return nowNanos - evidenceNanos < durationNanos * 3 / 8;
+    return nowNanos - quorumNanos < 3 * config.getRenewNanos();
   }
 
   public int getSettledViewNumber() {
     return settledViewNumber;
   }
 
-  /** Records that a quorum vouched for the current view until the local time {@code nanos}. */
-  void addEvidence(long nanos) {
-    evidenceNanos = Math.max(evidenceNanos, nanos);
-    extend(nanos);
+  long getStartNanos() {
+    return startNanos;
   }
 
-  /** Extends the lease as if a quorum had vouched until {@code nanos}. */
-  void extend(long nanos) {
-    if (nanos > latestEvidenceNanos) {
-      latestEvidenceNanos = nanos;
-      evidenceViewNumber = currentViewNumber;
+  /** Adds a lease that runs from the local time {@code newStartNanos}. */
+  void extend(long nowNanos, long newStartNanos, int issuingViewNumber) {
+    if (newStartNanos > nowNanos || issuingViewNumber < viewNumber) {
+      throw new IllegalStateException(
+          String.format(
+              Locale.ROOT,
+              "a lease with startNanos=%d in view=%d must begin by nowNanos=%d in view >= %d",
+              newStartNanos,
+              issuingViewNumber,
+              nowNanos,
+              viewNumber));
+    }
+    if (newStartNanos > startNanos) {
+      startNanos = newStartNanos;
+      viewNumber = issuingViewNumber;
     }
   }
 
-  void addSettledViewNumber(int viewNumber) {
-    settledViewNumber = Math.max(settledViewNumber, viewNumber);
+  void recordQuorum(long nanos) {
+    quorumNanos = Math.max(quorumNanos, nanos);
   }
 
-  boolean hasEvidence() {
-    return evidenceNanos != Durations.DISTANT_PAST;
-  }
-
-  /** Returns the evidence for the current view, which may be passed on to its other members. */
-  long getEvidenceNanos() {
-    return evidenceNanos;
-  }
-
-  long getLatestEvidenceNanos() {
-    return latestEvidenceNanos;
+  void recordSettledView(int number) {
+    settledViewNumber = Math.max(settledViewNumber, number);
   }
 }

@@ -28,7 +28,7 @@ final class ChangeQueue {
   private static final long QUIET_NANOS = 100 * Durations.MILLISECOND;
   private static final long MAX_BATCH_NANOS = Durations.SECOND;
   private static final long JOIN_EXPIRY_NANOS = 1_600 * Durations.MILLISECOND;
-  private static final int CROWD_SIZE = 8;
+  private static final int LARGE_BATCH_SIZE = 8;
 
   /** Six datagrams: about 300 new or 1,020 returning members. */
   private static final int MAX_ADMISSION_BYTE_COUNT = 8_192;
@@ -149,20 +149,21 @@ final class ChangeQueue {
     if (firstChangeNanos == Durations.NEVER || isFull) {
       return firstChangeNanos;
     }
-    // A crowd of joiners is a healed split or a deploy, and each further view would move shards
+    // A large batch of joiners is a healed split or a deploy, and each further view would move
+    // shards
     // again.
-    long quietNanos = joins.size() > CROWD_SIZE ? 3 * QUIET_NANOS : QUIET_NANOS;
+    long quietNanos = joins.size() > LARGE_BATCH_SIZE ? 3 * QUIET_NANOS : QUIET_NANOS;
     return Math.min(lastChangeNanos + quietNanos, firstChangeNanos + MAX_BATCH_NANOS);
   }
 
   /**
    * Combines the batch with the eviction of {@code silentSlots}.
    *
-   * @param quietCount the number of members that do not answer, {@code silentSlots} included
+   * @param overdueCount the number of members that do not answer, {@code silentSlots} included
    */
-  ViewDelta createDelta(long nowNanos, IntList silentSlots, int quietCount) {
+  ViewDelta createDelta(long nowNanos, IntList silentSlots, int overdueCount) {
     IntSortedSet evictedSlots = new IntRBTreeSet(silentSlots);
-    IntSortedSet leftSlots = selectLeavers(evictedSlots, quietCount);
+    IntSortedSet leftSlots = selectLeavers(evictedSlots, overdueCount);
     List<JoinRequest> requests = selectJoins(nowNanos, evictedSlots, leftSlots);
     int floorNumber = Math.max(view.getNumber(), floorViewNumber);
     for (JoinRequest request : requests) {
@@ -192,9 +193,9 @@ final class ChangeQueue {
   }
 
   /** A leave waits if it would leave the answering members without a majority. */
-  private IntSortedSet selectLeavers(IntSet evictedSlots, int quietCount) {
-    int remainingQuietCount = Math.max(0, quietCount - evictedSlots.size());
-    int maxCount = view.getMemberCount() - evictedSlots.size() - 2 * remainingQuietCount - 1;
+  private IntSortedSet selectLeavers(IntSet evictedSlots, int overdueCount) {
+    int remainingOverdueCount = Math.max(0, overdueCount - evictedSlots.size());
+    int maxCount = view.getMemberCount() - evictedSlots.size() - 2 * remainingOverdueCount - 1;
     IntSortedSet leftSlots = new IntRBTreeSet();
     for (int slot : leavingSlots) {
       if (leftSlots.size() < maxCount && !evictedSlots.contains(slot)) {

@@ -2,7 +2,6 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Report.Intent;
-import io.kinetra.core.control.lease.Voter;
 import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -63,7 +62,7 @@ public final class ControlPlane implements Loop {
     } else if (command instanceof ControlCommand.CompleteView completion
         && session != null
         && completion.generation() == session.getGeneration()) {
-      session.getVoter().setCompletedViewNumber(nowNanos, completion.viewNumber());
+      session.setCompletedViewNumber(completion.viewNumber());
     }
   }
 
@@ -93,7 +92,7 @@ public final class ControlPlane implements Loop {
   public ControlStatus getStatus(long nowNanos) {
     MemberSession session = lifecycle.getSession();
     List<ControlStatus.MemberEntry> members = new ArrayList<>();
-    List<NodeAddress> relays = new ArrayList<>();
+
     NodeAddress proposer = NodeAddress.NONE;
     if (session != null) {
       View view = session.getView();
@@ -106,11 +105,7 @@ public final class ControlPlane implements Loop {
                   membership.getStatus(slot)));
         }
       }
-      Voter voter = session.getVoter();
-      for (int rank = 0; rank < Math.min(voter.getRankCount(), voter.getRanks().size()); rank++) {
-        relays.add(view.getAddress(voter.getRanks().getSlot(rank)));
-      }
-      proposer = view.getAddress(voter.getRanks().findLeaderSlot(nowNanos));
+      proposer = session.getLeaderAddress();
     }
     boolean isRecovering = lifecycle.getJoiner() != null && bootstrap.isSealed(nowNanos);
     ClusterState state = lifecycle.getState();
@@ -120,7 +115,6 @@ public final class ControlPlane implements Loop {
         state.isLeased(nowNanos),
         List.copyOf(members),
         proposer,
-        List.copyOf(relays),
         router.getRejectedCount(),
         memory.getStore().getClusterId(),
         memory.getStore().getHighestViewNumber(),

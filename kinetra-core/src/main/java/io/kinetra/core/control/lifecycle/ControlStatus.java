@@ -13,7 +13,6 @@ import java.util.List;
  * @param state the latest published snapshot
  * @param members the members of the latest view in slot order, with this node's opinion of each
  * @param proposer the address of the member that this node expects to propose the next view, or 0
- * @param relays the addresses of the members that this node sends its lease votes to
  * @param rejectedDatagramCount the number of control datagrams that were discarded
  * @param storedClusterId the cluster that this process or its disk has been part of, or 0
  * @param highestViewNumber the highest view number that this process or its disk knows
@@ -24,7 +23,6 @@ public record ControlStatus(
     boolean isLeased,
     List<MemberEntry> members,
     NodeAddress proposer,
-    List<NodeAddress> relays,
     long rejectedDatagramCount,
     long storedClusterId,
     int highestViewNumber,

@@ -196,7 +196,7 @@ final class InboundRouter {
     } else if (message instanceof ViewRequest request) {
       session.handleViewRequest(nowNanos, request);
     } else if (message instanceof CatchUpRequest request) {
-      session.getLearner().sendDecision(source, request.view(), /* isRequested= */ true);
+      session.getLearner().sendDecision(nowNanos, source, request.view(), /* isRequested= */ true);
     } else if (message instanceof SnapshotRequest request) {
       session.getAdmissions().handleSnapshotRequest(nowNanos, source, request);
     }

@@ -147,6 +147,12 @@ final class Joiner {
       return;
     }
     lastNoticeNanos = nowNanos;
+    if (context.membership().isImpaired() && seenViewNumber == 0) {
+      // This node would only be evicted again, so it first tests its paths to the members.
+      context.membership().testPathsToViewOf(source);
+      contact = source;
+      return;
+    }
     int viewNumber = notice.view().number();
     boolean isRemoved = notice.removalViewNumber() != 0;
     // A member that is stranded in an earlier view answers, but can neither admit nor welcome.
@@ -262,7 +268,7 @@ final class Joiner {
   }
 
   private boolean isConfinedToContact(long nowNanos) {
-    return nowNanos < preferenceEndNanos && context.config().isAvailable();
+    return nowNanos < preferenceEndNanos && !context.config().getSplitPolicy().hasOneHistory();
   }
 
   private boolean isDownloading() {

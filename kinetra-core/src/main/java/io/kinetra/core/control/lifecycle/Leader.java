@@ -4,23 +4,24 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.JoinMessages.JoinRequest;
 import io.kinetra.core.control.Report;
+import io.kinetra.core.control.SplitPolicy;
 import io.kinetra.core.control.ViewRequest;
 import io.kinetra.core.control.consensus.Acceptor;
 import io.kinetra.core.control.consensus.Proposer;
-import io.kinetra.core.model.Quorums;
+import io.kinetra.core.control.lease.LeaseManager;
+import io.kinetra.core.control.lease.SilenceDetector;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewNumbers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntLists;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when to propose the next view, and what. The role falls to the best ranked member that
- * works. It needs no election: two leaders at once only delay each other.
+ * Decides when to propose the next view, and what. The role falls to the lease issuer that the
+ * members follow.
  */
-final class Leader {
+final class Leader implements LeaseManager.ReportListener {
   /** How long another proposer's ballot may show no progress before this one competes. */
   private static final long RIVAL_TIMEOUT_NANOS = 400 * Durations.MILLISECOND;
 
@@ -29,20 +30,22 @@ final class Leader {
    */
   private static final int MAX_TIMEOUT_SHIFT = 3;
 
-  private static final long CONFIRMATION_STEP_NANOS = 70 * Durations.MILLISECOND;
-  private static final int CONFIRMATION_POLL_COUNT = 2;
-
   /** How long a view may take to settle before changes that can wait follow it anyway. */
   private static final long SETTLE_TIMEOUT_NANOS = 4 * Durations.SECOND;
 
   /** The same once its parent has settled, so that settling lags by at most one view. */
   private static final long PARENT_SETTLED_TIMEOUT_NANOS = 500 * Durations.MILLISECOND;
 
+  /** Three attempts of a broadcast. */
+  private static final long EXTRA_ACCEPTS_TIMEOUT_NANOS = 150 * Durations.MILLISECOND;
+
   private final ControlContext context;
   private final int selfSlot;
+  private final SplitPolicy policy;
+  private final LeaseManager leases;
   private final SilenceDetector detector;
   private final ChangeQueue changes;
-  private final CrashLoopGuard crashLoops;
+
   private View view;
   private Acceptor acceptor;
   private int parentViewNumber;
@@ -52,27 +55,31 @@ final class Leader {
   private long stalledAcceptorNanos = Durations.NEVER;
   private long backoffUntilNanos;
   private int preemptionCount;
-  private int confirmationPollCount;
+
   private long deadlineNanos = Durations.NEVER;
 
-  Leader(long nowNanos, ControlContext context, View view, int selfSlot, Acceptor acceptor) {
+  Leader(
+      long nowNanos,
+      ControlContext context,
+      View view,
+      int selfSlot,
+      Acceptor acceptor,
+      LeaseManager leases,
+      SilenceDetector detector) {
     this.context = context;
     this.view = view;
     parentViewNumber = view.getNumber();
     this.selfSlot = selfSlot;
     this.acceptor = acceptor;
-    detector = new SilenceDetector(nowNanos, context, view, selfSlot);
+    this.leases = leases;
+    this.detector = detector;
+    policy = context.config().getSplitPolicy();
     changes = new ChangeQueue(view, selfSlot);
-    crashLoops = new CrashLoopGuard(context.config());
+
     viewStartNanos = nowNanos;
   }
 
   void enterView(long nowNanos, View newView, Acceptor newAcceptor) {
-    for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      if (view.isOccupied(slot) && view.getGeneration(slot) != newView.getGeneration(slot)) {
-        crashLoops.recordRemoval(nowNanos, view.getAddress(slot), detector.getHeardNanos(slot));
-      }
-    }
     parentViewNumber = view.getNumber();
     view = newView;
     acceptor = newAcceptor;
@@ -81,7 +88,7 @@ final class Leader {
     stalledAcceptorNanos = Durations.NEVER;
     backoffUntilNanos = 0;
     preemptionCount = 0;
-    detector.enterView(nowNanos, newView);
+
     changes.enterView(nowNanos, newView);
   }
 
@@ -89,20 +96,8 @@ final class Leader {
     return proposer;
   }
 
-  boolean isIsolated() {
-    return detector.isIsolated();
-  }
-
-  void recordContact(long nowNanos, int slot) {
-    detector.recordContact(nowNanos, slot);
-  }
-
-  void recordPollReply(long nowNanos, int slot, int senderSlot) {
-    detector.recordPollReply(nowNanos, slot, senderSlot);
-  }
-
-  /** Handles a report that {@code slot} made in the current view. */
-  void handleReport(long nowNanos, int slot, Report report) {
+  @Override
+  public void handleReport(long nowNanos, int slot, Report report) {
     changes.addIntent(nowNanos, slot, report.intent());
     if (report.hasAccepted()) {
       stalledAcceptorNanos = Math.min(stalledAcceptorNanos, nowNanos);
@@ -110,9 +105,7 @@ final class Leader {
   }
 
   void handleJoinRequest(long nowNanos, JoinRequest request) {
-    if (!crashLoops.delaysRequest(nowNanos, request)) {
-      changes.addJoin(nowNanos, request);
-    }
+    changes.addJoin(nowNanos, request);
   }
 
   void handleViewRequest(long nowNanos, ViewRequest request) {
@@ -121,7 +114,7 @@ final class Leader {
 
   /** Advances the ballot, and returns its value once that is decided. */
   @Nullable ViewDelta poll(long nowNanos, int settledViewNumber) {
-    detector.poll(nowNanos);
+
     if (proposer != null && isObsolete(proposer)) {
       preemptionCount += proposer.getState() == Proposer.State.PREEMPTED ? 1 : 0;
       abandonBallot(nowNanos);
@@ -139,15 +132,24 @@ final class Leader {
       return null;
     }
     proposer.poll(nowNanos);
-    return proposer.getState() == Proposer.State.DECIDED ? proposer.getValue() : null;
+    return proposer.getState() == Proposer.State.DECIDED ? takeDecision(nowNanos, proposer) : null;
+  }
+
+  /** Holds a decision back for a moment while more accepts can bring its fence forward. */
+  private @Nullable ViewDelta takeDecision(long nowNanos, Proposer ballot) {
+    ViewDelta value = ballot.getValue();
+    deadlineNanos = Math.min(deadlineNanos, nowNanos + EXTRA_ACCEPTS_TIMEOUT_NANOS);
+    return value != null && nowNanos < deadlineNanos && leases.needsAccepts(value.evictedSlots())
+        ? null
+        : value;
   }
 
   long getNextDeadlineNanos() {
     long ballotNanos = proposer == null ? Durations.NEVER : proposer.getNextDeadlineNanos();
-    return Math.min(Math.min(deadlineNanos, ballotNanos), detector.getNextDeadlineNanos());
+    return Math.min(deadlineNanos, ballotNanos);
   }
 
-  /** Under {@code available}, a ballot must be replaced when its side changes. */
+  /** A ballot of a side without a quorum must be replaced when that side changes. */
   private boolean isObsolete(Proposer ballot) {
     return switch (ballot.getState()) {
       case PREEMPTED -> true;
@@ -158,15 +160,11 @@ final class Leader {
 
   /** Returns the silent members if this side decides without them and without a quorum. */
   private IntList listAbsentSlots() {
-    if (!context.config().isAvailable() || !detector.isEvictionDue()) {
-      return IntLists.EMPTY_LIST;
-    }
-    IntList silentSlots = detector.listSilentSlots();
-    return Quorums.remainsQuorum(view, silentSlots) ? IntLists.EMPTY_LIST : silentSlots;
+    return policy.listAbsentSlots(view, detector.listSilentSlots());
   }
 
   private long getBallotDueNanos(long nowNanos, int settledViewNumber) {
-    if (!detector.hasRecentQuorum(nowNanos) && listAbsentSlots().isEmpty()) {
+    if (!leases.hasQuorum(nowNanos) && listAbsentSlots().isEmpty()) {
       return Durations.NEVER;
     }
     long settledNanos = viewStartNanos;
@@ -177,7 +175,9 @@ final class Leader {
               : PARENT_SETTLED_TIMEOUT_NANOS;
     }
     long dueNanos =
-        detector.isEvictionDue() ? nowNanos : Math.max(changes.getDueNanos(), settledNanos);
+        detector.listSilentSlots().isEmpty()
+            ? Math.max(changes.getDueNanos(), settledNanos)
+            : nowNanos;
     // A member that has accepted no longer vouches, so an unfinished round must be completed.
     dueNanos = Math.min(dueNanos, stalledAcceptorNanos);
     long rivalNanos = acceptor.getLastChangeNanos() + getRivalTimeoutNanos();
@@ -191,7 +191,7 @@ final class Leader {
   private void startBallot(long nowNanos) {
     absentSlots = listAbsentSlots();
     proposer = new Proposer(nowNanos, context.messenger(), view, selfSlot, acceptor, absentSlots);
-    confirmationPollCount = 0;
+
     deadlineNanos = Durations.NEVER;
   }
 
@@ -204,19 +204,13 @@ final class Leader {
 
   private void chooseValue(long nowNanos, Proposer ballot) {
     ViewDelta adopted = ballot.getValue();
-    if (adopted != null
-        && context.config().isAvailable()
-        && (!absentSlots.isEmpty() || !Quorums.remainsQuorum(view, adopted.evictedSlots()))) {
-      // The sides of a split decide independently, so neither completes the other's proposal.
+    if (adopted != null && !policy.mustAdopt(view, adopted, absentSlots)) {
       ballot.discardValue();
     }
-    if (ballot.getValue() == null && !confirmSilence(nowNanos)) {
-      return;
-    }
     deadlineNanos = Durations.NEVER;
-    detector.reassess(nowNanos);
+
     ViewDelta delta =
-        changes.createDelta(nowNanos, detector.listSilentSlots(), detector.countQuietMembers());
+        changes.createDelta(nowNanos, detector.listSilentSlots(), detector.countOverdueMembers());
     if (!absentSlots.isEmpty()) {
       delta = delta.withNumber(ViewNumbers.jumpForSplit(delta.number(), context.random()));
     }
@@ -229,25 +223,5 @@ final class Leader {
       changes.enterView(nowNanos, view);
       abandonBallot(nowNanos);
     }
-  }
-
-  /**
-   * Polls the silent members again now that a quorum has just answered, in case this node was cut
-   * off during their last rounds. Returns whether that is done.
-   */
-  private boolean confirmSilence(long nowNanos) {
-    if (!detector.isEvictionDue()) {
-      return true;
-    }
-    if (confirmationPollCount > 0 && nowNanos < deadlineNanos) {
-      return false;
-    }
-    if (confirmationPollCount == CONFIRMATION_POLL_COUNT) {
-      return true;
-    }
-    confirmationPollCount++;
-    detector.repeatPolls(nowNanos);
-    deadlineNanos = nowNanos + CONFIRMATION_STEP_NANOS;
-    return false;
   }
 }

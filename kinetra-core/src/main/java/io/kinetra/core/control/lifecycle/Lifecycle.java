@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sequence of memberships of one process. Transitions: JOINING to MEMBER on an admission or a
  * founding; MEMBER to JOINING on a removal or a seal; and any state to LEFT, finally, once a
- * graceful stop needs no more views. While the data loop is stuck, a member acts as if paused, so
- * it is evicted only if the others have a quorum, and a non-member does not join.
+ * graceful stop needs no more views. While the data loop is stuck, a member reports that, so it is
+ * evicted only if the others have a quorum, and a non-member does not join.
  */
 final class Lifecycle {
   private final ControlContext context;
@@ -193,8 +193,8 @@ final class Lifecycle {
     isStopping = true;
     if (session == null) {
       deactivate(nowNanos);
-    } else if (session.getVoter().getIntent() != Intent.LEAVE) {
-      session.getVoter().setIntent(nowNanos, intent);
+    } else if (session.getIntent() != Intent.LEAVE) {
+      session.setIntent(intent);
     }
   }
 
@@ -215,7 +215,7 @@ final class Lifecycle {
       checkSession(nowNanos);
     }
     if (joiner != null
-        && context.config().isAvailable()
+        && context.config().getSplitPolicy().mayLead(/* hasQuorum= */ false)
         && memory.getStore().getClusterId() != 0
         && joiner.isAlone(nowNanos)) {
       foundOwnSide(nowNanos, joiner.getJoinId());
@@ -237,9 +237,10 @@ final class Lifecycle {
     View view = ended.getView();
     // Under `available`, this node's own view numbers say nothing about the side that it rejoins.
     int lowerBound = Math.max(view.getNumber() + 1, ended.getRemovalViewNumber());
-    memory.recordDeparture(ended.getGeneration(), context.config().isAvailable() ? 0 : lowerBound);
+    memory.recordDeparture(
+        ended.getGeneration(), context.config().getSplitPolicy().hasOneHistory() ? lowerBound : 0);
     ObjectSet<NodeAddress> leftAddresses = new ObjectOpenHashSet<>();
-    if (ended.getVoter().getIntent() == Intent.LEAVE) {
+    if (ended.getIntent() == Intent.LEAVE) {
       leftAddresses.add(context.selfAddress());
     }
     context

@@ -9,13 +9,10 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.JoinMessages.JoinRequest;
 import io.kinetra.core.control.JoinMessages.ViewNotice;
-import io.kinetra.core.control.LeaseMessages.Grant;
-import io.kinetra.core.control.LeaseMessages.Poll;
-import io.kinetra.core.control.LeaseMessages.PollReply;
-import io.kinetra.core.control.LeaseMessages.PollRequest;
-import io.kinetra.core.control.LeaseMessages.Vote;
-import io.kinetra.core.control.MessageType;
+import io.kinetra.core.control.Report;
 import io.kinetra.core.control.Report.Intent;
+import io.kinetra.core.control.SplitPolicy;
+import io.kinetra.core.control.SplitPolicy.Reaction;
 import io.kinetra.core.control.ViewMessage;
 import io.kinetra.core.control.ViewRequest;
 import io.kinetra.core.control.consensus.Acceptor;
@@ -23,10 +20,9 @@ import io.kinetra.core.control.consensus.FanOutTree;
 import io.kinetra.core.control.consensus.Learner;
 import io.kinetra.core.control.consensus.Proposer;
 import io.kinetra.core.control.lease.Lease;
-import io.kinetra.core.control.lease.Relay;
-import io.kinetra.core.control.lease.Voter;
+import io.kinetra.core.control.lease.LeaseManager;
+import io.kinetra.core.control.lease.SilenceDetector;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
@@ -37,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One generation of this node, from the view that admits it until it learns of its removal. It
- * routes messages to the roles that every member can have: acceptor, learner, voter, relay, leader.
+ * routes messages to the roles that every member can have: lease holder and issuer, acceptor,
+ * learner, leader.
  */
 final class MemberSession {
   private final ControlContext context;
@@ -46,15 +43,19 @@ final class MemberSession {
   private final ViewHistory history;
   private final int selfSlot;
   private final Lease lease;
-  private final Voter voter;
+  private final LeaseManager leases;
+  private final SplitPolicy policy;
   private final Learner learner;
   private final NoticeSender notices;
-  private final MergeArbiter arbiter;
+  private final ReadmissionBackoff backoff;
   private final AdmissionService admissions;
   private Acceptor acceptor;
-  private @Nullable Relay relay;
+
   private @Nullable Leader leader;
   private long lastRolePollNanos;
+  private long leaderNanos;
+  private int completedViewNumber;
+  private Intent intent = Intent.STAY;
   private boolean isImpaired;
   private boolean hasEnded;
   private int removalViewNumber;
@@ -73,14 +74,15 @@ final class MemberSession {
     lastRolePollNanos = nowNanos;
     selfSlot = getView().findSlot(context.selfAddress());
     acceptor = new Acceptor(getView(), memory.getStore());
-    lease = new Lease(context.config());
+    policy = context.config().getSplitPolicy();
+    leases = new LeaseManager(nowNanos, context, history, selfSlot);
+    lease = leases.getLease();
     learner = new Learner(context, history);
     notices = new NoticeSender(context, history, lease, memory);
-    arbiter = new MergeArbiter(history, lease, notices);
+    backoff = new ReadmissionBackoff(context.config());
     admissions = new AdmissionService(context, history, notices, selfSlot);
     context.messenger().setIdentity(memory.getClusterId(), getView().getNumber());
     announceView(nowNanos, new ObjectOpenHashSet<>());
-    voter = new Voter(nowNanos, context, getView(), selfSlot, acceptor, lease);
   }
 
   View getView() {
@@ -91,8 +93,20 @@ final class MemberSession {
     return getView().getGeneration(selfSlot);
   }
 
-  Voter getVoter() {
-    return voter;
+  NodeAddress getLeaderAddress() {
+    return getView().getAddress(leases.getLeaderSlot());
+  }
+
+  Intent getIntent() {
+    return intent;
+  }
+
+  void setIntent(Intent newIntent) {
+    intent = newIntent;
+  }
+
+  void setCompletedViewNumber(int viewNumber) {
+    completedViewNumber = Math.max(completedViewNumber, viewNumber);
   }
 
   NoticeSender getNotices() {
@@ -127,50 +141,50 @@ final class MemberSession {
     if (generation > getView().getNumber()) {
       learner.noteNewerView(nowNanos, source, generation);
     }
-    if (generation <= getView().getNumber() || context.config().isAvailable()) {
+    if (generation <= getView().getNumber() || !policy.hasOneHistory()) {
       notices.send(nowNanos, source, /* isPadded= */ false);
     }
   }
 
   void handleViewMessage(long nowNanos, int slot, ViewMessage message) {
-    if (isImpaired) {
-      return;
-    }
     NodeAddress source = getView().getAddress(slot);
-    boolean isCurrent = learner.compareViews(nowNanos, source, message);
-    if (leader != null && isProofOfContact(message) && history.contains(message.view())) {
-      leader.recordContact(nowNanos, slot);
+    if (learner.compareViews(nowNanos, source, message)) {
+      handleConsensusMessage(nowNanos, slot, source, message);
     }
-    switch (message.getType()) {
-      case POLL -> answerPoll(source, ((Poll) message).origin());
-      case POLL_REPLY -> handlePollReply(nowNanos, slot, (PollReply) message);
-      default -> {
-        if (isCurrent) {
-          handleInCurrentView(nowNanos, slot, source, message);
-        }
-      }
-    }
+    leases.handleMessage(nowNanos, slot, message, leader);
   }
 
   void handleDecision(long nowNanos, NodeAddress source, Decision decision) {
     ViewDelta delta = learner.learn(nowNanos, source, decision, acceptor.getAcceptedValue());
     if (delta != null) {
-      install(nowNanos, delta);
+      long remainingNanos =
+          Math.min(decision.fenceRemainingNanos(), 2 * context.config().leaseNanos());
+      install(
+          nowNanos,
+          delta,
+          nowNanos + context.config().getUpperBound(remainingNanos),
+          /* isOwnDecision= */ false);
     }
   }
 
   void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
-    int number = notice.view().number();
-    boolean isOwnEntry = notice.subjectGeneration() == getGeneration();
-    boolean containsSelf = isOwnEntry && notice.removalViewNumber() == 0;
-    if (containsSelf) {
-      learner.noteNewerView(nowNanos, source, number);
+    if (notice.containsReceiver(getGeneration())) {
+      learner.noteNewerView(nowNanos, source, notice.view().number());
     }
-    if (context.config().isAvailable()
-        ? arbiter.yieldsTo(nowNanos, source, notice, containsSelf)
-        : !containsSelf && number > getView().getNumber()) {
+    Reaction reaction =
+        policy.judgeNotice(
+            nowNanos,
+            history,
+            selfSlot,
+            getView().findSlot(source),
+            lease.hasFreshQuorum(nowNanos),
+            notice);
+    if (reaction == Reaction.REJOIN) {
       informer = source;
-      end(isOwnEntry ? notice.removalViewNumber() : 0);
+      end(notice.subjectGeneration() == getGeneration() ? notice.removalViewNumber() : 0);
+    } else if (reaction != Reaction.IGNORE) {
+      notices.sendChallenge(
+          nowNanos, source, reaction == Reaction.CHALLENGE ? nowNanos : 0, notice.challengeNanos());
     }
   }
 
@@ -184,16 +198,18 @@ final class MemberSession {
       return;
     }
     if (leader != null) {
-      leader.handleJoinRequest(nowNanos, request);
+      if (!backoff.delaysRequest(nowNanos, request)) {
+        leader.handleJoinRequest(nowNanos, request);
+      }
       notices.sweepIfReturning(nowNanos, request.address());
     } else if (isDirect) {
-      context.send(getView().getAddress(voter.getRanks().findLeaderSlot(nowNanos)), request);
+      context.send(getLeaderAddress(), request);
     }
   }
 
   void sendViewRequest(long nowNanos, ViewRequest request) {
     if (leader == null) {
-      context.send(getView().getAddress(voter.getRanks().findLeaderSlot(nowNanos)), request);
+      context.send(getLeaderAddress(), request);
     }
     handleViewRequest(nowNanos, request);
   }
@@ -205,19 +221,15 @@ final class MemberSession {
   }
 
   void poll(long nowNanos, boolean isDataLoopStuck) {
-    // A member that cannot run actors or carry full-size datagrams goes silent, and so is evicted.
+    // A member that cannot serve says so, and is evicted if those that can are a quorum.
     isImpaired = isDataLoopStuck || context.membership().isImpaired();
     learner.poll(nowNanos);
-    if (isImpaired) {
-      leader = null;
-    } else {
-      pollRoles(nowNanos);
-    }
+    pollRoles(nowNanos);
     boolean needsNoView =
-        voter.getIntent() == Intent.LEAVE
+        intent == Intent.LEAVE
             && ((getView().getMemberCount() == 1 && !learner.isAnnouncing())
                 || nowNanos >= lease.getExpiryNanos());
-    if (needsNoView || (learner.hasFailed() && !context.config().isAvailable())) {
+    if (needsNoView || (learner.hasFailed() && policy.hasOneHistory())) {
       end(0);
     }
     if (!hasEnded) {
@@ -226,40 +238,24 @@ final class MemberSession {
   }
 
   long getNextDeadlineNanos() {
-    long rolesNanos =
-        Math.min(
-            voter.getNextDeadlineNanos(),
-            Math.min(
-                relay == null ? Durations.NEVER : relay.getNextDeadlineNanos(),
-                leader == null ? Durations.NEVER : leader.getNextDeadlineNanos()));
-    return Math.min(learner.getNextDeadlineNanos(), isImpaired ? Durations.NEVER : rolesNanos);
+    return Math.min(
+        Math.min(learner.getNextDeadlineNanos(), leases.getNextDeadlineNanos()),
+        leader == null ? Durations.NEVER : leader.getNextDeadlineNanos());
   }
 
-  private static boolean isProofOfContact(ViewMessage message) {
-    return message instanceof Vote vote
-        ? vote.hasRecentGrant()
-        : message.getType() == MessageType.PROMISE || message.getType() == MessageType.ACCEPTED;
-  }
-
-  private void handleInCurrentView(
+  private void handleConsensusMessage(
       long nowNanos, int slot, NodeAddress source, ViewMessage message) {
     Proposer proposer = leader == null ? null : leader.getProposer();
-    if (message instanceof Vote vote) {
-      getRelay().handleVote(nowNanos, slot, vote);
-      if (leader != null) {
-        leader.handleReport(nowNanos, slot, vote.report());
-      }
-    } else if (message instanceof Grant grant) {
-      voter.handleGrant(nowNanos, slot, grant);
-    } else if (message instanceof PollRequest request) {
-      forwardPolls(source, request);
-    } else if (message instanceof Prepare prepare) {
+    if (message instanceof Prepare prepare) {
       context.send(source, acceptor.handlePrepare(nowNanos, prepare));
     } else if (message instanceof Accept accept) {
       handleAccept(nowNanos, accept);
     } else if (message instanceof Promise promise && proposer != null) {
       proposer.handlePromise(nowNanos, slot, promise);
     } else if (message instanceof Accepted accepted && proposer != null) {
+      if (accepted.acceptedBallot() != 0) {
+        leases.recordVouchAge(nowNanos, slot, accepted.vouchAgeNanos());
+      }
       proposer.handleAccepted(nowNanos, slot, accepted);
     }
   }
@@ -274,65 +270,20 @@ final class MemberSession {
       return;
     }
     boolean isNew = acceptor.isAcceptable(accept);
-    context.send(view.getAddress(proposerSlot), acceptor.handleAccept(nowNanos, accept));
+    Accepted answer = acceptor.handleAccept(nowNanos, accept);
+    updateReport();
+    context.send(
+        view.getAddress(proposerSlot),
+        answer.withVouchAge(leases.getVouchAgeNanos(nowNanos, proposerSlot)));
     if (isNew) {
       FanOutTree.listChildren(view, accept, context.selfAddress())
           .forEach(child -> context.send(child, accept));
     }
   }
 
-  /** The helper's own reply tells the leader that its request has arrived. */
-  private void forwardPolls(NodeAddress origin, PollRequest request) {
-    answerPoll(origin, origin);
-    for (int slot : request.slots()) {
-      if (slot != selfSlot && getView().isOccupied(slot)) {
-        context.send(getView().getAddress(slot), new Poll(request.view(), origin));
-      }
-    }
-  }
-
-  private void answerPoll(NodeAddress source, NodeAddress origin) {
-    context.send(
-        source,
-        new PollReply(
-            getView().getRef(),
-            origin,
-            selfSlot,
-            getGeneration(),
-            getView().getRef(),
-            voter.getReport()));
-  }
-
-  private void handlePollReply(long nowNanos, int senderSlot, PollReply reply) {
-    View view = getView();
-    int slot = reply.subjectSlot();
-    if (!reply.origin().equals(context.selfAddress())) {
-      if (view.findSlot(reply.origin()) >= 0) {
-        context.send(
-            reply.origin(),
-            new PollReply(
-                view.getRef(),
-                reply.origin(),
-                slot,
-                reply.subjectGeneration(),
-                reply.subjectView(),
-                reply.report()));
-      }
-    } else if (leader != null
-        && view.isOccupied(slot)
-        && view.getGeneration(slot) == reply.subjectGeneration()
-        && history.contains(reply.subjectView())) {
-      leader.recordPollReply(nowNanos, slot, senderSlot);
-      if (reply.subjectView().equals(view.getRef())) {
-        leader.handleReport(nowNanos, slot, reply.report());
-        getRelay().addCompletion(nowNanos, slot, reply.report().completedViewNumber());
-      }
-    }
-  }
-
   /**
    * After a pause that was long enough for an eviction, the leader's ballot and evidence are out of
-   * date, and the view may count members that have moved on. The voter runs at least every second
+   * date, and the view may count members that have moved on. The lease timers run at least every
    * renewal interval.
    */
   private void discardStateAfterPause(long nowNanos) {
@@ -351,54 +302,49 @@ final class MemberSession {
     if (synced != null) {
       handleAccept(nowNanos, synced);
     }
-    voter.poll(nowNanos);
-    if (!voter.isLeader(nowNanos)) {
+    updateReport();
+    leases.poll(nowNanos);
+    SilenceDetector detector = leases.getDetector();
+    if (detector != null) {
+      leaderNanos = nowNanos;
+      leader =
+          leader == null
+              ? new Leader(nowNanos, context, getView(), selfSlot, acceptor, leases, detector)
+              : leader;
+    } else if (leader == null
+        || leader.getProposer() == null
+        || nowNanos - leaderNanos > context.config().getLeaderTimeoutNanos()) {
+      // A ballot outlasts a short loss of the role: with paused acceptors, a new one takes seconds.
       leader = null;
-    } else if (leader == null) {
-      leader = new Leader(nowNanos, context, getView(), selfSlot, acceptor);
+      return;
     }
-    if (voter.takeOwnVote()) {
-      getRelay().addOwnVote(nowNanos, voter.getReport().completedViewNumber());
-      if (leader != null) {
-        leader.handleReport(nowNanos, selfSlot, voter.getReport());
-      }
-    }
-    if (relay != null) {
-      relay.poll(nowNanos);
-    }
-    if (leader != null) {
-      lead(nowNanos, leader);
-    }
+    leader.handleReport(nowNanos, selfSlot, leases.getReport());
+    lead(nowNanos, leader);
+  }
+
+  private void updateReport() {
+    leases.setReport(
+        new Report(completedViewNumber, intent, acceptor.getAcceptedValue() != null, isImpaired));
   }
 
   private void lead(long nowNanos, Leader role) {
     notices.inviteLostNodes(nowNanos);
-    if (context.config().isAvailable() && role.isIsolated()) {
-      getRelay().vouchAlone(nowNanos);
-    }
+
     ViewDelta decided = role.poll(nowNanos, lease.getSettledViewNumber());
     if (decided != null) {
-      learner.announce(nowNanos, decided, selfSlot);
-      install(nowNanos, decided);
+      long fenceNanos = leases.computeFenceNanos(decided.evictedSlots());
+      learner.announce(nowNanos, decided, fenceNanos, selfSlot);
+      install(nowNanos, decided, fenceNanos, /* isOwnDecision= */ true);
     }
   }
 
-  private Relay getRelay() {
-    if (relay == null) {
-      relay = new Relay(context, getView(), selfSlot, acceptor, lease);
-    }
-    return relay;
-  }
-
-  private void install(long nowNanos, ViewDelta delta) {
+  /** Installs the next view; the leases of those that it evicts end by {@code leaseEndNanos}. */
+  private void install(long nowNanos, ViewDelta delta, long leaseEndNanos, boolean isOwnDecision) {
     View previous = getView();
     View view = delta.applyTo(previous);
     if (view.getGeneration(selfSlot) != getGeneration()) {
-      // Under `available`, a side without a quorum cannot evict the members of the other side.
-      if (!context.config().isAvailable()
-          || delta.leftSlots().contains(selfSlot)
-          || Quorums.remainsQuorum(previous, delta.evictedSlots())) {
-        memory.setRemovalDecision(learner.createCompleteDecision(delta));
+      if (policy.isRemovalBinding(previous, delta, selfSlot)) {
+        memory.setRemovalDecision(learner.createCompleteDecision(delta, leaseEndNanos - nowNanos));
         end(view.getNumber());
       }
       return;
@@ -406,23 +352,34 @@ final class MemberSession {
     long fenceNanos =
         delta.evictedSlots().isEmpty()
             ? history.getFenceNanos()
-            : nowNanos + context.config().getUpperBound(context.config().leaseNanos());
+            : Math.max(history.getFenceNanos(), leaseEndNanos);
+    recordRemovals(nowNanos, view);
     history.append(delta, new FencedView(view, fenceNanos));
     acceptor = new Acceptor(view, memory.getStore());
-    relay = null;
+
     ObjectSet<NodeAddress> leftAddresses = new ObjectOpenHashSet<>();
     delta.leftSlots().forEach(slot -> leftAddresses.add(previous.getAddress(slot)));
     announceView(nowNanos, leftAddresses);
     learner.enterView(nowNanos);
-    voter.enterView(nowNanos, view, acceptor);
+    leases.enterView(nowNanos, isOwnDecision);
     if (leader != null) {
       leader.enterView(nowNanos, view, acceptor);
     }
     admissions.welcomeJoiners(previous, delta);
   }
 
+  private void recordRemovals(long nowNanos, View next) {
+    SilenceDetector detector = leases.getDetector();
+    View view = getView();
+    for (int slot = 0; detector != null && slot < view.getSlotCount(); slot++) {
+      if (view.isOccupied(slot) && view.getGeneration(slot) != next.getGeneration(slot)) {
+        backoff.recordRemoval(nowNanos, view.getAddress(slot), detector.getContactNanos(slot));
+      }
+    }
+  }
+
   private void announceView(long nowNanos, ObjectSet<NodeAddress> leftAddresses) {
-    lease.enterView(getView().getNumber());
+
     publisher.announceView(nowNanos, getView());
     context
         .membership()

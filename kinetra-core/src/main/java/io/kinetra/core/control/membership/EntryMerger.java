@@ -13,13 +13,11 @@ final class EntryMerger {
   private final MemberTable table;
   private final Prober prober;
   private final GossipQueue gossipQueue;
-  private final PathMonitor pathMonitor;
 
-  EntryMerger(MemberTable table, Prober prober, GossipQueue gossipQueue, PathMonitor pathMonitor) {
+  EntryMerger(MemberTable table, Prober prober, GossipQueue gossipQueue) {
     this.table = table;
     this.prober = prober;
     this.gossipQueue = gossipQueue;
-    this.pathMonitor = pathMonitor;
   }
 
   /**
@@ -36,7 +34,11 @@ final class EntryMerger {
     } else if (entry.isAccused()) {
       mergeAccusation(nowNanos, entry, senderSlot);
     } else if (entry.refutation() > table.getRefutation(entry.slot())) {
+      boolean wasSuspect = !table.isAlive(entry.slot());
       markAlive(nowNanos, entry.slot(), entry.refutation(), MemberCause.GOSSIP, senderSlot);
+      if (wasSuspect) {
+        prober.rewindProbe(entry.slot());
+      }
       if (isNews) {
         gossipQueue.addRefutation(entry.slot());
       }
@@ -53,23 +55,38 @@ final class EntryMerger {
     }
     int slot = entry.slot();
     if (!table.isDead(slot)) {
-      Probe probe = prober.findProbe(slot);
       merge(nowNanos, entry, senderSlot, isNews);
-      if (probe != null && probe.isTimedOut) {
-        // A refutation cancels the probe, but this node's own evidence is newer.
-        prober.startProbe(slot, Trigger.REPORT);
-      }
     } else if (entry.refutation() > table.getRefutation(slot)) {
       prober.scheduleRecontact(slot);
     }
   }
 
-  /** Moves {@code slot} to {@code refutation}, which must be higher than the known one. */
-  void markAlive(long nowNanos, int slot, int refutation, MemberCause cause, int reporterSlot) {
+  /**
+   * Learns the refutation of a message from {@code slot} itself. A message can be older than a
+   * crash too, so a dead member returns only if it {@code isAnswer} to a probe; otherwise one
+   * starts.
+   */
+  void mergeContact(long nowNanos, int slot, int refutation, int senderSlot, boolean isAnswer) {
+    if (refutation <= table.getRefutation(slot)) {
+      return;
+    }
+    if (table.isDead(slot) && !isAnswer) {
+      prober.scheduleRecontact(slot);
+      return;
+    }
+    MemberCause cause = slot == senderSlot ? MemberCause.DIRECT_CONTACT : MemberCause.GOSSIP;
+    boolean wasSuspect = !table.isAlive(slot);
+    markAlive(nowNanos, slot, refutation, cause, senderSlot);
+    if (wasSuspect && !isAnswer) {
+      prober.rewindProbe(slot);
+    }
+  }
+
+  private void markAlive(
+      long nowNanos, int slot, int refutation, MemberCause cause, int reporterSlot) {
     MemberStatus previousStatus = table.getStatus(slot);
     table.update(nowNanos, slot, refutation, MemberStatus.ALIVE, cause, reporterSlot);
     if (previousStatus != MemberStatus.ALIVE) {
-      prober.cancelProbe(slot);
       gossipQueue.addRefutation(slot);
     }
     if (previousStatus == MemberStatus.DEAD) {
@@ -78,9 +95,7 @@ final class EntryMerger {
   }
 
   private void refute(long nowNanos, Entry entry, int senderSlot) {
-    if (entry.isAccused()
-        && entry.refutation() < Entry.MAX_REFUTATION
-        && !pathMonitor.isImpaired()) {
+    if (entry.isAccused() && entry.refutation() < Entry.MAX_REFUTATION) {
       table.update(
           nowNanos,
           entry.slot(),
@@ -99,7 +114,7 @@ final class EntryMerger {
       return;
     }
     if (isNewIncarnation && !table.isAlive(slot)) {
-      prober.cancelProbe(slot);
+      prober.rewindProbe(slot);
     }
     Probe probe = prober.startProbe(slot, Trigger.REPORT);
     if (isNewIncarnation || table.isAlive(slot)) {

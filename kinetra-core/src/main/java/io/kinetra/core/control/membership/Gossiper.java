@@ -45,7 +45,7 @@ final class Gossiper {
     long configuredNanos = config.get(MembershipConfig.GOSSIP_INTERVAL);
     long budgetLength = bytesPerSecond * configuredNanos / secondNanos / fanout;
     lengthLimit =
-        (int) Math.max(MIN_DATAGRAM_LENGTH, Math.min(Transport.MAX_DATAGRAM_LENGTH, budgetLength));
+        (int) Math.max(MIN_DATAGRAM_LENGTH, Math.min(Transport.BASE_DATAGRAM_LENGTH, budgetLength));
     intervalNanos = Math.max(configuredNanos, secondNanos * lengthLimit * fanout / bytesPerSecond);
   }
 

@@ -3,30 +3,20 @@ package io.kinetra.core.control.membership;
 import io.kinetra.core.config.Config;
 
 /**
- * A node's estimate of whether unanswered probes are its own fault (Lifeguard's local health).
+ * A node's estimate of whether unanswered probes are its own fault: Lifeguard's health multiplier.
  *
- * <p>Late timers and late acks raise a score, and prompt acks lower it. Each point delays sweeps
- * and verdicts by one tick. A node that receives nothing at all is isolated, and accuses nobody to
- * others.
- *
- * <p>A node whose probes are mostly answered only on a retry is lossy. It neither sweeps nor
- * accuses, since the acks of a sweep would keep an overloaded machine overloaded. A split does not
- * look like this: there, a member answers the first ping or none.
- *
- * <p>A node that {@link LagDetector} finds lagged suspends all but one probe per round.
+ * <p>A direct answer that needed a retry, a late answer and a late timer each raise one score. An
+ * answer to a first ping lowers it, and so does each round. The score divides the probe budget, so
+ * that probes cannot keep an overloaded machine overloaded, and it delays verdicts. A split does
+ * not raise it: there, a member answers the first ping or none.
  */
 final class LocalHealth {
-  /** The limit on the score: 1.5 s with the default retry interval. */
+  /** The limit on the score, which delays a verdict by 1.5 s with the default retry interval. */
   static final int MAX_SCORE = 12;
-
-  private static final int PENALTY = 2;
-  private static final int LOSSY_THRESHOLD = 6;
 
   private final boolean isEnabled;
   private final long isolationTimeoutNanos;
-  private final LagDetector lag;
   private int score;
-  private int lossScore;
   private long lastReceiveNanos;
 
   LocalHealth(Config config) {
@@ -34,7 +24,6 @@ final class LocalHealth {
     // Below the probe timeout, so that isolation is known before the first suspicion that it
     // causes.
     isolationTimeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) * 3 / 4;
-    lag = new LagDetector(isolationTimeoutNanos);
   }
 
   boolean isEnabled() {
@@ -45,56 +34,26 @@ final class LocalHealth {
     return score;
   }
 
-  void recordReceive(long nowNanos) {
-    lastReceiveNanos = nowNanos;
-    lag.recordReceive(nowNanos);
+  /** Returns the divisor of the probe budget, from 1 to 32. */
+  int getMultiplier() {
+    return 1 << Math.min(5, score / 2);
   }
 
-  void recordPromptAck() {
+  void raiseScore(int pointCount) {
+    score = isEnabled ? Math.min(MAX_SCORE, score + pointCount) : 0;
+  }
+
+  void lowerScore() {
     score = Math.max(0, score - 1);
   }
 
-  /** Records a timer that fired late or an ack that arrived late. */
-  void recordLateness() {
-    score = isEnabled ? Math.min(MAX_SCORE, score + PENALTY) : 0;
+  void recordReceive(long nowNanos) {
+    lastReceiveNanos = nowNanos;
   }
 
-  void recordAnsweredProbe(boolean neededRetry) {
-    lossScore = Math.max(0, Math.min(MAX_SCORE, lossScore + (neededRetry ? 1 : -1)));
-  }
-
-  /** Records a direct ack; {@code isTimely} is whether a good link can have its round trip. */
-  void recordDirectAck(long nowNanos, int slot, long roundTripNanos, boolean isTimely) {
-    if (isTimely) {
-      lag.recordTimelyAck(nowNanos);
-    } else {
-      lag.recordLateAck(nowNanos, slot, roundTripNanos);
-    }
-  }
-
-  boolean isLagged(long nowNanos) {
-    return isEnabled && lag.isLagged(nowNanos);
-  }
-
-  /** Lets the evidence of loss expire, so that a node that is then cut off still sweeps. */
-  void recordRound() {
-    lossScore = Math.max(0, lossScore - 1);
-    lag.recordRound();
-  }
-
-  boolean isLossy() {
-    return isEnabled && lossScore >= LOSSY_THRESHOLD;
-  }
-
-  boolean isIsolated(long nowNanos) {
-    return isEnabled && !hasReceivedRecently(nowNanos);
-  }
-
+  /** Returns whether this node's silences are worth other nodes' probes. */
   boolean mayAccuse(long nowNanos) {
-    return !isLossy() && !isIsolated(nowNanos) && !isLagged(nowNanos);
-  }
-
-  boolean hasReceivedRecently(long nowNanos) {
-    return nowNanos - lastReceiveNanos <= isolationTimeoutNanos;
+    return !isEnabled
+        || (score < MAX_SCORE / 2 && nowNanos - lastReceiveNanos <= isolationTimeoutNanos);
   }
 }

@@ -95,10 +95,21 @@ final class MemberTable {
       MemberStatus status,
       MemberCause cause,
       int reporterSlot) {
-    if (statuses[slot] == DEAD) {
-      verifiedSlots.remove(slot);
+    byte code = (byte) STATUSES.indexOf(status);
+    if (statuses[slot] == VACANT
+        || refutation < refutations[slot]
+        || (refutation == refutations[slot] && code <= statuses[slot])) {
+      throw new IllegalStateException(
+          ("slot="
+                  + slot
+                  + " with refutation="
+                  + refutations[slot]
+                  + " and status="
+                  + getStatus(slot))
+              + (" cannot change to refutation=" + refutation + " and status=" + status));
     }
-    store(slot, refutation, (byte) STATUSES.indexOf(status));
+    verifiedSlots.remove(slot);
+    store(slot, refutation, code);
     report(nowNanos, slot, status, cause, reporterSlot);
   }
 

@@ -40,7 +40,7 @@ public final class Membership {
   private final SeededRandom random;
   private final MemberTable table;
   private final MessageSender sender;
-  private final PingPacer pacer;
+
   private final LocalHealth health;
   private final GossipQueue gossipQueue;
   private final Prober prober;
@@ -58,21 +58,21 @@ public final class Membership {
     random = new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
     table = new MemberTable(events);
     sender = new MessageSender(table, transport);
-    pacer = new PingPacer(config, table, sender);
+
     health = new LocalHealth(config);
     gossipQueue = new GossipQueue(config);
-    prober = new Prober(config, table, sender, pacer, gossipQueue, health, events, random);
+    pathMonitor = new PathMonitor(config, table, sender, random);
+    prober = new Prober(config, table, sender, gossipQueue, health, pathMonitor, events, random);
     EntryExporter exporter = new EntryExporter(table, prober, health);
     gossiper = new Gossiper(config, table, sender, gossipQueue, exporter, random);
     schedule = new RoundSchedule(config);
-    pathMonitor = new PathMonitor(config, table, sender, health, random);
-    EntryMerger merger = new EntryMerger(table, prober, gossipQueue, pathMonitor);
+
+    EntryMerger merger = new EntryMerger(table, prober, gossipQueue);
     nonMemberProbing = new NonMemberProbing(table, sender, prober, merger);
     handler =
         new MessageHandler(
             table,
             sender,
-            pacer,
             prober,
             merger,
             schedule,
@@ -156,6 +156,14 @@ public final class Membership {
       int type,
       WireReader body) {
     MessageType messageType = MessageType.fromCode(type);
+    if (messageType == MessageType.PATH_PROBE) {
+      pathMonitor.handleProbe(source, PathProbe.read(body));
+      return true;
+    }
+    if (messageType == MessageType.PATH_PROBE_ACK) {
+      pathMonitor.handleAck(nowNanos, source, PathProbeAck.read(body));
+      return true;
+    }
     return table.hasSelf()
         ? messageType == MessageType.PING && nonMemberProbing.answerPing(source, body)
         : messageType == MessageType.ACK
@@ -201,7 +209,6 @@ public final class Membership {
     pathMonitor.requestCheck();
     if (table.hasSelf()
         && isLinkProbeAllowed
-        && !isImpaired()
         && table.isPeer(slot)
         && table.isAlive(slot)
         && random.nextInt(table.getMemberCount()) < STALL_REPORTER_COUNT) {
@@ -221,6 +228,7 @@ public final class Membership {
       prober.recordLateTimer();
     }
     if (schedule.tryAdvance(nowNanos)) {
+      health.lowerScore();
       if (!table.hasSelf()) {
         nonMemberProbing.runRound();
       } else if (table.getMemberCount() > 1) {
@@ -228,11 +236,11 @@ public final class Membership {
       }
     }
     prober.poll(nowNanos);
-    pacer.poll(nowNanos);
+    pathMonitor.poll(nowNanos);
     gossiper.poll(nowNanos);
     deadlineNanos =
         Math.min(
-            Math.min(schedule.getDeadlineNanos(), pacer.getDeadlineNanos()),
+            Math.min(schedule.getDeadlineNanos(), pathMonitor.getDeadlineNanos()),
             Math.min(prober.getDeadlineNanos(), gossiper.getDeadlineNanos()));
   }
 
@@ -262,11 +270,14 @@ public final class Membership {
     return table.getDeadRefutations();
   }
 
-  /**
-   * Returns whether this node has stopped answering because its full-size datagrams are dropped.
-   */
+  /** Returns whether this node, a member or not, exchanges data with too few members to serve. */
   public boolean isImpaired() {
     return pathMonitor.isImpaired();
+  }
+
+  /** Makes an impaired non-member test its paths to the view of the member at {@code address}. */
+  public void testPathsToViewOf(NodeAddress address) {
+    pathMonitor.requestSample(address);
   }
 
   /**
@@ -291,11 +302,7 @@ public final class Membership {
 
   private void runRound(long nowNanos) {
     isLinkProbeAllowed = true;
-    health.recordRound();
-    pathMonitor.runRound(nowNanos);
-    if (pathMonitor.isImpaired()) {
-      return; // Peers will reject this node's pings, which would make all of them look silent.
-    }
+
     int slot = table.getSlotAfterSelf(schedule.getDistance(table.getMemberCount()));
     if (table.isDead(slot)) {
       // This ping discovers a heal, however long the split lasts.

@@ -63,7 +63,7 @@ public final class MembershipConfig {
   public static final ConfigKey<Integer> SWEEP_FACTOR =
       ConfigKey.ofInt(
           "membership.sweep_factor",
-          16,
+          64,
           0,
           256,
           "Additional members probed for each member found silent; 0 disables sweeps.");
@@ -73,7 +73,7 @@ public final class MembershipConfig {
           "4s",
           "0",
           "1m",
-          "Time over which a node spreads its probes of all dead members after a heal.");
+          "Shortest time in which a node probes all members, as after a split or a heal.");
   public static final ConfigKey<Long> GOSSIP_INTERVAL =
       ConfigKey.ofDuration(
           "membership.gossip_interval",

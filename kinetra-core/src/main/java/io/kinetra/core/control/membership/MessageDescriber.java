@@ -26,6 +26,7 @@ final class MessageDescriber {
       }
       case GOSSIP, SYNC_REPLY -> describeEntries(Entry.readAll(reader), fields);
       case STALL_REPORT -> {}
+      case PATH_PROBE, PATH_PROBE_ACK -> fields.put("number", PathProbe.read(reader).number());
       case SYNC_REQUEST -> fields.put("bucket_count", reader.getRemaining() / Integer.BYTES);
     }
     reader.skip(reader.getRemaining());
@@ -44,9 +45,6 @@ final class MessageDescriber {
     fields.put("nonce", envelope.nonce());
     if (envelope.originSlot() >= 0) {
       fields.put("origin_slot", envelope.originSlot());
-    }
-    if (envelope.isFullSize()) {
-      fields.put("is_full_size", true);
     }
   }
 

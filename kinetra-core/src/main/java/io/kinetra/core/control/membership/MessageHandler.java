@@ -2,7 +2,6 @@ package io.kinetra.core.control.membership;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.EventSink;
-import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.RejectReason;
 
 /** Decodes and dispatches the messages of members of the view. */
@@ -14,7 +13,7 @@ final class MessageHandler {
 
   private final MemberTable table;
   private final MessageSender sender;
-  private final PingPacer pacer;
+
   private final Prober prober;
   private final EntryMerger merger;
   private final RoundSchedule schedule;
@@ -26,7 +25,6 @@ final class MessageHandler {
   MessageHandler(
       MemberTable table,
       MessageSender sender,
-      PingPacer pacer,
       Prober prober,
       EntryMerger merger,
       RoundSchedule schedule,
@@ -35,7 +33,7 @@ final class MessageHandler {
       EventSink events) {
     this.table = table;
     this.sender = sender;
-    this.pacer = pacer;
+
     this.prober = prober;
     this.merger = merger;
     this.schedule = schedule;
@@ -68,6 +66,7 @@ final class MessageHandler {
       }
       case SYNC_REQUEST -> antiEntropy.handleRequest(nowNanos, slot, reader);
       case STALL_REPORT -> pathMonitor.requestCheck();
+      case PATH_PROBE, PATH_PROBE_ACK -> reject(nowNanos, slot, RejectReason.MALFORMED);
       case NOTICE, ACK ->
           throw new IllegalStateException("type=" + type + " has its own admission");
     }
@@ -79,9 +78,8 @@ final class MessageHandler {
       reject(nowNanos, slot, RejectReason.MALFORMED);
       return false;
     }
-    if (refutation > table.getRefutation(slot)) {
-      merger.markAlive(nowNanos, slot, refutation, MemberCause.DIRECT_CONTACT, slot);
-    } else if (table.isDeadIncarnation(slot, refutation)) {
+    merger.mergeContact(nowNanos, slot, refutation, slot, /* isAnswer= */ false);
+    if (table.isDeadIncarnation(slot, refutation)) {
       reject(nowNanos, slot, RejectReason.DEAD_INCARNATION);
       if (table.isDead(slot) && !isNotice && tryAcquireNotice(nowNanos)) {
         sender.sendNotice(slot, false);
@@ -97,7 +95,7 @@ final class MessageHandler {
    */
   private void handleNotice(long nowNanos, int slot, int refutation, boolean isReply, Entry entry) {
     boolean isAdmitted = admit(nowNanos, slot, refutation, true);
-    if (!table.isSelf(entry) || pathMonitor.isImpaired()) {
+    if (!table.isSelf(entry)) {
       return;
     }
     merger.merge(nowNanos, entry, slot, true);
@@ -113,9 +111,7 @@ final class MessageHandler {
       reject(nowNanos, slot, RejectReason.WRONG_GENERATION);
       return;
     }
-    if (pathMonitor.isImpaired()) {
-      return;
-    }
+
     merger.merge(nowNanos, ping.target(), slot, true);
     sender.sendAck(slot, ping.envelope());
     if (ping.round() != 0) {
@@ -125,18 +121,20 @@ final class MessageHandler {
   }
 
   private void handleAck(long nowNanos, int slot, int refutation, Envelope envelope) {
-    if (envelope.originSlot() < 0 && !envelope.isFullSize()) {
-      prober.recordAckDelay(nowNanos, slot, envelope.nonce());
+    if (envelope.originSlot() < 0
+        && refutation <= Entry.MAX_REFUTATION
+        && prober.isAnswer(slot, envelope.nonce())) {
+      merger.mergeContact(nowNanos, slot, refutation, slot, /* isAnswer= */ true);
     }
     if (!admit(nowNanos, slot, refutation, false)) {
       return;
     }
     if (envelope.originSlot() >= 0) {
       if (table.isPeer(envelope.originSlot())) {
-        sender.sendIndirectAck(envelope, table.getEntry(slot, false));
+        sender.sendIndirectAck(
+            envelope, new Entry(slot, table.getView().getGeneration(slot), refutation, false));
       }
-    } else if (envelope.isFullSize()) {
-      pathMonitor.handleAck(envelope.nonce(), false);
+
     } else {
       prober.handleAck(nowNanos, slot, envelope.nonce(), -1);
     }
@@ -149,16 +147,15 @@ final class MessageHandler {
       if (table.contains(target)
           && table.isPeer(target.slot())
           && !prober.isSilent(target.slot())) {
-        pacer.add(new Ping(envelope.withOrigin(originSlot), target));
+        sender.sendPing(new Ping(envelope.withOrigin(originSlot), target));
       }
     }
   }
 
   private void handleIndirectAck(long nowNanos, int helperSlot, Envelope envelope, Entry target) {
-    if (envelope.isFullSize()) {
-      pathMonitor.handleAck(envelope.nonce(), true);
-    } else if (table.contains(target)) {
-      merger.merge(nowNanos, target, helperSlot, false);
+    if (table.contains(target) && table.isPeer(target.slot())) {
+      boolean isAnswer = prober.isAnswer(target.slot(), envelope.nonce());
+      merger.mergeContact(nowNanos, target.slot(), target.refutation(), helperSlot, isAnswer);
       prober.handleAck(nowNanos, target.slot(), envelope.nonce(), helperSlot);
     }
   }

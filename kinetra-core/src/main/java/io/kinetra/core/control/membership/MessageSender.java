@@ -47,13 +47,20 @@ final class MessageSender {
 
   void sendPing(Ping ping) {
     ping.write(begin(MessageType.PING));
-    sendPadded(table.getView().getAddress(ping.target().slot()), ping.envelope());
+    send(ping.target().slot());
   }
 
-  void sendPingAsNonMember(Ping ping) {
+  /** Path probes carry no incarnation, so that neither verdicts nor evictions affect them. */
+  void sendPathProbe(NodeAddress address, PathProbe probe) {
     DatagramHeader.write(writer.clear(), clusterId, 0, 0);
-    ping.write(writer.writeByte(MessageType.PING.getCode()));
-    sendPadded(table.getView().getAddress(ping.target().slot()), ping.envelope());
+    probe.write(writer.writeByte(MessageType.PATH_PROBE.getCode()));
+    sendPadded(address, probe);
+  }
+
+  void sendPathProbeAck(NodeAddress address, PathProbeAck ack) {
+    DatagramHeader.write(writer.clear(), clusterId, 0, 0);
+    ack.write(writer.writeByte(MessageType.PATH_PROBE_ACK.getCode()));
+    sendPadded(address, ack.probe());
   }
 
   void sendAck(int slot, Envelope envelope) {
@@ -62,14 +69,14 @@ final class MessageSender {
 
   void sendAckToAddress(NodeAddress address, Envelope envelope) {
     envelope.write(begin(MessageType.ACK));
-    sendPadded(address, envelope);
+    sendToAddress(address);
   }
 
   void sendAckAsJoiner(
       long joinedClusterId, int generation, NodeAddress address, Envelope envelope) {
     DatagramHeader.write(writer.clear(), joinedClusterId, generation, 0);
     envelope.write(writer.writeByte(MessageType.ACK.getCode()));
-    sendPadded(address, envelope);
+    sendToAddress(address);
   }
 
   /** Tells {@code slot} that this node has marked its current incarnation dead. */
@@ -93,7 +100,7 @@ final class MessageSender {
   void sendEntries(IntList slots, List<Entry> entries) {
     int prefixLength = writer.getLength();
     for (Entry entry : entries) {
-      if (writer.getLength() + Entry.MAX_LENGTH > Transport.MAX_DATAGRAM_LENGTH) {
+      if (writer.getLength() + Entry.MAX_LENGTH > Transport.BASE_DATAGRAM_LENGTH) {
         sendToAll(slots);
         writer.truncate(prefixLength);
       }
@@ -108,12 +115,12 @@ final class MessageSender {
     transport.send(address, writer.getBuffer(), 0, writer.getLength());
   }
 
-  private void sendPadded(NodeAddress address, Envelope envelope) {
-    if (envelope.isFullSize()) {
-      while (writer.getLength() < Transport.MAX_DATAGRAM_LENGTH) {
+  private void sendPadded(NodeAddress address, PathProbe probe) {
+    if (probe.isFullSize()) {
+      while (writer.getLength() < Transport.BASE_DATAGRAM_LENGTH) {
         writer.writeLong(0);
       }
-      writer.truncate(Transport.MAX_DATAGRAM_LENGTH);
+      writer.truncate(Transport.BASE_DATAGRAM_LENGTH);
     }
     sendToAddress(address);
   }

@@ -13,7 +13,9 @@ enum MessageType {
   GOSSIP,
   SYNC_REQUEST,
   SYNC_REPLY,
-  STALL_REPORT;
+  STALL_REPORT,
+  PATH_PROBE,
+  PATH_PROBE_ACK;
 
   /** The highest type byte reserved for this package. */
   static final int MAX_CODE = 63;

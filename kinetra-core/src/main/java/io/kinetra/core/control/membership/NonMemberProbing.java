@@ -1,7 +1,6 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.model.NodeAddress;
 
 /**
@@ -36,13 +35,11 @@ final class NonMemberProbing {
   }
 
   void runRound() {
-    int slotCount = roundIndex < 0 ? 0 : table.getView().getSlotCount();
-    for (int slot = Math.max(0, roundIndex); slot < slotCount; slot += ROUNDS_PER_PASS) {
-      if (table.isPeer(slot) && !table.isDead(slot)) {
-        prober.startProbe(slot, Probe.Trigger.REPORT);
-      }
+    if (roundIndex < 0) {
+      roundIndex++;
+    } else {
+      prober.extendSweep(table.getView().getSlotCount() / ROUNDS_PER_PASS + 1);
     }
-    roundIndex = (roundIndex + 1) % ROUNDS_PER_PASS;
   }
 
   /** On a member: answers a ping that names its generation, and returns whether it did. */
@@ -66,9 +63,7 @@ final class NonMemberProbing {
         || table.isDeadIncarnation(slot, refutation)) {
       return false;
     }
-    if (refutation > table.getRefutation(slot)) {
-      merger.markAlive(nowNanos, slot, refutation, MemberCause.DIRECT_CONTACT, slot);
-    }
+    merger.mergeContact(nowNanos, slot, refutation, slot, prober.isAnswer(slot, envelope.nonce()));
     prober.handleAck(nowNanos, slot, envelope.nonce(), -1);
     return true;
   }

@@ -1,145 +1,173 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.List;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectList;
+import java.util.Arrays;
 
 /**
- * Detects that this node's path drops full-size datagrams while small ones pass, as with a wrong
- * MTU.
+ * Decides whether this node can exchange data with enough members to serve. One statistic covers
+ * cut links, heavy loss, long delays, a starved process and a path that drops full-size datagrams.
  *
- * <p>A trial is one full-size round trip to a random peer, and one success ends a check. After the
- * first failure, the trials double each round, and each also asks its peer for a full-size round
- * trip to a third member, as a control. Only a failed trial with a successful control counts
- * against this node, so neither a silent peer nor a fault of the whole network does. An impaired
- * node stops answering probes, so that the others evict it, until a trial succeeds.
+ * <p>A <em>trial</em> is two consecutive direct round trips to one member, the first of full size,
+ * within the probe timeout. A healthy node, with good links to half of the members, passes at least
+ * 40% of them. A cumulative sum tests for a rate below 20%: a trial adds 1 when it starts and takes
+ * 5 off when it passes. The node is impaired from when the sum reaches its limit until it is 0
+ * again. Trials run while the sum is positive, so an undisturbed node needs one per check.
+ *
+ * <p>The result outlasts an eviction. A non-member tests the members that its contact names, and so
+ * returns only when it can serve.
  */
 final class PathMonitor {
-  private static final int FAILURE_LIMIT = 16;
-  private static final int MAX_TRIALS_PER_ROUND = 12;
+  private static final int PASS_CREDIT = 5;
 
-  /** Trials of one round share a queue, so a verdict needs several rounds. */
-  private static final int MIN_ROUND_COUNT = 6;
+  /** Reached after 2.5 s without an answer. A healthy node's odds are below 1e-7 for each check. */
+  private static final int MAX_SUM = 40;
 
-  private static final int INCONCLUSIVE_ROUND_LIMIT = 5;
+  private static final int TRIALS_PER_TICK = 2;
+  private static final int MAX_PENDING_COUNT = 64;
+  private static final int SAMPLE_SIZE = 32;
+  private static final long NOT_PENDING = Long.MIN_VALUE / 4;
 
-  /** The shortest time from one check to a requested one. */
-  private static final long MIN_CHECK_INTERVAL_NANOS = 2_000_000_000L;
+  /** The number of a probe that only asks for a sample of the members. */
+  private static final long UNCOUNTED = 0;
 
   private final MemberTable table;
   private final MessageSender sender;
-  private final LocalHealth health;
   private final SeededRandom random;
-  private final long periodNanos;
-  private long nextCheckNanos;
-  private long earliestCheckNanos;
+  private final Sweep order;
+  private final long checkPeriodNanos;
+  private final long roundNanos;
+  private final long tickNanos;
+  private final long timeoutNanos;
+  private final long[] startNanos = new long[MAX_PENDING_COUNT];
+  private ObjectList<NodeAddress> sample = new ObjectArrayList<>();
+  private long trialNumber;
+  private long lastTrialNanos = NOT_PENDING;
+  private long deadlineNanos = Long.MAX_VALUE;
+  private int sum;
   private boolean isImpaired;
 
-  /** The nonce of the latest round's trials. */
-  private long nonce;
-
-  /** The number of rounds that the present check has started; 0 between checks. */
-  private int roundCount;
-
-  private int pendingControlCount;
-  private int failureCount;
-  private int inconclusiveRoundCount;
-
-  PathMonitor(
-      Config config,
-      MemberTable table,
-      MessageSender sender,
-      LocalHealth health,
-      SeededRandom random) {
-    this.health = health;
+  PathMonitor(Config config, MemberTable table, MessageSender sender, SeededRandom random) {
     this.table = table;
     this.sender = sender;
     this.random = random;
-    periodNanos = config.get(MembershipConfig.PATH_CHECK_PERIOD);
+    order = new Sweep(random);
+    checkPeriodNanos = config.get(MembershipConfig.PATH_CHECK_PERIOD);
+    roundNanos = config.get(MembershipConfig.PROBE_PERIOD);
+    tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
+    timeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) + 2 * tickNanos;
+    Arrays.fill(startNanos, NOT_PENDING);
   }
 
+  /** Starts the periodic checks when this node becomes a member. */
   void start(long nowNanos) {
-    endCheck();
-    earliestCheckNanos = 0;
-    nextCheckNanos = nowNanos + random.nextLong(periodNanos);
+    sample = new ObjectArrayList<>();
+    deadlineNanos = Math.min(deadlineNanos, nowNanos + random.nextLong(checkPeriodNanos));
   }
 
   boolean isImpaired() {
     return isImpaired;
   }
 
-  /** Brings the next check forward, because a link of this node has stalled at either end. */
+  /** Starts a check within a round, because a ping was lost or a link has stalled at either end. */
   void requestCheck() {
-    nextCheckNanos = Math.min(nextCheckNanos, earliestCheckNanos);
+    deadlineNanos = Math.min(deadlineNanos, lastTrialNanos + roundNanos);
   }
 
-  /** Evaluates the previous round's trials, and starts more if they failed or a check is due. */
-  void runRound(long nowNanos) {
-    if (failureCount >= FAILURE_LIMIT && roundCount >= MIN_ROUND_COUNT) {
-      isImpaired = true;
-      testRecovery(nowNanos);
-    } else if (inconclusiveRoundCount >= INCONCLUSIVE_ROUND_LIMIT) {
-      endCheck();
-    } else if (roundCount > 0 || nowNanos >= nextCheckNanos) {
-      earliestCheckNanos = nowNanos + MIN_CHECK_INTERVAL_NANOS;
-      nextCheckNanos = nowNanos + periodNanos;
-      startTrials();
+  /** Asks the member at {@code address} whom this node, which is not a member, should test. */
+  void requestSample(NodeAddress address) {
+    sender.sendPathProbe(address, new PathProbe(UNCOUNTED, /* isFullSize= */ true));
+  }
+
+  long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  void poll(long nowNanos) {
+    if (nowNanos < deadlineNanos) {
+      return;
     }
-  }
-
-  void handleAck(long ackNonce, boolean isIndirect) {
-    if (isIndirect) {
-      if (ackNonce == nonce && pendingControlCount > 0) {
-        pendingControlCount--;
-        failureCount++;
-        inconclusiveRoundCount = 0;
-      }
-    } else if (nonce - ackNonce < MIN_ROUND_COUNT) {
-      // Even a late ack proves that full-size datagrams pass in both directions.
-      endCheck();
-    }
-  }
-
-  /**
-   * Sends a trial as a non-member, since peers reject this incarnation by now. If nobody pings this
-   * node any more, it has been evicted or cut off, and must resume to find out which.
-   */
-  private void testRecovery(long nowNanos) {
-    IntList peers = table.selectAlivePeers(random, 1);
-    if (peers.isEmpty() || !health.hasReceivedRecently(nowNanos)) {
-      endCheck();
-    } else {
-      Entry target = table.getEntry(peers.getInt(0), false);
-      sender.sendPingAsNonMember(new Ping(new Envelope(++nonce, -1, true), target));
-    }
-  }
-
-  private void startTrials() {
-    Envelope envelope = new Envelope(++nonce, -1, true);
-    int trialCount = Math.min(MAX_TRIALS_PER_ROUND, 1 << Math.min(roundCount, MIN_ROUND_COUNT));
-    pendingControlCount = roundCount == 0 ? 0 : trialCount;
-    roundCount++;
-    inconclusiveRoundCount++;
+    int trialCount = sum == 0 || sum == MAX_SUM ? 1 : TRIALS_PER_TICK;
     for (int i = 0; i < trialCount; i++) {
-      IntList peers = table.selectAlivePeers(random, 2);
-      if (peers.size() < 2) {
-        endCheck();
-        return;
-      }
-      sender.sendPing(new Ping(envelope, table.getEntry(peers.getInt(0), false)));
-      if (pendingControlCount > 0) {
-        sender.sendProbeRequests(
-            peers.subList(0, 1), envelope, List.of(table.getEntry(peers.getInt(1), false)));
-      }
+      startTrial(nowNanos);
+    }
+    lastTrialNanos = nowNanos;
+    scheduleTrials(nowNanos);
+  }
+
+  void handleProbe(NodeAddress source, PathProbe probe) {
+    sender.sendPathProbeAck(
+        source,
+        new PathProbeAck(probe, probe.number() == UNCOUNTED ? drawSample() : ObjectList.of()));
+  }
+
+  void handleAck(long nowNanos, NodeAddress source, PathProbeAck ack) {
+    long number = ack.probe().number();
+    if (number == UNCOUNTED) {
+      sample = table.hasSelf() || ack.members().isEmpty() ? sample : ack.members();
+      return;
+    }
+    int index = (int) (number % MAX_PENDING_COUNT);
+    if (number > trialNumber
+        || trialNumber - number >= MAX_PENDING_COUNT
+        || nowNanos - startNanos[index] > timeoutNanos) {
+      return;
+    }
+    if (ack.probe().isFullSize()) {
+      sender.sendPathProbe(source, new PathProbe(number, /* isFullSize= */ false));
+    } else {
+      startNanos[index] = NOT_PENDING;
+      sum = Math.max(0, sum - PASS_CREDIT);
+      scheduleTrials(lastTrialNanos);
     }
   }
 
-  private void endCheck() {
-    isImpaired = false;
-    roundCount = 0;
-    pendingControlCount = 0;
-    failureCount = 0;
-    inconclusiveRoundCount = 0;
+  /** At its limit the sum cannot rise, so one trial per round is enough to notice a recovery. */
+  private void scheduleTrials(long fromNanos) {
+    isImpaired = sum == MAX_SUM || (isImpaired && sum > 0);
+    deadlineNanos =
+        fromNanos + (sum == 0 ? checkPeriodNanos : sum == MAX_SUM ? roundNanos : tickNanos);
+  }
+
+  private void startTrial(long nowNanos) {
+    NodeAddress address = selectTarget();
+    if (address.isNone()) {
+      sum = 0;
+      return;
+    }
+    sum = Math.min(MAX_SUM, sum + 1);
+    startNanos[(int) (++trialNumber % MAX_PENDING_COUNT)] = nowNanos;
+    sender.sendPathProbe(address, new PathProbe(trialNumber, /* isFullSize= */ true));
+  }
+
+  /** Members that are marked dead are tested too: they are in the view, and cannot be called. */
+  private NodeAddress selectTarget() {
+    if (!sample.isEmpty()) {
+      return sample.get((int) (trialNumber % sample.size()));
+    }
+    View view = table.getView();
+    for (int i = 0; i < view.getSlotCount(); i++) {
+      int slot = order.takeSlot(view.getSlotCount());
+      if (table.isPeer(slot)) {
+        return view.getAddress(slot);
+      }
+    }
+    return NodeAddress.NONE;
+  }
+
+  private ObjectList<NodeAddress> drawSample() {
+    ObjectList<NodeAddress> members = new ObjectArrayList<>();
+    int memberCount = table.hasSelf() ? table.getMemberCount() : 0;
+    int count = Math.min(SAMPLE_SIZE, memberCount);
+    int offset = random.nextInt(Math.max(1, memberCount));
+    for (int i = 0; i < count; i++) {
+      members.add(
+          table.getView().getAddress(table.getSlotAfterSelf(offset + i * memberCount / count)));
+    }
+    return members;
   }
 }

@@ -19,7 +19,7 @@ final class Probe {
   }
 
   final int slot;
-  Trigger trigger;
+  final Trigger trigger;
 
   /** The number of ticks since the first ping. Ticks do not advance while the process is paused. */
   int age;
@@ -32,9 +32,8 @@ final class Probe {
   /** The round number that the first ping carries, or 0. */
   long round;
 
-  int sweepPass;
   int deferralCount;
-  boolean isOverdue;
+
   boolean isTimedOut;
   boolean isGossipPending;
   int firstReporter = -1;
@@ -56,6 +55,15 @@ final class Probe {
       secondReporter = reporterSlot;
     }
     return true;
+  }
+
+  /** Withdraws the accusation of a refuted incarnation, and goes back to {@code maxAge}. */
+  void rewind(int maxAge) {
+    age = Math.min(age, maxAge);
+    isTimedOut = false;
+    isGossipPending = false;
+    firstReporter = -1;
+    secondReporter = -1;
   }
 
   int getConfirmationCount() {

@@ -8,7 +8,6 @@ import io.kinetra.core.config.Config;
  * <pre>
  * direct pings    0 1 2 7 12 17 18 19, then every fifth
  * indirect pings    1 2      17 18 19
- * overdue         4
  * suspect         18
  * dead            21 with two confirmations, 24 with one, 28 with none
  * </pre>
@@ -19,7 +18,6 @@ import io.kinetra.core.config.Config;
 final class ProbeTimeline {
   private static final int INITIAL_ATTEMPT_COUNT = 3;
   private static final int SPARSE_ATTEMPT_INTERVAL = 5;
-  private static final int OVERDUE_AGE = 4;
 
   /** The ticks from the timeout to the earliest verdict: one more attempt, and time for its ack. */
   private static final int MIN_SUSPICION_TICKS = 3;
@@ -60,8 +58,9 @@ final class ProbeTimeline {
     return roundTripTicks <= timeoutAge / 2 + 1;
   }
 
-  int getOverdueAge(int healthScore) {
-    return Math.min(timeoutAge, OVERDUE_AGE + healthScore);
+  /** Returns the age at which the attempts around the timeout begin. */
+  int getFinalAttemptsAge() {
+    return Math.max(1, timeoutAge - 1);
   }
 
   int getTimeoutAge() {

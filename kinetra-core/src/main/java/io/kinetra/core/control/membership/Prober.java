@@ -18,30 +18,35 @@ import org.jspecify.annotations.Nullable;
  * Runs all outstanding probes on one tick, along {@link ProbeTimeline}.
  *
  * <p>This class alone marks a member of the view dead, and only when a probe of its own expires. A
- * report from another node starts a probe and can shorten it to the minimum, never further. No tick
- * runs while nothing is outstanding.
+ * report from another node starts a probe and can shorten it to the minimum, never further.
+ *
+ * <p>One budget limits the probes that start in a tick, besides the round's: reports first, then
+ * earlier verdicts, then the sweep. No tick runs while nothing is outstanding.
  */
 final class Prober {
   /** The limit on extra attempts that one probe makes because this node's timer was late. */
   private static final int MAX_DEFERRAL_COUNT = 4;
 
-  private static final int MIN_RECONTACT_BATCH_SIZE = 8;
+  private static final int MIN_BUDGET = 8;
 
-  /** The number of indirect targets in one tick from which a sweep's early retries are direct. */
-  private static final int EARLY_INDIRECT_LIMIT = 16;
+  /**
+   * An indirect attempt costs up to twelve datagrams, so only this many targets get one per tick.
+   */
+  private static final int MAX_INDIRECT_TARGET_COUNT = 16;
 
   private final MemberTable table;
   private final MessageSender sender;
-  private final PingPacer pacer;
   private final GossipQueue gossipQueue;
   private final LocalHealth health;
+  private final PathMonitor pathMonitor;
   private final EventSink events;
   private final SeededRandom random;
   private final ProbeTimeline timeline;
   private final Sweep sweep;
   private final long tickNanos;
   private final int helperCount;
-  private final int recontactTicks;
+  private final int sweepFactor;
+  private final int passTickCount;
   private final boolean isVerifying;
   private final Int2ObjectLinkedOpenHashMap<Probe> probes = new Int2ObjectLinkedOpenHashMap<>(4);
   private final RecontactQueue recontactSlots = new RecontactQueue();
@@ -55,29 +60,28 @@ final class Prober {
       Config config,
       MemberTable table,
       MessageSender sender,
-      PingPacer pacer,
       GossipQueue gossipQueue,
       LocalHealth health,
+      PathMonitor pathMonitor,
       EventSink events,
       SeededRandom random) {
     this.table = table;
     this.sender = sender;
-    this.pacer = pacer;
     this.gossipQueue = gossipQueue;
     this.health = health;
+    this.pathMonitor = pathMonitor;
     this.events = events;
     this.random = random;
     timeline = new ProbeTimeline(config);
-    sweep = new Sweep(config, random);
+    sweep = new Sweep(random);
     tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
     helperCount = config.get(MembershipConfig.INDIRECT_PROBE_COUNT);
-    recontactTicks = MembershipConfig.getTickCount(config, MembershipConfig.RECONTACT_DURATION);
+    sweepFactor = config.get(MembershipConfig.SWEEP_FACTOR);
+    passTickCount = MembershipConfig.getTickCount(config, MembershipConfig.RECONTACT_DURATION);
     isVerifying = config.get(MembershipConfig.VERIFY_SUSPICIONS);
   }
 
-  /**
-   * Returns the outstanding probe of {@code slot}; a new one sends its first ping on the next tick.
-   */
+  /** Returns the outstanding probe of {@code slot}; a new one waits for a tick and the budget. */
   Probe startProbe(int slot, Trigger trigger) {
     Probe probe = probes.get(slot);
     if (probe == null) {
@@ -96,12 +100,21 @@ final class Prober {
   }
 
   /**
-   * Discards all evidence in progress, and starts anew for each member that could refute or is
-   * suspect.
+   * Handles a refutation that is not the answer to a probe. It may be older than a crash, so a
+   * probe with evidence of its own only repeats its last attempts.
    */
+  void rewindProbe(int slot) {
+    Probe probe = probes.get(slot);
+    if (probe != null && timeline.isPrompt(probe.age)) {
+      probes.remove(slot);
+    } else if (probe != null) {
+      probe.rewind(timeline.getFinalAttemptsAge());
+    }
+  }
+
+  /** Discards all evidence in progress, and starts anew for each member that could refute. */
   void restart() {
     probes.clear();
-    pacer.clear();
     sweep.stop();
     recontactSlots.clear();
     table.clearVerifiedSlots();
@@ -123,40 +136,49 @@ final class Prober {
     recontactSlots.add(slot);
   }
 
+  void extendSweep(int visitCount) {
+    sweep.extend(visitCount, table.getView().getSlotCount());
+  }
+
   /** Records that a timer fired late, so acks may have been dropped by a full receive buffer. */
   void recordLateTimer() {
-    health.recordLateness();
+    health.raiseScore(2);
     wasLate = health.isEnabled();
   }
 
-  /** Measures the round trip of a direct ack, also of one that is rejected or ends no probe. */
-  void recordAckDelay(long nowNanos, int slot, long nonce) {
-    if (nonce != Envelope.UNSOLICITED.nonce() && nonce <= tick) {
-      long tickCount = tick - nonce;
-      health.recordDirectAck(nowNanos, slot, tickCount * tickNanos, timeline.isTimely(tickCount));
-    }
+  /** Returns whether an ack with {@code nonce} answers the outstanding probe of {@code slot}. */
+  boolean isAnswer(int slot, long nonce) {
+    Probe probe = probes.get(slot);
+    return probe != null && nonce >= probe.firstTick && nonce <= tick;
   }
 
   /** Handles an ack from {@code slot}; {@code helperSlot} is -1 if it came directly. */
   void handleAck(long nowNanos, int slot, long nonce, int helperSlot) {
+    boolean isLate = nonce != Envelope.UNSOLICITED.nonce() && !timeline.isTimely(tick - nonce);
+    if (isLate && helperSlot < 0) {
+      health.raiseScore(1);
+    }
     Probe probe = probes.get(slot);
-    if (probe == null || nonce < probe.firstTick || nonce > tick) {
+    if (probe == null || !isAnswer(slot, nonce)) {
       return;
     }
     if (helperSlot >= 0 && probe.age > 1) {
       lastSuccessfulHelper = helperSlot;
     }
-    if (table.isAlive(slot)) {
+    if (table.isAlive(slot) || isVerifying) {
       probes.remove(slot);
-      recordRoundTrip(nowNanos, probe);
-      if (probe.trigger != Trigger.REPORT) {
-        health.recordAnsweredProbe(nonce > probe.firstTick);
-      }
-    } else if (!table.hasSelf()) {
-      probes.remove(slot);
-    } else if (isVerifying) {
-      // The member answers but has not refuted, so the next ping repeats the accusation.
-      probes.put(slot, new Probe(slot, Trigger.REPORT));
+    }
+    if (probe.trigger == Trigger.SCHEDULE && table.isAlive(slot)) {
+      events.onProbe(nowNanos, table.getView().getAddress(slot), nowNanos - probe.startNanos);
+    }
+    if (probe.trigger != Trigger.REPORT && helperSlot < 0 && nonce > probe.firstTick) {
+      health.raiseScore(1);
+    } else if (!isLate && nonce == probe.firstTick) {
+      health.lowerScore();
+    }
+    if (!table.isAlive(slot) && table.hasSelf()) {
+      // The member answers but has not refuted, so another ping must repeat the accusation.
+      scheduleRecontact(slot);
     }
   }
 
@@ -182,72 +204,42 @@ final class Prober {
     }
     tick++;
     nextTickNanos = nowNanos + tickNanos;
-    if (health.isLossy() || health.isLagged(nowNanos)) {
-      sweep.stop();
-    }
-    startSweepProbes();
-    if (health.isLagged(nowNanos)) {
-      probes.values().removeIf(this::trySuspend);
-    } else {
-      startRecontactProbes();
-    }
+    int budget = getBudget();
     for (Iterator<Probe> iterator = probes.values().iterator(); iterator.hasNext(); ) {
-      if (!advanceProbe(nowNanos, iterator.next())) {
+      Probe probe = iterator.next();
+      boolean mayRun = probe.age > 0 || probe.trigger == Trigger.SCHEDULE || budget-- > 0;
+      if (mayRun && !advanceProbe(nowNanos, probe)) {
         iterator.remove();
       }
+    }
+    while (budget > 0 && !recontactSlots.isEmpty()) {
+      int slot = recontactSlots.removeRandom(random);
+      budget -=
+          table.isPeer(slot) && !table.isAlive(slot) ? runNew(nowNanos, slot, Trigger.REPORT) : 0;
+    }
+    while (budget > 0 && sweep.isActive()) {
+      int slot = sweep.takeSlot(table.getView().getSlotCount());
+      budget -=
+          table.isPeer(slot) && !table.isDead(slot) ? runNew(nowNanos, slot, Trigger.SWEEP) : 0;
     }
     wasLate = false;
     flushIndirectProbes();
   }
 
-  private void recordRoundTrip(long nowNanos, Probe probe) {
-    if (probe.trigger == Trigger.SCHEDULE) {
-      events.onProbe(nowNanos, table.getView().getAddress(probe.slot), nowNanos - probe.startNanos);
-    }
-    if (timeline.isPrompt(probe.age)) {
-      health.recordPromptAck();
-    } else if (probe.trigger != Trigger.REPORT) {
-      health.recordLateness();
-    }
+  /** Returns this tick's share of the budget, which may be less than one probe per tick. */
+  private int getBudget() {
+    long fullBudget = Math.max(MIN_BUDGET, table.getMemberCount() / passTickCount);
+    int multiplier = health.getMultiplier();
+    return (int) (tick * fullBudget / multiplier - (tick - 1) * fullBudget / multiplier);
   }
 
-  /**
-   * Ends a probe of a lagged node, unless it is a round's and still measures the delay. A member
-   * that is suspect or dead gets a new one once acks are timely again.
-   */
-  private boolean trySuspend(Probe probe) {
-    if (!table.isAlive(probe.slot)) {
-      recontactSlots.add(probe.slot);
-      return true;
-    }
-    return probe.trigger != Trigger.SCHEDULE || probe.age >= timeline.getTimeoutAge() - 1;
-  }
-
-  private void startSweepProbes() {
-    for (int count = sweep.startTick(table.getMemberCount()); count > 0; count--) {
-      int slot = table.getSlotAfterSelf(sweep.takeDistance());
-      if (table.isPeer(slot) && table.isAlive(slot)) {
-        startProbe(slot, Trigger.SWEEP).sweepPass = sweep.getPass();
-      }
-    }
-  }
-
-  private void startRecontactProbes() {
-    int count = Math.max(MIN_RECONTACT_BATCH_SIZE, table.getMemberCount() / recontactTicks);
-    while (count > 0 && !recontactSlots.isEmpty()) {
-      int slot = recontactSlots.removeRandom(random);
-      if (table.isPeer(slot) && !table.isAlive(slot)) {
-        startProbe(slot, Trigger.REPORT);
-        count--;
-      }
-    }
+  /** Starts a probe in this tick unless {@code slot} has one, and returns how many it started. */
+  private int runNew(long nowNanos, int slot, Trigger trigger) {
+    return !probes.containsKey(slot) && advanceProbe(nowNanos, startProbe(slot, trigger)) ? 1 : 0;
   }
 
   /** Advances {@code probe} by one tick; returns false if it has ended. */
   private boolean advanceProbe(long nowNanos, Probe probe) {
-    if (probe.trigger == Trigger.SWEEP && health.isLossy() && table.isAlive(probe.slot)) {
-      return false;
-    }
     if (wasLate && probe.age > 0 && probe.deferralCount < MAX_DEFERRAL_COUNT) {
       probe.deferralCount++;
       sendAttempt(nowNanos, probe, true);
@@ -255,7 +247,7 @@ final class Prober {
     }
     escalate(nowNanos, probe);
     if (probe.age >= getVerdictAge(probe)) {
-      declareDead(nowNanos, probe.slot);
+      declareDead(nowNanos, probe);
       return false;
     }
     if (timeline.isDirectAttemptDue(probe.age)) {
@@ -266,17 +258,12 @@ final class Prober {
   }
 
   private void escalate(long nowNanos, Probe probe) {
-    if (!probe.isOverdue && probe.age >= timeline.getOverdueAge(health.getScore())) {
-      probe.isOverdue = true;
-      if (!table.isDead(probe.slot)) {
-        sweep.countSilence(tick, table.getMemberCount());
-      }
-      if (probe.trigger != Trigger.REPORT) {
-        sweep.recordSilence(probe, table.getMemberCount());
-      }
+    if (probe.age == 1 && probe.trigger == Trigger.SCHEDULE) {
+      pathMonitor.requestCheck();
     }
     if (!probe.isTimedOut && probe.age >= timeline.getTimeoutAge() && !table.isDead(probe.slot)) {
       probe.isTimedOut = true;
+      extendSweep(sweepFactor);
       probe.isGossipPending |= probe.getConfirmationCount() < Probe.MAX_CONFIRMATION_COUNT;
       if (table.isAlive(probe.slot)) {
         probe.isGossipPending = true;
@@ -296,11 +283,16 @@ final class Prober {
     return timeline.getVerdictAge(probe.getConfirmationCount(), requiredCount, health.getScore());
   }
 
-  private void declareDead(long nowNanos, int slot) {
-    if (!table.isDead(slot)) {
-      setStatus(nowNanos, slot, MemberStatus.DEAD, MemberCause.SUSPICION_TIMEOUT);
+  private void declareDead(long nowNanos, Probe probe) {
+    if (probe.age <= timeline.getTimeoutAge()) {
+      throw new IllegalStateException(
+          ("a verdict on slot=" + probe.slot + " at age=" + probe.age)
+              + (" must follow timeoutAge=" + timeline.getTimeoutAge()));
     }
-    table.markVerified(slot);
+    if (!table.isDead(probe.slot)) {
+      setStatus(nowNanos, probe.slot, MemberStatus.DEAD, MemberCause.SUSPICION_TIMEOUT);
+    }
+    table.markVerified(probe.slot);
   }
 
   private void setStatus(long nowNanos, int slot, MemberStatus status, MemberCause cause) {
@@ -316,26 +308,16 @@ final class Prober {
       probe.startNanos = nowNanos;
     }
     Entry target = createTarget(nowNanos, probe.slot);
-    Ping ping = new Ping(new Envelope(tick, -1, false), target, probe.round, table.getDigest());
-    if (probe.trigger == Trigger.SCHEDULE) {
-      sender.sendPing(ping);
-    } else {
-      pacer.add(ping);
-    }
+    sender.sendPing(new Ping(new Envelope(tick, -1), target, probe.round, table.getDigest()));
     probe.round = 0;
-    if (isIndirect && table.hasSelf() && mayUseHelpers(nowNanos, probe)) {
+    // An unhealthy node would only add the helpers' acks to its load.
+    boolean isAffordable =
+        health.mayAccuse(nowNanos)
+            && (!timeline.isPrompt(probe.age)
+                || indirectTargets.size() < MAX_INDIRECT_TARGET_COUNT);
+    if (isIndirect && table.hasSelf() && isAffordable) {
       indirectTargets.add(target);
     }
-  }
-
-  /** An indirect attempt costs up to twelve datagrams, which a sweep would multiply. */
-  private boolean mayUseHelpers(long nowNanos, Probe probe) {
-    if (probe.trigger != Trigger.SWEEP) {
-      return true;
-    }
-    // If this node's inbound path returned, each indirect ping would add an ack to the burst.
-    return !health.isIsolated(nowNanos)
-        && (!timeline.isPrompt(probe.age) || indirectTargets.size() < EARLY_INDIRECT_LIMIT);
   }
 
   private Entry createTarget(long nowNanos, int slot) {
@@ -343,26 +325,27 @@ final class Prober {
         slot, table.hasSelf() && !table.isAlive(slot) && health.mayAccuse(nowNanos));
   }
 
+  /** The targets beyond the limit go only to the helper that last worked: it may be a bridge. */
   private void flushIndirectProbes() {
     if (indirectTargets.isEmpty()) {
       return;
     }
-    IntList helpers = selectHelpers();
-    sender.sendProbeRequests(helpers, new Envelope(tick, -1, false), indirectTargets);
-    indirectTargets.clear();
-  }
-
-  /** Selects random helpers, and one that worked before, in case few members bridge a partition. */
-  private IntList selectHelpers() {
-    IntList helpers = new IntArrayList(helperCount);
-    if (helperCount > 0 && table.isPeer(lastSuccessfulHelper) && !isSilent(lastSuccessfulHelper)) {
-      helpers.add(lastSuccessfulHelper);
+    Envelope envelope = new Envelope(tick, -1);
+    boolean hasBridge =
+        helperCount > 0 && table.isPeer(lastSuccessfulHelper) && !isSilent(lastSuccessfulHelper);
+    if (hasBridge) {
+      sender.sendProbeRequests(IntList.of(lastSuccessfulHelper), envelope, indirectTargets);
     }
+    IntList helpers = new IntArrayList(helperCount);
     for (int slot : table.selectAlivePeers(random, 2 * helperCount)) {
-      if (helpers.size() < helperCount && !helpers.contains(slot) && !isSilent(slot)) {
+      if (helpers.size() < helperCount - (hasBridge ? 1 : 0)
+          && slot != lastSuccessfulHelper
+          && !isSilent(slot)) {
         helpers.add(slot);
       }
     }
-    return helpers;
+    int targetCount = Math.min(indirectTargets.size(), MAX_INDIRECT_TARGET_COUNT);
+    sender.sendProbeRequests(helpers, envelope, indirectTargets.subList(0, targetCount));
+    indirectTargets.clear();
   }
 }

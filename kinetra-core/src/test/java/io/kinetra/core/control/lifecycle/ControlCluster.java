@@ -67,7 +67,7 @@ final class ControlCluster {
     this.seed = seed;
     this.config = config;
     random = new SeededRandom(seed);
-    monitor = new SafetyMonitor(seed, ControlConfig.from(config).isAvailable());
+    monitor = new SafetyMonitor(seed, !ControlConfig.from(config).getSplitPolicy().hasOneHistory());
     processes = new ControlProcess[nodeCount];
 
     seeds =

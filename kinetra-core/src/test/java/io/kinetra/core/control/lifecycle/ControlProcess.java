@@ -112,8 +112,8 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
 
   @Override
   public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
-    if (length > MAX_DATAGRAM_LENGTH) {
-      throw new AssertionError("length=" + length + " exceeds " + MAX_DATAGRAM_LENGTH);
+    if (length > BASE_DATAGRAM_LENGTH) {
+      throw new AssertionError("length=" + length + " exceeds " + BASE_DATAGRAM_LENGTH);
     }
     cluster.send(index, destination, Arrays.copyOfRange(buffer, offset, offset + length));
   }
@@ -164,11 +164,6 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
   public void onLeft() {
     hasLeft = true;
     isRunning = false;
-  }
-
-  @Override
-  public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
-    cluster.monitor.recordLease(viewNumber, convertToRunNanos(expiryNanos));
   }
 
   @Override

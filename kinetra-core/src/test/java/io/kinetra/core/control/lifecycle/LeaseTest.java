@@ -103,7 +103,7 @@ class LeaseTest {
     cluster.rules.add(
         (from, to, datagram) -> {
           if ((from == 30 || to == 30)
-              && ControlCluster.describeType(datagram).matches("vote|grant")) {
+              && ControlCluster.describeType(datagram).matches("renewal|renewal_ack")) {
             byteCount[0] += datagram.length;
           }
           return 0;

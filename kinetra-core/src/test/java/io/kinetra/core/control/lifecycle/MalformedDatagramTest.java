@@ -120,7 +120,7 @@ class MalformedDatagramTest {
           for (int length = 0;
               to == 0
                   && length < datagram.length
-                  && ControlCluster.describeType(datagram).equals("vote");
+                  && ControlCluster.describeType(datagram).equals("renewal");
               length++) {
             byte[] prefix = Arrays.copyOf(datagram, length);
             cluster.schedule(

@@ -3,6 +3,7 @@ package io.kinetra.core.control.lifecycle;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,7 +18,8 @@ final class SafetyMonitor {
   private final long seed;
   private final boolean isAvailable;
   private final NavigableMap<Integer, View> viewsByNumber = new TreeMap<>();
-  private final NavigableMap<Integer, Long> latestExpiryByView = new TreeMap<>();
+  private final Map<MemberKey, Long> latestExpiries = new HashMap<>();
+  private final Map<MemberKey, Integer> evictionViewNumbers = new HashMap<>();
 
   /** For each view that evicts, the earliest fence that any process has published for it. */
   private final NavigableMap<Integer, Long> earliestFenceByView = new TreeMap<>();
@@ -41,11 +43,12 @@ final class SafetyMonitor {
         new MemberKey(ControlCluster.getAddress(index), generation), viewNumber, Math::max);
   }
 
-  void recordLease(int viewNumber, long expiryNanos) {
-    latestExpiryByView.merge(viewNumber, expiryNanos, Math::max);
-    earliestFenceByView
-        .tailMap(viewNumber, false)
-        .forEach((number, fenceNanos) -> checkFence(number, fenceNanos, expiryNanos));
+  private void checkLease(ControlProcess process, ClusterState state) {
+    MemberKey key = new MemberKey(ControlCluster.getAddress(process.index), state.generation());
+    if (state.leaseExpiryNanos() != 0) {
+      latestExpiries.merge(key, process.convertToRunNanos(state.leaseExpiryNanos()), Math::max);
+    }
+    checkFence(key);
   }
 
   void checkState(ControlProcess process, ClusterState previous, ClusterState next) {
@@ -66,6 +69,7 @@ final class SafetyMonitor {
     if (view.getId() != previous.view().getId()) {
       checkView(process, previous, next);
     }
+    checkLease(process, next);
     if (next.settledViewNumber() > verifiedSettledNumber) {
       checkSettled(next.settledViewNumber(), view.getNumber());
     }
@@ -93,8 +97,8 @@ final class SafetyMonitor {
     if (isContinuing) {
       require(parent.getKey() == previous.view().getNumber(), "a view was skipped", process);
     }
-    if (known == null && parent != null && evictsMember(parent.getValue(), view)) {
-      earliestFenceByView.put(view.getNumber(), Long.MAX_VALUE);
+    if (known == null && parent != null) {
+      recordEvictions(parent.getValue(), view);
     }
     Integer evictingNumber = earliestFenceByView.floorKey(view.getNumber());
     if (evictingNumber != null) {
@@ -102,25 +106,33 @@ final class SafetyMonitor {
       long fenceNanos =
           Math.max(process.convertToRunNanos(next.fenceNanos()), process.getRunNanos());
       earliestFenceByView.merge(evictingNumber, fenceNanos, Math::min);
-      for (long expiryNanos : latestExpiryByView.headMap(evictingNumber).values()) {
-        checkFence(evictingNumber, fenceNanos, expiryNanos);
+      if (earliestFenceByView.get(evictingNumber) == fenceNanos) {
+        evictionViewNumbers.keySet().forEach(this::checkFence);
       }
     }
   }
 
   /** A member that was draining may have left, which needs no fence. */
-  private static boolean evictsMember(View parent, View view) {
+  private void recordEvictions(View parent, View view) {
     for (int slot = 0; slot < parent.getSlotCount(); slot++) {
       if (parent.isOccupied(slot)
           && !parent.isDraining(slot)
           && (view.getGeneration(slot) != parent.getGeneration(slot))) {
-        return true;
+        earliestFenceByView.put(view.getNumber(), Long.MAX_VALUE);
+        evictionViewNumbers.put(
+            new MemberKey(parent.getAddress(slot), parent.getGeneration(slot)), view.getNumber());
       }
     }
-    return false;
   }
 
-  private void checkFence(int viewNumber, long fenceNanos, long expiryNanos) {
+  /** The fence of a view also covers the members that earlier views evicted. */
+  private void checkFence(MemberKey key) {
+    Integer viewNumber = evictionViewNumbers.get(key);
+    if (viewNumber == null) {
+      return;
+    }
+    long fenceNanos = Collections.min(earliestFenceByView.tailMap(viewNumber, true).values());
+    long expiryNanos = latestExpiries.getOrDefault(key, 0L);
     if (expiryNanos > fenceNanos) {
       throw new AssertionError(
           "seed="

@@ -123,9 +123,9 @@ class AccuracyTest {
   }
 
   @Test
-  void lossOfFullSizeDatagramsEverywhereImpairsNobody() {
+  void lossOfFullSizeDatagramsEverywhereCausesNoSuspicion() {
     TestNetwork network = new TestNetwork(20, 1);
-    network.dropRule = (from, to, length) -> length > 1_200;
+    network.dropRule = (from, to, length) -> length > 1_000;
 
     network.runFor(120 * SECOND);
 

@@ -111,18 +111,16 @@ class DetectionTest {
 
   @ParameterizedTest(name = "nodeCount={0} isInbound={1}")
   @CsvSource({"3,true", "3,false", "50,true", "50,false"})
-  void nodeWhoseFullSizeDatagramsAreDroppedIsMarkedDead(int nodeCount, boolean isInbound) {
+  void nodeWhoseFullSizeDatagramsAreDroppedIsImpaired(int nodeCount, boolean isInbound) {
     TestNetwork network = new TestNetwork(nodeCount, 1);
-    network.dropRule = (from, to, length) -> length > 1_200 && (isInbound ? to : from) == 1;
+    network.dropRule = (from, to, length) -> length > 1_000 && (isInbound ? to : from) == 1;
 
     network.runFor(25 * SECOND);
 
-    assertThat(network.findChanges(slot -> true, DEAD))
-        .hasSize(nodeCount - 1)
-        .allMatch(change -> change.slot() == 1);
+    assertThat(network.nodes).allMatch(node -> node.membership.isImpaired() == (node.slot == 1));
     network.heal();
-    network.runFor(20 * SECOND);
-    assertThat(network.isConverged()).isTrue();
+    network.runFor(2 * SECOND);
+    assertThat(network.nodes).noneMatch(node -> node.membership.isImpaired());
   }
 
   @ParameterizedTest(name = "seed={0}")

@@ -5,13 +5,12 @@ import static io.kinetra.core.control.membership.TestNetwork.SECOND;
 import static io.kinetra.core.event.MemberStatus.DEAD;
 import static io.kinetra.core.event.MemberStatus.SUSPECT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.entry;
 
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.transport.Transport;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -108,25 +107,25 @@ class GossipTest {
   }
 
   @Test
-  void thousandsOfEntriesAreSplitOverDatagramsWithoutLoss() {
+  void thousandsOfAccusationsAreVerifiedWithinTheProbeBudget() {
     RecordingTransport transport = new RecordingTransport();
     TestNode node = new TestNode(0, 1, Config.DEFAULT, transport);
     node.applyView(SECOND, TestNode.createUniformView(2_000));
     node.receiveGossip(SECOND, 1, createEntries(10, 2_000, 0, true));
-    node.membership.poll(SECOND);
+    Set<Integer> pingedSlots = new HashSet<>();
 
-    node.membership.poll(SECOND + 125 * MILLISECOND);
-
-    List<WireReader> bodies = transport.findBodies(MessageType.PROBE_REQUEST);
-    List<Integer> slots = new ArrayList<>();
-    for (WireReader body : bodies) {
-      Envelope.read(body);
-      Entry.readAll(body).forEach(entry -> slots.add(entry.slot()));
+    for (int tick = 0; tick < 33; tick++) {
+      int previousCount = pingedSlots.size();
+      node.membership.poll(SECOND + tick * 125 * MILLISECOND);
+      transport
+          .findBodies(MessageType.PING)
+          .forEach(body -> pingedSlots.add(Ping.read(body).target().slot()));
+      assertThat(pingedSlots.size() - previousCount).isLessThanOrEqualTo(2_000 / 32 + 1);
     }
-    assertThat(bodies).hasSizeGreaterThan(3);
-    assertThat(slots).containsAll(IntStream.range(10, 2_000).boxed().toList());
+
+    assertThat(pingedSlots).containsAll(IntStream.range(10, 2_000).boxed().toList());
     assertThat(transport.datagrams)
-        .allMatch(datagram -> datagram.length <= Transport.MAX_DATAGRAM_LENGTH);
+        .allMatch(datagram -> datagram.length <= Transport.BASE_DATAGRAM_LENGTH);
   }
 
   private static List<Entry> createEntries(

@@ -73,6 +73,7 @@ class IncarnationTest {
 
     assertThat(membership.noteContact(nowNanos, 2, 0)).isFalse();
     assertThat(membership.noteContact(nowNanos, 2, 1)).isTrue();
+    answerProbe(2, 1);
     assertThat(membership.getStatus(2)).isEqualTo(ALIVE);
   }
 
@@ -87,6 +88,7 @@ class IncarnationTest {
     receivePing(1, 0, new Entry(0, 1, 0, false));
     assertThat(transport.findBodies(MessageType.NOTICE)).hasSize(1);
     receivePing(1, 1, new Entry(0, 1, 0, false));
+    answerProbe(1, 1);
     receivePing(1, 0, new Entry(0, 1, 0, false));
 
     assertThat(membership.getStatus(1)).isEqualTo(ALIVE);
@@ -101,6 +103,7 @@ class IncarnationTest {
     node.applyView(nowNanos, TestNode.createView(1, 1, 1));
     for (int refutation : new int[] {1, 10}) {
       membership.noteContact(nowNanos, 2, refutation);
+      answerProbe(2, refutation);
       runFor(8 * SECOND);
     }
 
@@ -108,6 +111,17 @@ class IncarnationTest {
 
     assertThat(membership.getStatus(2)).isEqualTo(DEAD);
     assertThat(membership.getRefutation(2)).isEqualTo(10);
+  }
+
+  @Test
+  void delayedRefutationOfACrashedMemberDoesNotReviveIt() {
+    node.applyView(nowNanos, TestNode.createView(1, 1));
+    runFor(6 * SECOND);
+
+    membership.noteContact(nowNanos, 1, 1);
+    runFor(8 * SECOND);
+
+    assertThat(node.changes).extracting(TestNode.Change::status).doesNotContain(ALIVE);
   }
 
   @Test
@@ -124,6 +138,19 @@ class IncarnationTest {
     assertThat(membership.getStatus(1)).isNotEqualTo(ALIVE);
   }
 
+  /** Waits for a tick, and answers its ping of {@code slot} if there is one. */
+  private void answerProbe(int slot, int refutation) {
+    runFor(125 * MILLISECOND);
+    for (WireReader pingBody : transport.findBodies(MessageType.PING)) {
+      Ping ping = Ping.read(pingBody);
+      if (ping.target().slot() == slot) {
+        WireWriter body = new WireWriter();
+        ping.envelope().write(body);
+        receive(slot, refutation, MessageType.ACK, body);
+      }
+    }
+  }
+
   private void runFor(long durationNanos) {
     long endNanos = nowNanos + durationNanos;
     membership.poll(nowNanos);
@@ -135,7 +162,7 @@ class IncarnationTest {
 
   private void receivePing(int senderSlot, int senderRefutation, Entry target) {
     WireWriter body = new WireWriter();
-    new Ping(new Envelope(1, -1, false), target).write(body);
+    new Ping(new Envelope(1, -1), target).write(body);
     receive(senderSlot, senderRefutation, MessageType.PING, body);
   }
 

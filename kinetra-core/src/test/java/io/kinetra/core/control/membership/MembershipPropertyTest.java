@@ -91,7 +91,7 @@ class MembershipPropertyTest {
       Map<String, Object> fields = new LinkedHashMap<>();
       Membership.describeMessage(reader.readUnsignedByte(), reader, fields);
       assertThat(fields).containsKey("type");
-      assertThat(datagram.length).isLessThanOrEqualTo(Transport.MAX_DATAGRAM_LENGTH);
+      assertThat(datagram.length).isLessThanOrEqualTo(Transport.BASE_DATAGRAM_LENGTH);
     }
   }
 

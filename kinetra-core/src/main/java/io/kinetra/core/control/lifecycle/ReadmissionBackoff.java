@@ -9,9 +9,10 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 /**
  * Delays the admission of an address that keeps failing. Without it, each restart replaces the
  * previous process before that is evicted, so the address's shards never move to a working member
- * and no view settles. It is soft state of the leader.
+ * and no view settles. The delay doubles with each further failure, up to a limit that leaves time
+ * to converge within 30 s. It is soft state of a member that has led.
  */
-final class CrashLoopGuard {
+final class ReadmissionBackoff {
   /** The removals of one address, each within {@code expiryNanos} of the previous one. */
   private static final class Removals {
     /** The time for which the removed generations were silent members, at most a timeout each. */
@@ -29,14 +30,17 @@ final class CrashLoopGuard {
   private final long evictionTimeoutNanos;
 
   /** Longer than an eviction takes, so the address is out of the view for part of each cycle. */
-  private final long delayNanos;
+  private final long minDelayNanos;
+
+  private final long maxDelayNanos;
 
   private final long expiryNanos;
 
-  CrashLoopGuard(ControlConfig config) {
+  ReadmissionBackoff(ControlConfig config) {
     evictionTimeoutNanos = config.evictionTimeoutNanos();
-    delayNanos = 2 * evictionTimeoutNanos;
-    expiryNanos = 4 * delayNanos;
+    minDelayNanos = 2 * evictionTimeoutNanos;
+    maxDelayNanos = 3 * minDelayNanos;
+    expiryNanos = 2 * maxDelayNanos;
   }
 
   /** Records the removal of the member at {@code address}, last heard at {@code heardNanos}. */
@@ -61,7 +65,9 @@ final class CrashLoopGuard {
       removals.joinId = request.joinId();
       removals.firstRequestNanos = nowNanos;
     }
-    return nowNanos - removals.firstRequestNanos < delayNanos;
+    long extraCount = Math.min(2, Math.max(0, removals.silenceNanos / evictionTimeoutNanos - 2));
+    return nowNanos - removals.firstRequestNanos
+        < Math.min(maxDelayNanos, minDelayNanos << extraCount);
   }
 
   private void removeExpired(long nowNanos) {

@@ -1,0 +1,125 @@
+package io.kinetra.core.control.lease;
+
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.Ranking;
+import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+
+/**
+ * Chooses this member's leader, and when to campaign for the role.
+ *
+ * <p>A member follows the best ranked issuer that answers and has a quorum, or else the best ranked
+ * that answers. The order depends on the view alone, and a quorum is never hearsay, so no two
+ * members can defer to each other. A member campaigns while every issuer is <em>stale</em>, which
+ * means that its quorum is old or its ack overdue: the sooner and the more often the better its own
+ * rank. Every member gets a turn, so any that reaches a quorum can lead. Two leaders only delay
+ * each other.
+ */
+final class Election {
+  /** No member campaigns less often than this, unless it is unranked in a large view. */
+  private static final int MAX_RANKED_INTERVAL_COUNT = 8;
+
+  /** The unranked members together campaign this often per renewal interval. */
+  private static final int UNRANKED_CAMPAIGN_COUNT = 4;
+
+  private final LeaseSender sender;
+  private final long renewNanos;
+  private IntList rankedSlots = IntList.of();
+  private long nextCampaignNanos = Durations.NEVER;
+
+  Election(LeaseSender sender) {
+    this.sender = sender;
+    renewNanos = sender.context.config().getRenewNanos();
+    enterView();
+  }
+
+  void enterView() {
+    rankedSlots = IntArrayList.wrap(Ranking.rankSlots(sender.getView()));
+  }
+
+  int getFirstSlot() {
+    return rankedSlots.getInt(0);
+  }
+
+  /**
+   * Returns the leader among {@code issuers} and this member, or {@code leaderSlot} if none
+   * answers.
+   *
+   * @param ownQuorumAgeNanos {@code NEVER} if this member is not an issuer
+   */
+  int selectLeader(
+      long nowNanos, List<RemoteIssuer> issuers, long ownQuorumAgeNanos, int leaderSlot) {
+    int bestSlot = leaderSlot;
+    int bestOrder = Integer.MAX_VALUE;
+    if (ownQuorumAgeNanos != Durations.NEVER) {
+      bestSlot = sender.selfSlot;
+      bestOrder = getOrder(bestSlot, ownQuorumAgeNanos);
+    }
+    for (RemoteIssuer issuer : issuers) {
+      int order = getOrder(issuer.slot, issuer.quorumAgeNanos);
+      if (order < bestOrder && nowNanos - issuer.ackDueNanos < renewNanos * 3 / 5) {
+        bestSlot = issuer.slot;
+        bestOrder = order;
+      }
+    }
+    return bestSlot;
+  }
+
+  /** Returns whether issuers this stale make this member a candidate. */
+  boolean isCandidate(int leaderSlot, long stalenessNanos) {
+    // The first comparison spares a healthy member the count.
+    return stalenessNanos > renewNanos * 3 / 2
+        && stalenessNanos > renewNanos * (15 + 3L * countBetterCandidates(leaderSlot)) / 10;
+  }
+
+  /** Returns whether a candidate polls the members now. Without hope of a quorum it never does. */
+  boolean isCampaignDue(long nowNanos, int leaderSlot) {
+    View view = sender.getView();
+    boolean isRanked = rankedSlots.contains(sender.selfSlot);
+    int intervalCount =
+        isRanked
+            ? Math.min(1 + countBetterCandidates(leaderSlot), MAX_RANKED_INTERVAL_COUNT)
+            : Math.max(view.getMemberCount() / UNRANKED_CAMPAIGN_COUNT, MAX_RANKED_INTERVAL_COUNT);
+    long intervalNanos = intervalCount * renewNanos;
+    if (nextCampaignNanos == Durations.NEVER) {
+      nextCampaignNanos =
+          nowNanos + (isRanked ? 0 : sender.context.random().nextLong(intervalNanos));
+    }
+    if (nowNanos < nextCampaignNanos) {
+      return false;
+    }
+    nextCampaignNanos = nowNanos + intervalNanos;
+    return 2 * sender.context.membership().getDeadSlots().size() <= view.getMemberCount();
+  }
+
+  void endCandidacy() {
+    nextCampaignNanos = Durations.NEVER;
+  }
+
+  long getNextDeadlineNanos() {
+    return nextCampaignNanos;
+  }
+
+  private int getOrder(int slot, long quorumAgeNanos) {
+    int rank = rankedSlots.indexOf(slot);
+    boolean hasQuorum = quorumAgeNanos < sender.context.config().getLeaderTimeoutNanos();
+    return (hasQuorum ? 0 : 2 * View.MAX_SLOT_COUNT)
+        + (rank < 0 ? Ranking.MAX_RANK_COUNT + slot : rank);
+  }
+
+  private int countBetterCandidates(int leaderSlot) {
+    int rank = rankedSlots.indexOf(sender.selfSlot);
+    if (rank < 0) {
+      return Ranking.MAX_RANK_COUNT;
+    }
+    IntSet deadSlots = sender.context.membership().getDeadSlots();
+    int count = 0;
+    for (int slot : rankedSlots.subList(0, rank)) {
+      count += slot == leaderSlot || deadSlots.contains(slot) ? 0 : 1;
+    }
+    return count;
+  }
+}

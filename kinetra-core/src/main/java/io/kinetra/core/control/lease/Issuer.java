@@ -1,0 +1,273 @@
+package io.kinetra.core.control.lease;
+
+import io.kinetra.core.control.Broadcast;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.LeaseMessages.Poll;
+import io.kinetra.core.control.LeaseMessages.Renewal;
+import io.kinetra.core.control.LeaseMessages.RenewalAck;
+import io.kinetra.core.control.Report;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.Quorums;
+import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectList;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Tallies renewals and issues leases. A member's lease starts at the earlier of two times: until
+ * when a quorum has vouched for this issuer in this view, and its own last contact. While its
+ * quorum is incomplete, as when a successor waits for paused members, an issuer with a transfer set
+ * passes on its own lease. {@link FenceTracker} relies on both conditions.
+ */
+final class Issuer {
+  private static final int POLL_ATTEMPT_COUNT = 4;
+
+  final ContactTable contacts;
+  final SilenceDetector detector;
+  private final LeaseSender sender;
+  private final ControlConfig config;
+  private final Lease lease;
+  private final int selfSlot;
+  private final long renewNanos;
+  private final Broadcast polls;
+
+  /** The members that were last answered without a quorum or a fresh lease. */
+  private final BitSet waitingSlots = new BitSet();
+
+  private SettlementTracker settlement;
+  private long[] vouchedNanos;
+  private int voucherCount;
+  private boolean isOwnVouchFrozen;
+
+  /** Until when a quorum has vouched in the current view, or 0. */
+  private long vouchedByQuorumNanos;
+
+  /** Until when this member and a transfer set have vouched in the current view, or 0. */
+  private long vouchedByTransferSetNanos;
+
+  /** Until when this member has vouched for itself, in any view. */
+  private long ownVouchedNanos;
+
+  private long quorumNanos;
+
+  /** Whether the members that can serve are a quorum, so that the others may be evicted. */
+  private boolean excludesImpaired;
+
+  private long lastTallyNanos = Durations.DISTANT_PAST;
+  private boolean hasUntalliedRenewals;
+  private long lastRenewalNanos;
+
+  Issuer(long nowNanos, LeaseSender sender, Lease lease) {
+    this.sender = sender;
+    this.lease = lease;
+    config = sender.context.config();
+    selfSlot = sender.selfSlot;
+    renewNanos = config.getRenewNanos();
+    contacts = new ContactTable(config, sender.getView());
+    detector = new SilenceDetector(sender, contacts);
+    polls = new Broadcast(sender.context.messenger());
+    settlement = new SettlementTracker(sender, lease);
+    vouchedNanos = new long[sender.getView().getSlotCount()];
+    lastRenewalNanos = nowNanos;
+  }
+
+  void enterView(long nowNanos) {
+    contacts.enterView(nowNanos, sender.getView());
+    detector.enterView();
+    polls.stop();
+    settlement = new SettlementTracker(sender, lease);
+    vouchedNanos = new long[sender.getView().getSlotCount()];
+    voucherCount = 0;
+    vouchedByQuorumNanos = 0;
+    vouchedByTransferSetNanos = 0;
+    isOwnVouchFrozen = false;
+  }
+
+  /** Returns when a quorum was last in direct contact, or 0 if this member should not lead. */
+  long getQuorumNanos() {
+    return isExcluded(selfSlot) ? 0 : quorumNanos;
+  }
+
+  /** Returns until when this member has vouched for itself. */
+  long getOwnVouchedNanos() {
+    return ownVouchedNanos;
+  }
+
+  /** Returns whether every lease of this issuer has expired, and nobody asks for one. */
+  boolean isUnused(long nowNanos) {
+    return nowNanos - Math.max(lastRenewalNanos, contacts.leaseStartNanos[selfSlot])
+        > 2 * config.leaseNanos();
+  }
+
+  /** Handles the renewal of a member that has yet to install the current view. */
+  void handleOutdatedRenewal(long nowNanos, int slot, Renewal renewal) {
+    boolean unused = contacts.recordRenewal(nowNanos, slot, renewal, !isExcluded(slot));
+  }
+
+  /** Answers a renewal of the current view. */
+  void handleRenewal(long nowNanos, int slot, int relaySlot, Renewal renewal) {
+    lastRenewalNanos = nowNanos;
+    polls.acknowledge(sender.getView().getAddress(slot));
+    recordReport(slot, renewal.report());
+    boolean isNew = contacts.recordRenewal(nowNanos, slot, renewal, !isExcluded(slot));
+    if (relaySlot == LeaseSender.DIRECT && renewal.isEchoDirect()) {
+      contacts.recordDirectContact(nowNanos, slot, renewal);
+    } else if (isNew && relaySlot != LeaseSender.DIRECT) {
+      detector.recordRelay(relaySlot);
+    }
+    long contactNanos = contacts.getContactNanos(nowNanos, renewal);
+    if (!renewal.report().hasAccepted() && contactNanos > vouchedNanos[slot]) {
+      voucherCount += vouchedNanos[slot] == 0 ? 1 : 0;
+      vouchedNanos[slot] = contactNanos;
+    }
+    if (nowNanos >= getTallyDeadlineNanos()) {
+      tally(nowNanos);
+    }
+    long leaseStartNanos = issueLease(nowNanos, slot, contactNanos);
+    waitingSlots.set(
+        slot, nowNanos - Math.min(quorumNanos, contacts.leaseStartNanos[slot]) > 3 * renewNanos);
+    sender.send(
+        slot,
+        relaySlot,
+        new RenewalAck(
+            renewal.view(),
+            renewal.sentNanos(),
+            nowNanos,
+            leaseStartNanos,
+            getQuorumNanos(),
+            lease.getSettledViewNumber()));
+  }
+
+  /** Counts this member's own report, which is all that a quorum of one needs. */
+  void recordOwnReport(Report report) {
+    isOwnVouchFrozen = report.hasAccepted();
+    recordReport(selfSlot, report);
+  }
+
+  private void recordReport(int slot, Report report) {
+    contacts.impairedSlots.set(slot, report.isImpaired());
+    settlement.recordCompletion(slot, report.completedViewNumber());
+    hasUntalliedRenewals = true;
+  }
+
+  /** Polls every member that is not marked dead, which gathers a quorum in one round trip. */
+  void campaign(long nowNanos) {
+    lastRenewalNanos = nowNanos;
+    waitingSlots.set(0, sender.getView().getSlotCount());
+    pollWaitingMembers(nowNanos);
+  }
+
+  void poll(long nowNanos) {
+    if (nowNanos >= getTallyDeadlineNanos()) {
+      tally(nowNanos);
+    }
+    if (nowNanos >= polls.getNextDeadlineNanos()) {
+      polls.replaceMessage(new Poll(sender.getView().getRef(), nowNanos));
+      polls.poll(nowNanos);
+    }
+    settlement.poll(nowNanos);
+  }
+
+  long getNextDeadlineNanos() {
+    return Math.min(
+        getTallyDeadlineNanos(),
+        Math.min(polls.getNextDeadlineNanos(), settlement.getNextDeadlineNanos()));
+  }
+
+  private boolean isExcluded(int slot) {
+    return excludesImpaired && contacts.impairedSlots.get(slot);
+  }
+
+  /** Returns the start of a lease for a member that was in contact until a time, or 0. */
+  private long issueLease(long nowNanos, int slot, long contactNanos) {
+
+    long backedNanos =
+        config
+            .getSplitPolicy()
+            .findBackedNanos(config, nowNanos, getVouchedLeaseStartNanos(), quorumNanos);
+    long startNanos = isExcluded(slot) ? 0 : Math.min(backedNanos, contactNanos);
+    contacts.leaseStartNanos[slot] = Math.max(contacts.leaseStartNanos[slot], startNanos);
+    return startNanos;
+  }
+
+  /** A tally sorts all members, so it is frequent only while a view's first quorum is near. */
+  private long getTallyDeadlineNanos() {
+    boolean isFirstQuorumNear =
+        vouchedByQuorumNanos == 0 && (voucherCount + 1) * 2 >= sender.getView().getMemberCount();
+    return hasUntalliedRenewals
+        ? lastTallyNanos + (isFirstQuorumNear ? Durations.MILLISECOND : renewNanos / 5)
+        : Durations.NEVER;
+  }
+
+  private void tally(long nowNanos) {
+    View view = sender.getView();
+    lastTallyNanos = nowNanos;
+    hasUntalliedRenewals = false;
+    long previousQuorumNanos = quorumNanos;
+    contacts.directNanos[selfSlot] = nowNanos;
+    quorumNanos = Math.max(quorumNanos, Quorums.findQuorumValue(view, contacts.directNanos));
+    excludesImpaired = !contacts.impairedSlots.isEmpty() && hasUnimpairedQuorum(nowNanos);
+    long previousNanos = vouchedByQuorumNanos;
+    long previousBackedNanos = getVouchedLeaseStartNanos();
+    // An idle issuer does not vouch for itself, which would delay another proposer's fence.
+    if (!isOwnVouchFrozen
+        && (quorumNanos == nowNanos || nowNanos - lastRenewalNanos < renewNanos)) {
+      vouchedNanos[selfSlot] = nowNanos;
+      ownVouchedNanos = nowNanos;
+    }
+    vouchedByTransferSetNanos = Math.min(vouchedNanos[selfSlot], findTransferSetNanos(view));
+    vouchedByQuorumNanos = Quorums.findQuorumValue(view, vouchedNanos);
+    if (vouchedByQuorumNanos < previousNanos || vouchedByQuorumNanos > nowNanos) {
+      throw new IllegalStateException(
+          ("vouchedByQuorumNanos=" + vouchedByQuorumNanos + " in view=" + view.getRef())
+              + (" must be in " + previousNanos + ".." + nowNanos));
+    }
+
+    long ownStartNanos = issueLease(nowNanos, selfSlot, nowNanos);
+    if (ownStartNanos != 0) {
+      lease.extend(nowNanos, ownStartNanos, view.getNumber());
+    }
+    if (quorumNanos != 0) {
+      lease.recordQuorum(quorumNanos);
+    }
+    long gainNanos =
+        Math.max(
+            getVouchedLeaseStartNanos() - previousBackedNanos, quorumNanos - previousQuorumNanos);
+    if (gainNanos > 2 * renewNanos && !waitingSlots.isEmpty()) {
+      pollWaitingMembers(nowNanos);
+    }
+  }
+
+  private long getVouchedLeaseStartNanos() {
+    return Math.max(
+        vouchedByQuorumNanos, Math.min(lease.getStartNanos(), vouchedByTransferSetNanos));
+  }
+
+  private long findTransferSetNanos(View view) {
+    long[] sorted = vouchedNanos.clone();
+    Arrays.sort(sorted);
+    return sorted[sorted.length - FenceTracker.getTransferSetSize(view)];
+  }
+
+  private boolean hasUnimpairedQuorum(long nowNanos) {
+    long[] nanos = contacts.directNanos.clone();
+    contacts.impairedSlots.stream().forEach(slot -> nanos[slot] = 0);
+    long unimpairedNanos = Quorums.findQuorumValue(sender.getView(), nanos);
+    return unimpairedNanos != 0 && nowNanos - unimpairedNanos < config.getLeaderTimeoutNanos();
+  }
+
+  private void pollWaitingMembers(long nowNanos) {
+    View view = sender.getView();
+    ObjectList<NodeAddress> addresses = new ObjectArrayList<>();
+    for (int slot = waitingSlots.nextSetBit(0);
+        slot >= 0;
+        slot = waitingSlots.nextSetBit(slot + 1)) {
+      if (sender.isPeer(slot) && !sender.context.membership().getDeadSlots().contains(slot)) {
+        addresses.add(view.getAddress(slot));
+      }
+    }
+    polls.start(new Poll(view.getRef(), nowNanos), addresses, POLL_ATTEMPT_COUNT);
+  }
+}

@@ -1,0 +1,287 @@
+package io.kinetra.core.control.lease;
+
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.LeaseMessages.Poll;
+import io.kinetra.core.control.LeaseMessages.PollRequest;
+import io.kinetra.core.control.LeaseMessages.Relayable;
+import io.kinetra.core.control.LeaseMessages.Relayed;
+import io.kinetra.core.control.LeaseMessages.Renewal;
+import io.kinetra.core.control.LeaseMessages.RenewalAck;
+import io.kinetra.core.control.LeaseMessages.ViewSettled;
+import io.kinetra.core.control.Report;
+import io.kinetra.core.control.ViewMessage;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewHistory;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One generation's part in leasing. It always renews and relays. It is an issuer while it campaigns
+ * or others renew at it, and polls overdue members while it leads.
+ */
+public final class LeaseManager {
+  /** Receives the reports that members make in the current view. */
+  public interface ReportListener {
+    void handleReport(long nowNanos, int slot, Report report);
+  }
+
+  private final ControlConfig config;
+  private final ViewHistory history;
+  private final int selfSlot;
+  private final LeaseSender sender;
+  private final Lease lease;
+  private final Renewer renewer;
+  private final Election election;
+  private final FenceTracker fence;
+  private @Nullable Issuer issuer;
+  private @Nullable SilenceDetector detector;
+  private Report report = Report.INITIAL;
+  private boolean isRenewalDue = true;
+  private long nextCycleNanos;
+
+  public LeaseManager(long nowNanos, ControlContext context, ViewHistory history, int selfSlot) {
+    this.history = history;
+    this.selfSlot = selfSlot;
+    config = context.config();
+    sender = new LeaseSender(context, history.getView(), selfSlot);
+    lease = new Lease(config);
+    renewer = new Renewer(nowNanos, sender, lease);
+    election = new Election(sender);
+    // A random phase spreads the members' renewals evenly, and nothing changes it afterwards.
+    nextCycleNanos = nowNanos + context.random().nextLong(config.getRenewNanos());
+    fence = new FenceTracker(nowNanos, config);
+    followFirstRank(nowNanos);
+  }
+
+  public Lease getLease() {
+    return lease;
+  }
+
+  public int getLeaderSlot() {
+    return renewer.getLeaderSlot();
+  }
+
+  /** Returns the evidence for evictions while this member leads, and otherwise null. */
+  public @Nullable SilenceDetector getDetector() {
+    return detector;
+  }
+
+  /** Returns whether a quorum has lately been in contact with this member as an issuer. */
+  public boolean hasQuorum(long nowNanos) {
+    return issuer != null
+        && issuer.getQuorumNanos() != 0
+        && nowNanos - issuer.getQuorumNanos() < config.getLeaderTimeoutNanos();
+  }
+
+  public Report getReport() {
+    return report;
+  }
+
+  /** Changes what renewals report. From an accepted proposal on, they no longer vouch. */
+  public void setReport(Report newReport) {
+    if (newReport.equals(report)) {
+      return;
+    }
+    if (report.hasAccepted() && !newReport.hasAccepted()) {
+      throw new IllegalStateException(
+          "report=" + newReport + " resumes vouching in view=" + history.getView().getRef());
+    }
+    // The proposer knows of an accept, and a successor learns of it with its first renewal.
+    isRenewalDue |= !newReport.equals(report.withAccepted(newReport.hasAccepted()));
+    report = newReport;
+    if (issuer != null) {
+      issuer.recordOwnReport(report);
+    }
+  }
+
+  /**
+   * Returns for how long this member has not vouched for any issuer but {@code proposerSlot}. Once
+   * it has accepted a proposal, that bounds every such lease of this view that needs its word.
+   */
+  public long getVouchAgeNanos(long nowNanos, int proposerSlot) {
+    return Math.min(nowNanos - getVouchedNanos(proposerSlot), 2 * config.leaseNanos());
+  }
+
+  /** Records the {@link #getVouchAgeNanos} of a member that has accepted this member's proposal. */
+  public void recordVouchAge(long nowNanos, int slot, long ageNanos) {
+    fence.recordReport(slot, nowNanos - config.getLowerBound(ageNanos));
+  }
+
+  /** Returns whether further accepts of a decided proposal can bring its fence forward. */
+  public boolean needsAccepts(IntList evictedSlots) {
+
+    fence.recordReport(selfSlot, getVouchedNanos(selfSlot));
+    return fence.needsReports(sender.getView(), evictedSlots.size());
+  }
+
+  /** Returns when the leases of {@code evictedSlots} end; the decided view must follow at once. */
+  public long computeFenceNanos(IntList evictedSlots) {
+    fence.recordReport(selfSlot, getVouchedNanos(selfSlot));
+    return fence.computeFenceNanos(
+        sender.getView(), evictedSlots, issuer == null ? null : issuer.contacts);
+  }
+
+  /**
+   * Follows {@code history} to its current view.
+   *
+   * @param isOwnDecision whether this member's proposal decided it
+   */
+  public void enterView(long nowNanos, boolean isOwnDecision) {
+    View previous = sender.getView();
+    View view = history.getView();
+    int leaderSlot = getLeaderSlot();
+    fence.enterView(nowNanos, isOwnDecision);
+    report = report.withAccepted(false);
+    isRenewalDue = true;
+    sender.enterView(view);
+    renewer.enterView(previous, view);
+    election.enterView();
+    if (issuer != null) {
+      issuer.enterView(nowNanos);
+    }
+
+    // The first rank takes over where it can, so that joiners find the leader and leaders can
+    // leave.
+    boolean isTakingOver = election.getFirstSlot() == selfSlot && leaderSlot != selfSlot;
+    if (previous.getGeneration(leaderSlot) != view.getGeneration(leaderSlot)) {
+      followFirstRank(nowNanos);
+    }
+    if (isTakingOver) {
+      getIssuer(nowNanos).campaign(nowNanos);
+    }
+  }
+
+  /** Handles a lease message from the member in {@code slot}, in whichever view it was sent. */
+  public void handleMessage(
+      long nowNanos, int slot, ViewMessage message, @Nullable ReportListener listener) {
+    View view = sender.getView();
+    if (message instanceof Relayable direct) {
+      handleRelayable(nowNanos, slot, LeaseSender.DIRECT, direct, listener);
+    } else if (message instanceof Relayed relayed && relayed.destinationSlot() != selfSlot) {
+      int destination = relayed.destinationSlot();
+      sender.relay(destination, slot, view.getGeneration(slot), destination, relayed.message());
+    } else if (message instanceof Relayed relayed
+        && sender.isPeer(relayed.originSlot())
+        && view.getGeneration(relayed.originSlot()) == relayed.originGeneration()) {
+      handleRelayable(nowNanos, relayed.originSlot(), slot, relayed.message(), listener);
+    } else if (message instanceof PollRequest request && request.view().equals(view.getRef())) {
+      Poll poll = new Poll(request.view(), request.issuerNanos());
+      for (int target : request.slots()) {
+        sender.relay(target, slot, view.getGeneration(slot), target, poll);
+      }
+    } else if (message instanceof ViewSettled settled && settled.view().equals(view.getRef())) {
+      lease.recordSettledView(Math.min(settled.settledViewNumber(), view.getNumber()));
+    }
+  }
+
+  public void poll(long nowNanos) {
+    if (nowNanos >= nextCycleNanos) {
+      long renewNanos = config.getRenewNanos();
+      nextCycleNanos += ((nowNanos - nextCycleNanos) / renewNanos + 1) * renewNanos;
+      isRenewalDue = true;
+      renewer.removeExpiredIssuers(nowNanos);
+      if (issuer != null && getLeaderSlot() != selfSlot && issuer.isUnused(nowNanos)) {
+        issuer = null;
+      }
+    }
+    if (isRenewalDue || nowNanos >= renewer.getRetryDeadlineNanos()) {
+      isRenewalDue = false;
+      renewer.renew(nowNanos, report);
+      if (issuer != null) {
+        issuer.recordOwnReport(report);
+      }
+    }
+    if (issuer != null) {
+      issuer.poll(nowNanos);
+    }
+    runElection(nowNanos);
+    if (detector != null) {
+      detector.poll(nowNanos);
+    }
+  }
+
+  public long getNextDeadlineNanos() {
+    long memberNanos = Math.min(isRenewalDue ? 0 : nextCycleNanos, renewer.getRetryDeadlineNanos());
+    long issuerNanos = issuer == null ? Durations.NEVER : issuer.getNextDeadlineNanos();
+    long leaderNanos = detector == null ? Durations.NEVER : detector.getNextDeadlineNanos();
+    return Math.min(
+        Math.min(memberNanos, election.getNextDeadlineNanos()), Math.min(issuerNanos, leaderNanos));
+  }
+
+  private void handleRelayable(
+      long nowNanos,
+      int slot,
+      int relaySlot,
+      Relayable message,
+      @Nullable ReportListener listener) {
+    boolean isCurrent = message.view().equals(sender.getView().getRef());
+    if (message instanceof Poll poll) {
+      renewer.handlePoll(nowNanos, slot, relaySlot, poll, report);
+    } else if (message instanceof RenewalAck ack && isCurrent) {
+      renewer.handleAck(nowNanos, slot, relaySlot, ack, report);
+    } else if (message instanceof Renewal renewal && isCurrent) {
+      getIssuer(nowNanos).handleRenewal(nowNanos, slot, relaySlot, renewal);
+
+      if (listener != null) {
+        listener.handleReport(nowNanos, slot, renewal.report());
+      }
+    } else if (message instanceof Renewal renewal
+        && issuer != null
+        && history.contains(renewal.view())) {
+      issuer.handleOutdatedRenewal(nowNanos, slot, renewal);
+    }
+  }
+
+  private void runElection(long nowNanos) {
+    long ownNanos =
+        issuer == null
+            ? Durations.NEVER
+            : Renewer.getQuorumAgeNanos(config, nowNanos, issuer.getQuorumNanos());
+    int leaderSlot =
+        election.selectLeader(nowNanos, renewer.getIssuers(), ownNanos, getLeaderSlot());
+    if (leaderSlot != getLeaderSlot()) {
+      renewer.follow(leaderSlot);
+      renewer.renew(nowNanos, report);
+    }
+    if (leaderSlot == selfSlot && config.getSplitPolicy().mayLead(hasQuorum(nowNanos))) {
+      detector = getIssuer(nowNanos).detector;
+      election.endCandidacy();
+      return;
+    }
+    detector = null;
+    if (!election.isCandidate(
+        leaderSlot, Math.min(renewer.getMinStalenessNanos(nowNanos), ownNanos))) {
+      election.endCandidacy();
+      return;
+    }
+    Issuer candidate = getIssuer(nowNanos);
+    if (election.isCampaignDue(nowNanos, leaderSlot)) {
+      candidate.campaign(nowNanos);
+    }
+  }
+
+  /** Assumes that the first rank leads, until an issuer shows otherwise. */
+  private void followFirstRank(long nowNanos) {
+    renewer.follow(election.getFirstSlot());
+    if (getLeaderSlot() == selfSlot) {
+      Issuer unused = getIssuer(nowNanos);
+    }
+  }
+
+  private Issuer getIssuer(long nowNanos) {
+    if (issuer == null) {
+      issuer = new Issuer(nowNanos, sender, lease);
+      issuer.recordOwnReport(report);
+    }
+    return issuer;
+  }
+
+  private long getVouchedNanos(int exceptSlot) {
+    long vouchedNanos = renewer.getVouchedNanos(exceptSlot);
+    return issuer == null || exceptSlot == selfSlot
+        ? vouchedNanos
+        : Math.max(vouchedNanos, issuer.getOwnVouchedNanos());
+  }
+}

@@ -1,0 +1,191 @@
+package io.kinetra.core.control.lease;
+
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.LeaseMessages.Poll;
+import io.kinetra.core.control.LeaseMessages.Renewal;
+import io.kinetra.core.control.LeaseMessages.RenewalAck;
+import io.kinetra.core.control.Report;
+import io.kinetra.core.control.Timestamps;
+import io.kinetra.core.model.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's side of leasing. It renews at its leader once per interval, answers every poll with a
+ * renewal, and remembers for whom it has vouched. It never searches: issuers find it by polling.
+ */
+final class Renewer {
+  private final LeaseSender sender;
+  private final ControlConfig config;
+  private final Lease lease;
+  private final long renewNanos;
+  private final long startNanos;
+  private final List<RemoteIssuer> issuers = new ArrayList<>(1);
+
+  /** The issuer at which this member renews by itself; null while it leads. */
+  private @Nullable RemoteIssuer leader;
+
+  private long retryNanos = Durations.NEVER;
+
+  Renewer(long nowNanos, LeaseSender sender, Lease lease) {
+    this.sender = sender;
+    this.lease = lease;
+    config = sender.context.config();
+    renewNanos = config.getRenewNanos();
+    startNanos = nowNanos;
+  }
+
+  List<RemoteIssuer> getIssuers() {
+    return issuers;
+  }
+
+  int getLeaderSlot() {
+    return leader == null ? sender.selfSlot : leader.slot;
+  }
+
+  long getMinStalenessNanos(long nowNanos) {
+    long minNanos = Durations.NEVER;
+    for (RemoteIssuer issuer : issuers) {
+      minNanos = Math.min(minNanos, issuer.getStalenessNanos(nowNanos));
+    }
+    return minNanos;
+  }
+
+  /** Renews at {@code slot} from now on, or nowhere if it is this member's. */
+  void follow(int slot) {
+    leader = slot == sender.selfSlot ? null : findOrAdd(slot);
+    retryNanos = Durations.NEVER;
+  }
+
+  /** Forgets the issuers that {@code next} removes. */
+  void enterView(View previous, View next) {
+    issuers.removeIf(
+        issuer -> previous.getGeneration(issuer.slot) != next.getGeneration(issuer.slot));
+  }
+
+  /** Returns until when this member has vouched for any other member than {@code exceptSlot}. */
+  long getVouchedNanos(int exceptSlot) {
+    long vouchedNanos = Durations.DISTANT_PAST;
+    for (RemoteIssuer issuer : issuers) {
+      if (issuer.slot != exceptSlot) {
+        vouchedNanos = Math.max(vouchedNanos, issuer.vouchedNanos);
+      }
+    }
+    return vouchedNanos;
+  }
+
+  /** Forgets the issuers whose leases on this member's word have all expired. */
+  void removeExpiredIssuers(long nowNanos) {
+    issuers.removeIf(
+        issuer ->
+            issuer.slot != getLeaderSlot()
+                && nowNanos - issuer.echoArrivalNanos > 2 * config.leaseNanos());
+  }
+
+  void handlePoll(long nowNanos, int slot, int relaySlot, Poll poll, Report report) {
+    RemoteIssuer issuer = findOrAdd(slot);
+    issuer.recordEcho(nowNanos, poll.issuerNanos(), relaySlot == LeaseSender.DIRECT, renewNanos);
+    issuer.relaySlot = relaySlot == LeaseSender.DIRECT ? issuer.relaySlot : relaySlot;
+    sendRenewal(nowNanos, issuer, relaySlot, report);
+  }
+
+  /** Handles an ack of the current view. */
+  void handleAck(long nowNanos, int slot, int relaySlot, RenewalAck ack, Report report) {
+    if (ack.echoNanos() < Timestamps.roundDown(startNanos) || ack.echoNanos() > nowNanos) {
+      return;
+    }
+    RemoteIssuer issuer = findOrAdd(slot);
+    boolean isDirect = relaySlot == LeaseSender.DIRECT;
+    boolean wasEchoStale = nowNanos - issuer.echoArrivalNanos > renewNanos * 3 / 2;
+    issuer.recordEcho(nowNanos, ack.issuerNanos(), isDirect, renewNanos);
+    issuer.relaySlot = isDirect ? LeaseSender.DIRECT : issuer.relaySlot;
+    issuer.quorumAgeNanos = getQuorumAgeNanos(config, ack.issuerNanos(), ack.quorumNanos());
+    issuer.ackDueNanos = nowNanos + renewNanos;
+    issuer.isAwaitingAck = false;
+    // A pause of either end must not pass for a slow path.
+    issuer.roundTripNanos = Math.min(nowNanos - ack.echoNanos(), renewNanos / 2);
+    if (ack.leaseStartNanos() != 0) {
+      lease.extend(nowNanos, convertToLocal(ack, ack.leaseStartNanos()), ack.view().number());
+    }
+    if (ack.quorumNanos() != 0) {
+      lease.recordQuorum(convertToLocal(ack, ack.quorumNanos()));
+    }
+    lease.recordSettledView(Math.min(ack.settledViewNumber(), ack.view().number()));
+    if (slot == getLeaderSlot()) {
+      retryNanos = Durations.NEVER;
+      if (wasEchoStale && issuer.echoArrivalNanos == nowNanos) {
+        // The answered renewal proved only an old contact, and so earned a short lease.
+        renew(nowNanos, report);
+      }
+    }
+  }
+
+  /** Returns the age of a quorum's contact, at most a lease duration. */
+  static long getQuorumAgeNanos(ControlConfig config, long nowNanos, long quorumNanos) {
+    long limitNanos = config.leaseNanos();
+    return quorumNanos <= 0
+        ? limitNanos
+        : Math.max(0, Math.min(nowNanos - quorumNanos, limitNanos));
+  }
+
+  /** Renews at the leader, and repeats that until an ack arrives or the lease has ended. */
+  void renew(long nowNanos, Report report) {
+    if (leader == null) {
+      return;
+    }
+    if (!leader.isAwaitingAck) {
+      leader.isAwaitingAck = true;
+      leader.ackDueNanos = Math.max(leader.ackDueNanos, nowNanos + leader.roundTripNanos);
+    }
+    sendRenewal(nowNanos, leader, LeaseSender.DIRECT, report);
+    if (leader.relaySlot != LeaseSender.DIRECT) {
+      sendRenewal(nowNanos, leader, leader.relaySlot, report);
+    }
+    boolean isLapsed =
+        nowNanos > Math.max(lease.getExpiryNanos(), startNanos + config.leaseNanos());
+    retryNanos =
+        isLapsed ? Durations.NEVER : nowNanos + Math.max(renewNanos / 5, 2 * leader.roundTripNanos);
+  }
+
+  long getRetryDeadlineNanos() {
+    return retryNanos;
+  }
+
+  /**
+   * Returns a local time that is not later than {@code nanos} on the issuer's clock. The issuer
+   * read its clock after the echoed renewal was sent, so a delay can only shorten a lease.
+   */
+  private long convertToLocal(RenewalAck ack, long nanos) {
+    long ageNanos = Math.max(0, ack.issuerNanos() - nanos) + Timestamps.UNIT_NANOS;
+    return ack.echoNanos() - config.getUpperBound(ageNanos);
+  }
+
+  private void sendRenewal(long nowNanos, RemoteIssuer issuer, int relaySlot, Report report) {
+    long heldNanos = Math.min(nowNanos - issuer.echoArrivalNanos, renewNanos);
+    if (!report.hasAccepted()) {
+      issuer.vouchedNanos = Math.max(issuer.vouchedNanos, issuer.echoArrivalNanos + heldNanos);
+    }
+    sender.send(
+        issuer.slot,
+        relaySlot,
+        new Renewal(
+            sender.getView().getRef(),
+            nowNanos,
+            issuer.echoNanos,
+            config.getLowerBound(heldNanos),
+            issuer.isEchoDirect(),
+            report));
+  }
+
+  private RemoteIssuer findOrAdd(int slot) {
+    for (RemoteIssuer issuer : issuers) {
+      if (issuer.slot == slot) {
+        return issuer;
+      }
+    }
+    issuers.add(new RemoteIssuer(slot));
+    return issuers.get(issuers.size() - 1);
+  }
+}
