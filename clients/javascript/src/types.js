@@ -8,7 +8,7 @@
 /**
  * @typedef {"unavailable" | "not_found" | "already_exists" | "overloaded" | "too_large"
  *   | "unknown_kind" | "malformed" | "start_failed" | "unauthenticated" | "forbidden"
- *   | "unknown_method" | "rate_limited" | "internal_error"} RefusalReason
+ *   | "unknown_method" | "rate_limited" | "internal_error" | "quarantined"} RefusalReason
  */
 
 /**

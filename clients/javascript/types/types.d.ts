@@ -9,7 +9,7 @@ export type Ok<T> = {
     value: T;
     fencingToken: bigint;
 };
-export type RefusalReason = "unavailable" | "not_found" | "already_exists" | "overloaded" | "too_large" | "unknown_kind" | "malformed" | "start_failed" | "unauthenticated" | "forbidden" | "unknown_method" | "rate_limited" | "internal_error";
+export type RefusalReason = "unavailable" | "not_found" | "already_exists" | "overloaded" | "too_large" | "unknown_kind" | "malformed" | "start_failed" | "unauthenticated" | "forbidden" | "unknown_method" | "rate_limited" | "internal_error" | "quarantined";
 export type Refused = {
     outcome: "refused";
     reason: RefusalReason;
@@ -117,7 +117,7 @@ export type Hello = {
 /**
  * @typedef {"unavailable" | "not_found" | "already_exists" | "overloaded" | "too_large"
  *   | "unknown_kind" | "malformed" | "start_failed" | "unauthenticated" | "forbidden"
- *   | "unknown_method" | "rate_limited" | "internal_error"} RefusalReason
+ *   | "unknown_method" | "rate_limited" | "internal_error" | "quarantined"} RefusalReason
  */
 /**
  * The request was certainly not handled, so it is safe to repeat.

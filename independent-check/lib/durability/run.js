@@ -90,7 +90,7 @@ export class DurabilityRun {
         this.#writers.isPaused = true;
         await this.#restartAll(command, disks, basePort);
         await sleep(1_000);
-        await this.#writers.appendInOrder();
+        await this.#writers.appendInOrder(command);
         this.#writers.isPaused = false;
       });
     }

@@ -9,11 +9,11 @@ const WRITERS_PER_NAME = 2;
 const PAUSE_MS = 100;
 const ANSWER_TIMEOUT_MS = 30_000;
 
-/** @param {string} kind */
-const listActors = (kind) => Array.from({ length: NAME_COUNT }, (_, index) => `${kind}/${index}`);
+/** @param {string} prefix */
+const listActors = (prefix) => Array.from({ length: NAME_COUNT }, (_, index) => prefix + index);
 
-const OLD_ACTORS = ["journal"].flatMap(listActors);
-const NEW_ACTORS = ["new-journal"].flatMap(listActors);
+const OLD_ACTORS = listActors("journal/");
+const NEW_ACTORS = listActors("new-journal/");
 
 export class Writers {
   /** @type {Append[]} */
@@ -39,10 +39,17 @@ export class Writers {
     );
   }
 
-  /** Activates the names in the same order each time, so that a repeated view would repeat their tokens. */
-  async appendInOrder() {
-    for (const actor of OLD_ACTORS) {
-      await Promise.race([this.append(actor), sleep(200)]);
+  /**
+   * Activates names that nothing else calls, in the same order each time, so that a repeated view
+   * would repeat their tokens.
+   *
+   * @param {string} group
+   */
+  async appendInOrder(group) {
+    for (let round = 0; round < 3; round++) {
+      for (const actor of listActors(`journal/${group}-`)) {
+        await Promise.race([this.append(actor), sleep(200)]);
+      }
     }
   }
 
@@ -89,7 +96,7 @@ export class Writers {
 
   async readStates() {
     const deadlineMs = getNowMs() + ANSWER_TIMEOUT_MS;
-    const entries = [...OLD_ACTORS, ...NEW_ACTORS].map(async (actor) => {
+    const entries = [...new Set(this.appends.map(({ actor }) => actor))].map(async (actor) => {
       let result = await this.#call(actor, 0, "NEVER");
       while (result.outcome !== "ok" && getNowMs() < deadlineMs) {
         await sleep(PAUSE_MS);

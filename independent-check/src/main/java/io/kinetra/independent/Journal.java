@@ -89,12 +89,9 @@ final class Journal<S> implements Actor<Journal.Request, Journal.Receipt> {
   }
 
   @Override
-  public byte[] saveState() {
-    return new byte[0];
+  public boolean isStateDurable() {
+    return true;
   }
-
-  @Override
-  public void restoreState(byte[] unused) {}
 
   static <S> Receipt createReceipt(Schema<S> schema, S state, Request request, boolean isSaved) {
     List<Long> ids = schema.getIds(state);

@@ -246,6 +246,9 @@ class GameClientTest {
                   .path("value"))
           .hasToString("{\"gateway\":\"" + (index == 1 ? otherUrl : ownUrl) + "\"}");
     }
+    assertThat(nodes.get(0).getStatus().data().actorCount())
+        .as("actors on the gateway-only node")
+        .isZero();
   }
 
   @ParameterizedTest

@@ -76,7 +76,7 @@ class HttpApiTest {
         "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':1} {}     | 400 | text follows",
         "POST /v1/actors/room/a/post     | null                                | 400 | requires a JSON body",
         "POST /v1/actors/room/a/post     | {                                   | 400 | invalid JSON",
-        "POST /v1/actors/room/a/refresh  | {}                                  | 404 | [count, delay, ignore, name, post, say]",
+        "POST /v1/actors/room/a/refresh  | {}                                  | 404 | [count, delay, ignore, name, post, refuse, say, throw]",
         "POST /v1/actors/room/b/name     | {}                                  | 404 | not_found",
         "POST /v1/actors/room//name      | {}                                  | 400 | name length=0",
         "POST /v1/actors/room/%FF/name   | {}                                  | 400 | UTF-8",
@@ -196,5 +196,22 @@ class HttpApiTest {
           .as("a close frame with code 1007")
           .containsPattern("0d0a0d0a88..03ef");
     }
+  }
+
+  @Test
+  void describesEveryMetricAndCountsByKind() throws Exception {
+    gateway.send("POST /v1/actors/room/a/name", "");
+    String metrics = gateway.send("GET /metrics", "").body();
+    assertThat(metrics)
+        .contains("# HELP test_coins_total Coins of the test.", "test_coins_total 7.0")
+        .containsPattern("kinetra_kind_handled_messages_total\\{kind=\"room\"} [1-9]")
+        .contains(
+            "kinetra_kind_handler_seconds_total{",
+            "kinetra_kind_mailbox_delay_seconds_total{",
+            "kinetra_kind_failures_total{");
+    assertThat(metrics.lines().filter(line -> line.startsWith("# TYPE kinetra_")))
+        .hasSizeGreaterThan(30)
+        .allSatisfy(
+            line -> assertThat(metrics).containsPattern("# HELP " + line.split(" ")[2] + " \\w"));
   }
 }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.auth0.jwt.JWT;
 import com.auth0.jwt.JWTCreator;
 import com.auth0.jwt.algorithms.Algorithm;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.config.Config;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.auth.Tokens;
@@ -291,6 +293,31 @@ class SecurityTest {
     } finally {
       for (Socket socket : idleSockets) {
         socket.close();
+      }
+    }
+  }
+
+  @Test
+  void tellsAPlayerWhatFailedAndOnlyAnAdministratorWhy() throws Exception {
+    TestGateway gateway = new TestGateway(node, builder);
+    Map<String, String> messagesByPath =
+        Map.of(
+            "room/a/throw", "the actor failed",
+            "room/a/refuse", "the room is closed",
+            "unreadable/a/name", "the host cannot decode the message");
+    for (Caller.Role role : List.of(Caller.Role.PLAYER, Caller.Role.ADMIN)) {
+      String token =
+          Tokens.issueToken(tokenKeys, new Caller("ann", role, Set.of(), Set.of("*"), FAR_FUTURE));
+      for (String path : messagesByPath.keySet()) {
+        waitUntil(
+            () ->
+                !(node.create(TestApplication.ROOM.getRef("a"))
+                    .join()
+                    .equals(new Outcome.Refused<>(Refusal.UNAVAILABLE))));
+        String body =
+            gateway.send("POST /v1/actors/" + path, "", "Authorization", "Bearer " + token).body();
+        assertThat(body).contains(messagesByPath.get(path));
+        assertThat(body.contains("private cause")).as(body).isEqualTo(role == Caller.Role.ADMIN);
       }
     }
   }

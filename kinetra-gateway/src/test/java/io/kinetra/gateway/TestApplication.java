@@ -4,8 +4,13 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.api.Service;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Supplier;
 
@@ -15,6 +20,23 @@ final class TestApplication implements GatewayApplication {
   private static final ActorKind<String, String> HIDDEN = createKind("hidden", Room::new);
   private static final ActorKind<String, String> BROKEN =
       createKind("broken", Room::new).withActivationOnDemand();
+
+  /** Its host fails to decode each message, as when it runs another version. */
+  private static final ActorKind<String, String> UNREADABLE =
+      ActorKind.of(
+              "unreadable",
+              new Codec<String>() {
+                @Override
+                public void encode(String value, WireWriter writer) {}
+
+                @Override
+                public String decode(WireReader reader) {
+                  throw new IllegalArgumentException("private cause");
+                }
+              },
+              Codecs.STRING,
+              Room::new)
+          .withActivationOnDemand();
 
   record Post(String text, int repeatCount) {
     Post {
@@ -30,7 +52,14 @@ final class TestApplication implements GatewayApplication {
 
   @Override
   public void configure(ApplicationBuilder builder) {
-    builder.addKind(ROOM).addKind(HIDDEN).addKind(BROKEN);
+    builder.addKind(ROOM).addKind(HIDDEN).addKind(BROKEN).addKind(UNREADABLE);
+    builder.addService(
+        new Service() {
+          @Override
+          public void collectMetrics(MetricSink sink) {
+            sink.addCounter("test_coins_total", "Coins of the test.", 7);
+          }
+        });
   }
 
   @Override
@@ -46,8 +75,11 @@ final class TestApplication implements GatewayApplication {
         .addMethod("count", Long.class, (caller, number) -> ":" + number)
         .addMethod("name", caller -> "name")
         .addMethod("delay", caller -> "delay")
+        .addMethod("throw", caller -> "throw")
+        .addMethod("refuse", caller -> "refuse")
         .addMethod("ignore", caller -> "ignore")
         .allowWatch("refresh");
+    routes.expose(UNREADABLE).addMethod("name", caller -> "name");
     routes
         .expose(BROKEN)
         .addMethod("name", caller -> "name")
@@ -67,6 +99,8 @@ final class TestApplication implements GatewayApplication {
         ActorContext<String, String> context, String message, Reply<String> reply) {
       switch (message) {
         case "ignore" -> {}
+        case "throw" -> throw new IllegalStateException("private cause");
+        case "refuse" -> reply.refuse(Refusal.UNAVAILABLE, "the room is closed: private cause");
         case "delay" -> {
           context.publish("delaying");
           context.schedule(1_000_000_000, () -> reply.send("delayed"));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 
 /** The commands that every node serves on its admin endpoint. */
 public final class AdminCommands {
@@ -26,6 +27,9 @@ public final class AdminCommands {
   /** Responds when the node has left the cluster. */
   public static final String DRAIN = "drain";
 
+  /** Responds with the hottest actors as JSON; the argument is the most that it lists. */
+  public static final String TOP = "top";
+
   private AdminCommands() {}
 
   static Map<String, AdminHandler> create(NodeRuntime runtime) {
@@ -38,6 +42,18 @@ public final class AdminCommands {
                 awaitResult(
                         StatusCollector.requestStatus(runtime, !argument.equals(WITHOUT_MEMBERS)))
                     .toJson()));
+    handlers.put(
+        TOP,
+        (argument, response) ->
+            response.write(
+                StatusJson.write(
+                    Map.of(
+                        "actors",
+                        awaitResult(
+                            runtime
+                                .data
+                                .requestHottestActors(Integer.parseInt(argument))
+                                .orTimeout(5, TimeUnit.SECONDS))))));
     handlers.put(INITIALIZE, (argument, response) -> runtime.initialize(parseTokenFloor(argument)));
     handlers.put(
         RECOVER,

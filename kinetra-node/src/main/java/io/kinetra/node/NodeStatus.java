@@ -1,15 +1,11 @@
 package io.kinetra.node;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.kinetra.core.DataStatus;
 import io.kinetra.core.control.lifecycle.ControlStatus;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodePhase;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -86,18 +82,8 @@ public record NodeStatus(
     }
   }
 
-  /** Loads Jackson on first use, so that a node that nobody queries does not pay for it. */
-  private static final class Json {
-    static final ObjectMapper MAPPER =
-        new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
-  }
-
   /** Returns this status as a JSON object with snake_case names. */
   public byte[] toJson() {
-    try {
-      return Json.MAPPER.writeValueAsBytes(this);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return StatusJson.write(this);
   }
 }

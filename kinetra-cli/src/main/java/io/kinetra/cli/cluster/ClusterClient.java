@@ -69,8 +69,12 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
   record Contact(NodeAddress address, JsonNode status, List<JsonNode> seedStatuses) {}
 
   JsonNode queryNode(NodeAddress address, String argument) {
+    return queryNode(address, AdminCommands.STATUS, argument);
+  }
+
+  private JsonNode queryNode(NodeAddress address, String command, String argument) {
     try {
-      return MAPPER.readTree(admin.call(address, AdminCommands.STATUS, argument));
+      return MAPPER.readTree(admin.call(address, command, argument));
     } catch (IOException e) {
       return JsonNodeFactory.instance
           .objectNode()
@@ -81,6 +85,10 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
 
   /** Queries {@code addresses} in parallel, without their member lists. */
   List<JsonNode> queryNodes(List<NodeAddress> addresses) {
+    return queryNodes(addresses, AdminCommands.STATUS, AdminCommands.WITHOUT_MEMBERS);
+  }
+
+  List<JsonNode> queryNodes(List<NodeAddress> addresses, String command, String argument) {
     ExecutorService executor =
         Executors.newFixedThreadPool(MAX_CONNECTION_COUNT, DaemonThreads.createFactory("query"));
     List<CompletableFuture<JsonNode>> statuses =
@@ -88,7 +96,7 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
             .map(
                 address ->
                     CompletableFuture.supplyAsync(
-                        () -> queryNode(address, AdminCommands.WITHOUT_MEMBERS), executor))
+                        () -> queryNode(address, command, argument), executor))
             .toList();
     executor.shutdown();
     return statuses.stream().map(CompletableFuture::join).toList();

@@ -26,6 +26,7 @@ import picocli.CommandLine.Spec;
       UpCommand.class,
       DownCommand.class,
       RestartCommand.class,
+      TopCommand.class,
       FaultCommands.Kill.class,
       FaultCommands.Freeze.class,
       FaultCommands.Resume.class

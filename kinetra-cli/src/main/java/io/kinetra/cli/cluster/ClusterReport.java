@@ -212,9 +212,9 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes, List<JsonNode> othe
         formatCell(joinTexts(profile.path("roles"))));
   }
 
-  private static void printTable(PrintWriter out, List<List<String>> rows) {
+  static void printTable(PrintWriter out, List<List<String>> rows) {
     int[] widths =
-        IntStream.range(0, HEADINGS.size())
+        IntStream.range(0, rows.get(0).size())
             .map(
                 column ->
                     rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow())

@@ -54,6 +54,14 @@ public final class Authenticator {
     return tokenKeys != null && caller.role() == Caller.Role.ADMIN;
   }
 
+  /**
+   * Returns whether {@code caller} may read exceptions: an administrator, or anyone in development.
+   */
+  public boolean canSeeCauses(Caller caller) {
+    return caller.role() == Caller.Role.ADMIN
+        || (tokenKeys == null && anonymousCaller.role() == Caller.Role.ADMIN);
+  }
+
   /** Returns whether {@code caller} is a player who has given an id. */
   public boolean isIdentifiedPlayer(Caller caller) {
     return caller.role() == Caller.Role.PLAYER && caller != anonymousCaller;

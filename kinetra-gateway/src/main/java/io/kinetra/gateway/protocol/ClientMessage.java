@@ -3,6 +3,7 @@ package io.kinetra.gateway.protocol;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * One WebSocket message from a client. An absent text field is empty; unknown fields are ignored.
@@ -11,6 +12,10 @@ public final class ClientMessage {
   /** The id of a message that wants no result unless it is refused. */
   public static final long NO_ID = -1;
 
+  private static final List<String> FIELD_NAMES =
+      List.of("id", "op", "actor", "method", "body", "token", "player");
+
+  private int seenFields;
   private long id = NO_ID;
   private String operation = "";
   private String actor = "";
@@ -26,6 +31,8 @@ public final class ClientMessage {
       throw new RefusedException(Reason.MALFORMED, "a message must be one JSON object in UTF-8");
     }
     try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      // The detector builds a hash set per object. The body gets it when it is read.
+      parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
       boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
       while (isObject && parser.nextToken() == JsonToken.FIELD_NAME) {
         readField(parser, json);
@@ -40,6 +47,13 @@ public final class ClientMessage {
 
   private void readField(JsonParser parser, byte[] json) throws IOException {
     String name = parser.currentName();
+    int fieldIndex = FIELD_NAMES.indexOf(name);
+    if (fieldIndex >= 0) {
+      if ((seenFields & 1 << fieldIndex) != 0) {
+        throw new RefusedException(Reason.MALFORMED, "the field " + name + " occurs twice");
+      }
+      seenFields |= 1 << fieldIndex;
+    }
     parser.nextToken();
     switch (name) {
       case "id" -> id = readId(parser);

@@ -1,15 +1,29 @@
 package io.kinetra.gateway.protocol;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the gateway's JSON messages. A fencing token is a decimal string, because it exceeds the
  * integers of JavaScript. A value that Jackson cannot write is an {@link UncheckedIOException}.
  */
 public final class MessageWriter {
+  private static final int MAX_RETAINED_LENGTH = 64 << 10;
+  private static final ThreadLocal<@Nullable Output> IDLE_OUTPUT = new ThreadLocal<>();
+
+  // The texts of every reply are encoded once.
+  private static final SerializedString OP = new SerializedString("op");
+  private static final SerializedString RESULT = new SerializedString("result");
+  private static final SerializedString ID = new SerializedString("id");
+  private static final SerializedString OUTCOME = new SerializedString("outcome");
+  private static final SerializedString OK = new SerializedString("ok");
+  private static final SerializedString FENCING_TOKEN = new SerializedString("fencing_token");
+  private static final SerializedString VALUE = new SerializedString("value");
+
   private interface Fields {
     void writeTo(JsonGenerator generator) throws IOException;
   }
@@ -25,9 +39,11 @@ public final class MessageWriter {
   public static byte[] writeResult(long id, Result result) {
     return writeObject(
         generator -> {
-          generator.writeStringField("op", "result");
+          generator.writeFieldName(OP);
+          generator.writeString(RESULT);
           if (id != ClientMessage.NO_ID) {
-            generator.writeNumberField("id", id);
+            generator.writeFieldName(ID);
+            generator.writeNumber(id);
           }
           writeResultFields(generator, result);
         });
@@ -41,7 +57,8 @@ public final class MessageWriter {
           generator.writeStringField("actor", actor);
           writeFencingToken(generator, fencingToken);
           generator.writeNumberField("sequence", sequence);
-          generator.writeObjectField("value", value);
+          generator.writeFieldName(VALUE);
+          generator.writeObject(value);
         });
   }
 
@@ -66,12 +83,14 @@ public final class MessageWriter {
 
   private static void writeResultFields(JsonGenerator generator, Result result) throws IOException {
     if (result instanceof Result.Ok ok) {
-      generator.writeStringField("outcome", "ok");
+      generator.writeFieldName(OUTCOME);
+      generator.writeString(OK);
       if (ok.fencingToken() != 0) {
         writeFencingToken(generator, ok.fencingToken());
       }
       if (ok.value() != null) {
-        generator.writeObjectField("value", ok.value());
+        generator.writeFieldName(VALUE);
+        generator.writeObject(ok.value());
       }
     } else if (result instanceof Result.Refused refused) {
       generator.writeStringField("outcome", "refused");
@@ -84,18 +103,36 @@ public final class MessageWriter {
   }
 
   private static void writeFencingToken(JsonGenerator generator, long token) throws IOException {
-    generator.writeStringField("fencing_token", Long.toString(token));
+    generator.writeFieldName(FENCING_TOKEN);
+    generator.writeString(Long.toString(token));
   }
 
   private static byte[] writeObject(Fields fields) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream(0);
-    try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
-      generator.writeStartObject();
-      fields.writeTo(generator);
-      generator.writeEndObject();
+    try {
+      // After a failure the generator is in the middle of an object, so it is not put back.
+      Output output = IDLE_OUTPUT.get();
+      IDLE_OUTPUT.set(null);
+      output = output == null ? new Output() : output;
+      output.generator.writeStartObject();
+      fields.writeTo(output.generator);
+      output.generator.writeEndObject();
+      output.generator.flush();
+      byte[] message = output.bytes.toByteArray();
+      output.bytes.reset();
+      IDLE_OUTPUT.set(message.length <= MAX_RETAINED_LENGTH ? output : null);
+      return message;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return output.toByteArray();
+  }
+
+  /** A generator that one thread uses for message after message. */
+  private static final class Output {
+    final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    final JsonGenerator generator;
+
+    Output() throws IOException {
+      generator = Json.MAPPER.createGenerator(bytes).setRootValueSeparator(null);
+    }
   }
 }

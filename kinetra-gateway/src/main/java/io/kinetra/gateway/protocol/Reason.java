@@ -13,9 +13,7 @@ public enum Reason {
   OVERLOADED(503, "a queue is full; repeat the request later"),
   TOO_LARGE(413, "the message exceeds actor.max_message_size"),
   UNKNOWN_KIND(404, "the actor kind is unknown"),
-  MALFORMED(
-      400,
-      "the message cannot be encoded by this node or decoded by the actor's host; their versions may differ"),
+  MALFORMED(400, "the message cannot be encoded"),
   START_FAILED(500, "the actor threw an exception while it started"),
   UNAUTHENTICATED(401, "the token is missing or invalid"),
   FORBIDDEN(403, "the token does not allow this"),

@@ -6,6 +6,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.gateway.auth.AccessRequest;
+import io.kinetra.gateway.auth.Authenticator;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.protocol.Payload;
 import io.kinetra.gateway.protocol.Reason;
@@ -17,7 +18,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -29,18 +29,16 @@ import org.jspecify.annotations.Nullable;
  * or later runs its callback once, on the I/O thread.
  */
 final class ActorCalls {
-  /** The cause of an unknown outcome can quote an actor's exception, which is not for clients. */
-  private static final Result UNKNOWN =
-      new Result.Unknown("no reply arrived; the request may or may not have been handled");
-
   private final KinetraNode node;
-  private final Executor ioThread;
+  private final IoThread ioThread;
+  private final Authenticator authenticator;
   private final FailureLog failures;
   private final long authorizationTimeoutNanos;
 
-  ActorCalls(GatewayContext gateway, Executor ioThread) {
+  ActorCalls(GatewayContext gateway, IoThread ioThread) {
     this.ioThread = ioThread;
     node = gateway.node;
+    authenticator = gateway.authenticator;
     failures = gateway.failures;
     authorizationTimeoutNanos = gateway.limits.requestTimeoutNanos();
   }
@@ -49,8 +47,8 @@ final class ActorCalls {
       Caller caller, Target<M, R> target, String method, Payload body, Consumer<Result> callback) {
     M message = target.route().createMessage(method, caller, body);
     Consumer<Outcome<R>> handler =
-        createHandler(callback, value -> target.route().render(caller, value));
-    submitTask(system -> system.ask(target.ref(), message, handler));
+        createHandler(caller, callback, value -> target.route().render(caller, value));
+    submitTask(callback, system -> system.ask(target.ref(), message, handler));
   }
 
   /**
@@ -66,6 +64,7 @@ final class ActorCalls {
       Consumer<Result> callback) {
     M message = target.route().createMessage(method, caller, body);
     submitTask(
+        callback,
         system -> {
           if (!system.tell(target.ref(), message)) {
             ioThread.execute(() -> callback.accept(new Result.Refused(Reason.UNAVAILABLE)));
@@ -80,14 +79,14 @@ final class ActorCalls {
       throw new RefusedException(Reason.FORBIDDEN, "players may not create actors of this kind");
     }
     Consumer<Outcome<Owner>> handler =
-        createHandler(callback, owner -> describeOwner(caller, owner));
-    submitTask(system -> system.create(target.ref(), Placement.PRIMARY, handler));
+        createHandler(caller, callback, owner -> describeOwner(caller, owner));
+    submitTask(callback, system -> system.create(target.ref(), Placement.PRIMARY, handler));
   }
 
   void lookup(Caller caller, Target<?, ?> target, Consumer<Result> callback) {
     Consumer<Outcome<Owner>> handler =
-        createHandler(callback, owner -> describeOwner(caller, owner));
-    submitTask(system -> system.lookup(target.ref(), handler));
+        createHandler(caller, callback, owner -> describeOwner(caller, owner));
+    submitTask(callback, system -> system.lookup(target.ref(), handler));
   }
 
   private Object describeOwner(Caller caller, Owner owner) {
@@ -107,7 +106,7 @@ final class ActorCalls {
     if (toMessage != null) {
       try {
         M message = toMessage.apply(caller);
-        boolean unused = node.execute(system -> system.tell(target.ref(), message));
+        ioThread.submitToNode(system -> system.tell(target.ref(), message));
       } catch (RuntimeException e) {
         failures.logFailure("A connect or disconnect message cannot be built", e);
       }
@@ -202,19 +201,31 @@ final class ActorCalls {
     }
   }
 
-  private void submitTask(Consumer<ActorSystem> task) {
+  private void submitTask(Consumer<Result> callback, Consumer<ActorSystem> task) {
     checkReady();
-    if (!node.execute(task)) {
-      throw new RefusedException(Reason.OVERLOADED, Reason.OVERLOADED.getDefaultMessage());
-    }
+    ioThread.submitToNode(
+        new IoThread.NodeTask() {
+          @Override
+          public void accept(ActorSystem system) {
+            task.accept(system);
+          }
+
+          @Override
+          public void handleRefusal() {
+            callback.accept(
+                new Result.Refused(node.isReady() ? Reason.OVERLOADED : Reason.UNAVAILABLE));
+          }
+        });
   }
 
   private <T> Consumer<Outcome<T>> createHandler(
-      Consumer<Result> callback, Function<T, Object> renderer) {
-    return outcome -> ioThread.execute(() -> callback.accept(convertOutcome(outcome, renderer)));
+      Caller caller, Consumer<Result> callback, Function<T, Object> renderer) {
+    return outcome ->
+        ioThread.execute(() -> callback.accept(convertOutcome(caller, outcome, renderer)));
   }
 
-  private <T> Result convertOutcome(Outcome<T> outcome, Function<T, Object> renderer) {
+  private <T> Result convertOutcome(
+      Caller caller, Outcome<T> outcome, Function<T, Object> renderer) {
     if (outcome instanceof Outcome.Ok<T> ok) {
       try {
         return new Result.Ok(renderer.apply(ok.value()), ok.fencingToken());
@@ -222,8 +233,9 @@ final class ActorCalls {
         return failures.reportUnwritableReply(e);
       }
     }
+    boolean isTrusted = authenticator.canSeeCauses(caller);
     return outcome instanceof Outcome.Refused<T> refused
-        ? new Result.Refused(Reason.of(refused.reason()))
-        : UNKNOWN;
+        ? Explanations.explainRefusal(refused, isTrusted)
+        : Explanations.explainUnknown((Outcome.Unknown<T>) outcome, isTrusted);
   }
 }

@@ -29,7 +29,7 @@ abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
     super(messageType);
     this.gateway = gateway;
     this.channel = channel;
-    ioThread = new IoThread(channel.eventLoop());
+    ioThread = gateway.getIoThread(channel.eventLoop());
     calls = new ActorCalls(gateway, ioThread);
     deadlineNanos = System.nanoTime() + gateway.limits.requestTimeoutNanos();
   }
@@ -89,7 +89,7 @@ abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
   void handleGatewayClose() {}
 
   final void closeChannel() {
-    var unused = channel.close();
+    var unused = channel.flush().close();
   }
 
   /** A client that does not read its responses may send no further requests. */

@@ -11,6 +11,7 @@ import io.kinetra.node.KinetraNode;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** The limits and thread-safe services that all connections of one gateway share. */
@@ -28,6 +29,7 @@ final class GatewayContext {
 
   final Set<Connection<?>> connections = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> webSocketCountsByPlayer = new ConcurrentHashMap<>();
+  private final Map<Executor, IoThread> ioThreads = new ConcurrentHashMap<>();
   final Topics topics;
 
   volatile boolean isClosing;
@@ -52,6 +54,10 @@ final class GatewayContext {
   Runnable getAdmission(Caller caller) {
     return (authenticator.isIdentifiedPlayer(caller) ? playerLimiter : serviceLimiter)
         .getAdmission(caller.id());
+  }
+
+  IoThread getIoThread(Executor eventLoop) {
+    return ioThreads.computeIfAbsent(eventLoop, unused -> new IoThread(eventLoop, node));
   }
 
   /** Counts a player's WebSocket, or throws a refusal. */

@@ -4,8 +4,6 @@ import io.kinetra.api.Service;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.node.NodeStatus;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
@@ -55,43 +53,49 @@ final class GatewayMetrics {
   /** Returns the text that Prometheus reads; any thread may call it. */
   synchronized String scrape(NodeStatus status, List<Service> services) {
     if (exporter == null) {
-      exporter = new Exporter(status);
+      exporter = new Exporter();
     }
-    exporter.nodeMetrics.update(status);
-    exporter.serviceMetrics.update(services);
+    MetricSamples samples = exporter.samples;
+    samples.beginScrape();
+    NodeMetrics.collect(status, samples);
+    services.forEach(service -> service.collectMetrics(samples));
+    samples.addGauge(
+        "kinetra_gateway_connections", "Open client connections.", connectionCount.doubleValue());
+    samples.addGauge(
+        "kinetra_gateway_watched_actors", "Actors that clients watch.", topicCount.doubleValue());
+    samples.addCounter(
+        "kinetra_gateway_updates", "Updates queued for clients.", updateCount.doubleValue());
+    samples.addCounter(
+        "kinetra_gateway_skipped_updates",
+        "Updates replaced because a client was slow.",
+        skippedUpdateCount.doubleValue());
+    addRequests(samples, "ok", "", okCount);
+    addRequests(samples, "unknown", "", unknownCount);
+    refusalCounts.forEach(
+        (reason, count) -> addRequests(samples, "refused", reason.getWireName(), count));
     return exporter.registry.scrape();
   }
 
-  private final class Exporter {
-    final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    final ServiceMetrics serviceMetrics = new ServiceMetrics(registry);
-    final NodeMetrics nodeMetrics;
+  private static void addRequests(
+      MetricSamples samples, String outcome, String reason, LongAdder count) {
+    samples.addCounter(
+        "kinetra_gateway_requests",
+        "Results sent to clients.",
+        count.doubleValue(),
+        "outcome",
+        outcome,
+        "reason",
+        reason);
+  }
 
-    Exporter(NodeStatus status) {
-      nodeMetrics = new NodeMetrics(status);
-      nodeMetrics.bindTo(registry);
+  private static final class Exporter {
+    final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    final MetricSamples samples = new MetricSamples(registry);
+
+    Exporter() {
       new JvmMemoryMetrics().bindTo(registry);
       new ProcessorMetrics().bindTo(registry);
       new FileDescriptorMetrics().bindTo(registry);
-      Gauge.builder("kinetra.gateway.connections", connectionCount::get).register(registry);
-      Gauge.builder("kinetra.gateway.watched.actors", topicCount::get).register(registry);
-      registerCounter("kinetra.gateway.updates", updateCount);
-      registerCounter("kinetra.gateway.skipped.updates", skippedUpdateCount);
-      registerCounter("kinetra.gateway.requests", okCount, "outcome", "ok", "reason", "");
-      registerCounter("kinetra.gateway.requests", unknownCount, "outcome", "unknown", "reason", "");
-      refusalCounts.forEach(
-          (reason, count) ->
-              registerCounter(
-                  "kinetra.gateway.requests",
-                  count,
-                  "outcome",
-                  "refused",
-                  "reason",
-                  reason.getWireName()));
-    }
-
-    private void registerCounter(String name, LongAdder count, String... tags) {
-      FunctionCounter.builder(name, count, LongAdder::doubleValue).tags(tags).register(registry);
     }
   }
 }

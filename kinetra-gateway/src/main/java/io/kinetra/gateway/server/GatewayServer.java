@@ -15,7 +15,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -36,7 +35,6 @@ public final class GatewayServer {
   private static final Logger LOGGER = LoggerFactory.getLogger("io.kinetra.gateway");
   private static final int MAX_HEADER_SIZE = 16 << 10;
   private static final int MAX_MONITORING_CONNECTION_COUNT = 256;
-  private static final int MAX_WRITES_PER_FLUSH = 256;
   private static final long READINESS_CHECK_MILLIS = 250;
 
   /** Small buffers keep old updates from queuing for a slow client, which should get the latest. */
@@ -136,8 +134,6 @@ public final class GatewayServer {
     channel
         .pipeline()
         .addLast(
-            new FlushConsolidationHandler(
-                MAX_WRITES_PER_FLUSH, /* consolidateWhenNoReadInProgress= */ true),
             new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_SIZE)),
             connection.createAggregator(),
             connection);

@@ -10,6 +10,7 @@ import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.node.security.KeyRing;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -18,7 +19,6 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
@@ -99,7 +99,7 @@ public final class GatewayWarmUp {
   private static EmbeddedChannel createChannel(
       @Nullable SslContext tls, ChannelHandler codec, ChannelHandler webSocket) {
     ChannelHandler first =
-        tls == null ? new FlushConsolidationHandler() : tls.newHandler(ByteBufAllocator.DEFAULT);
+        tls == null ? new ChannelInboundHandlerAdapter() : tls.newHandler(ByteBufAllocator.DEFAULT);
     return new EmbeddedChannel(first, codec, new HttpObjectAggregator(MAX_MESSAGE_SIZE), webSocket);
   }
 

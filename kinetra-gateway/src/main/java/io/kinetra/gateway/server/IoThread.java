@@ -1,20 +1,73 @@
 package io.kinetra.gateway.server;
 
-import io.netty.channel.EventLoop;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.node.KinetraNode;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs tasks on a connection's thread, and discards those that come after the gateway has closed.
+ * One I/O thread. It defers its requests to the data loop and its socket writes until it has
+ * handled all ready sockets, so that they share wake-ups and system calls.
  */
-record IoThread(EventLoop eventLoop) implements Executor {
+final class IoThread implements Executor {
+  /** Work for the data loop. */
+  interface NodeTask extends Consumer<ActorSystem> {
+    /** Runs instead, on the I/O thread, if the data loop's queue is full or it has stopped. */
+    default void handleRefusal() {}
+  }
+
+  private final Executor eventLoop;
+  private final KinetraNode node;
+  private final Queue<NodeTask> nodeTasks = new ArrayDeque<>();
+  private final Queue<Runnable> flushes = new ArrayDeque<>();
+  private final Runnable deferredWork = this::runDeferredWork;
+  private boolean isScheduled;
+
+  IoThread(Executor eventLoop, KinetraNode node) {
+    this.eventLoop = eventLoop;
+    this.node = node;
+  }
+
+  /** Runs {@code task} on this thread, unless the gateway has closed. Any thread may call it. */
   @Override
   public void execute(Runnable task) {
     try {
       eventLoop.execute(task);
     } catch (RejectedExecutionException e) {
       LoggerFactory.getLogger(IoThread.class).debug("A task arrived after the gateway was closed");
+    }
+  }
+
+  void submitToNode(NodeTask task) {
+    nodeTasks.add(task);
+    scheduleDeferredWork();
+  }
+
+  void deferFlush(Runnable flush) {
+    flushes.add(flush);
+    scheduleDeferredWork();
+  }
+
+  private void scheduleDeferredWork() {
+    if (!isScheduled) {
+      isScheduled = true;
+      execute(deferredWork);
+    }
+  }
+
+  private void runDeferredWork() {
+    isScheduled = false;
+    for (NodeTask task = nodeTasks.poll(); task != null; task = nodeTasks.poll()) {
+      if (!node.execute(task)) {
+        task.handleRefusal();
+      }
+    }
+    for (int count = flushes.size(); count > 0; count--) {
+      flushes.remove().run();
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.node.DaemonThreads;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -8,6 +7,7 @@ import io.netty.channel.epoll.EpollEventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ThreadFactory;
 
 /**
@@ -19,7 +19,8 @@ final class IoThreadGroups {
 
   @SuppressWarnings("deprecation") // Netty 4.2 deprecates the only groups that 4.1 has.
   static EventLoopGroup createGroup(int threadCount) {
-    ThreadFactory factory = DaemonThreads.createFactory("gateway");
+    // Netty's allocator has fast paths only for threads of its own type.
+    ThreadFactory factory = new DefaultThreadFactory("kinetra-gateway", /* daemon= */ true);
     if (EventLoopGroup.class.getResource("IoEventLoop.class") != null) {
       return TimeSlicedGroup.create(threadCount, factory);
     }

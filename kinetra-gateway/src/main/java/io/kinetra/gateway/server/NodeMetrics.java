@@ -1,114 +1,176 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.core.DataStatus;
+import io.kinetra.core.data.hosting.EffectStatus;
+import io.kinetra.core.data.hosting.KindStatus;
+import io.kinetra.core.data.link.LinkStatus;
 import io.kinetra.core.event.MemberStatus;
-import io.kinetra.core.event.RejectReason;
 import io.kinetra.node.NodeStatus;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.Locale;
-import java.util.function.DoubleSupplier;
-import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Exposes the latest {@link NodeStatus} as meters. No label holds an actor's or a player's name.
- */
-final class NodeMetrics implements MeterBinder {
-  private NodeStatus status;
+/** Converts a {@link NodeStatus} to metrics. No label holds an actor's or a player's name. */
+final class NodeMetrics {
+  private static final double NANOS_PER_SECOND = 1e9;
 
-  /** Outlives a scrape during which the data loop is blocked, so that no counter falls to 0. */
-  private @Nullable DataStatus data;
+  private NodeMetrics() {}
 
-  NodeMetrics(NodeStatus status) {
-    this.status = status;
-  }
-
-  void update(NodeStatus latest) {
-    status = latest;
-    data = latest.data() == null ? data : latest.data();
-  }
-
-  @Override
-  public void bindTo(MeterRegistry registry) {
-    bindClusterMeters(registry);
-    bindDataMeters(registry);
-  }
-
-  private void bindClusterMeters(MeterRegistry registry) {
-    addGauge(
-        registry,
-        "node.labels",
-        () -> 1,
+  static void collect(NodeStatus status, MetricSamples samples) {
+    samples.addGauge(
+        "kinetra_node_labels",
+        "Always 1; the labels describe this node.",
+        1,
         "address",
         status.address(),
         "machine",
         status.machine(),
         "zone",
         status.zone());
-    addGauge(registry, "ready", () -> status.isReady() ? 1 : 0);
-    addGauge(registry, "leased", () -> status.isLeased() ? 1 : 0);
-    addGauge(registry, "view.number", () -> status.viewNumber());
-    addGauge(registry, "generation", () -> status.generation());
-    addGauge(registry, "refutation", () -> status.refutation());
-    for (MemberStatus memberStatus : MemberStatus.values()) {
-      addGauge(
-          registry,
-          "members",
-          () ->
-              (double)
-                  status.members().stream()
-                      .filter(member -> member.status() == memberStatus)
-                      .count(),
+    samples.addGauge(
+        "kinetra_application_version",
+        "Always 1; the label is the version that the application states.",
+        1,
+        "version",
+        status.profile().applicationVersion());
+    samples.addGauge(
+        "kinetra_ready",
+        "1 if the node is a leased member that is not draining.",
+        status.isReady() ? 1 : 0);
+    samples.addGauge("kinetra_leased", "1 if the node holds a lease.", status.isLeased() ? 1 : 0);
+    samples.addGauge(
+        "kinetra_view_number", "The number of the installed view.", status.viewNumber());
+    samples.addGauge(
+        "kinetra_generation", "The view that admitted this node.", status.generation());
+    samples.addGauge(
+        "kinetra_refutation",
+        "The suspicions that this generation has refuted.",
+        status.refutation());
+    samples.addCounter(
+        "kinetra_send_failures",
+        "Datagrams that the kernel refused.",
+        (double) status.sendFailureCount());
+    samples.addCounter(
+        "kinetra_blocked_loop_iterations",
+        "Data loop iterations longer than node.blocked_loop_threshold.",
+        (double) status.blockedLoopCount());
+    for (MemberStatus opinion : MemberStatus.values()) {
+      long count = status.members().stream().filter(member -> member.status() == opinion).count();
+      samples.addGauge(
+          "kinetra_members",
+          "The view's members by this node's opinion.",
+          (double) count,
           "status",
-          memberStatus.name().toLowerCase(Locale.ROOT));
+          formatLabel(opinion));
     }
-    for (RejectReason reason : RejectReason.values()) {
-      addCounter(
-          registry,
-          "rejected.datagrams",
-          () -> status.rejectedDatagrams().getOrDefault(reason, 0L).doubleValue(),
-          "reason",
-          reason.name().toLowerCase(Locale.ROOT));
+    status
+        .rejectedDatagrams()
+        .forEach(
+            (reason, count) ->
+                samples.addCounter(
+                    "kinetra_rejected_datagrams",
+                    "Discarded datagrams.",
+                    count.doubleValue(),
+                    "reason",
+                    formatLabel(reason)));
+    DataStatus data = status.data();
+    if (data != null) {
+      collectData(data, samples);
+      data.executors().kinds().forEach(kind -> collectKind(kind, samples));
+      data.executors().effects().forEach(effect -> collectEffect(effect, samples));
     }
-    addCounter(registry, "send.failures", () -> (double) status.sendFailureCount());
-    addCounter(registry, "blocked.loop.iterations", () -> (double) status.blockedLoopCount());
   }
 
-  private void bindDataMeters(MeterRegistry registry) {
-    addGauge(registry, "actors", readData(DataStatus::actorCount));
-    addGauge(registry, "directory.entries", readData(DataStatus::directoryEntryCount));
-    addGauge(registry, "pending.effects", readData(DataStatus::pendingEffectCount));
-    addGauge(registry, "stalled.links", readData(value -> value.links().stalledLinkCount()));
-    addGauge(
-        registry, "link.queued.bytes", readData(value -> (double) value.links().queuedBytes()));
-    addCounter(registry, "handled.messages", readData(value -> (double) value.handledCount()));
-    addCounter(
-        registry, "sent.datagrams", readData(value -> (double) value.links().sentDatagramCount()));
-    addCounter(
-        registry,
-        "received.datagrams",
-        readData(value -> (double) value.links().receivedDatagramCount()));
-    addCounter(
-        registry,
-        "retransmitted.datagrams",
-        readData(value -> (double) value.links().retransmittedDatagramCount()));
+  private static void collectData(DataStatus data, MetricSamples samples) {
+    LinkStatus links = data.links();
+    samples.addGauge("kinetra_actors", "Activations on this node.", data.actorCount());
+    samples.addGauge(
+        "kinetra_directory_entries",
+        "Names in the shards of which this node is the primary.",
+        data.directoryEntryCount());
+    samples.addGauge(
+        "kinetra_pending_effects", "Unfinished effect calls.", data.pendingEffectCount());
+    samples.addGauge(
+        "kinetra_mailbox_bytes",
+        "The size of all waiting inputs.",
+        (double) data.executors().mailboxBytes());
+    samples.addGauge(
+        "kinetra_quarantined_names",
+        "Names that this node refuses to start.",
+        data.executors().quarantinedCount());
+    samples.addCounter(
+        "kinetra_handled_messages",
+        "Invocations of message handlers.",
+        (double) data.handledCount());
+    samples.addGauge(
+        "kinetra_stalled_links", "Peers that do not acknowledge.", links.stalledLinkCount());
+    samples.addGauge(
+        "kinetra_link_queued_bytes",
+        "Bytes that wait for other nodes.",
+        (double) links.queuedBytes());
+    samples.addCounter(
+        "kinetra_sent_datagrams",
+        "Datagrams sent by the data loop.",
+        (double) links.sentDatagramCount());
+    samples.addCounter(
+        "kinetra_received_datagrams",
+        "Datagrams received by the data loop.",
+        (double) links.receivedDatagramCount());
+    samples.addCounter(
+        "kinetra_retransmitted_datagrams",
+        "Datagrams that the data loop sent again.",
+        (double) links.retransmittedDatagramCount());
   }
 
-  private DoubleSupplier readData(ToDoubleFunction<DataStatus> reader) {
-    return () -> data == null ? Double.NaN : reader.applyAsDouble(data);
+  private static void collectKind(KindStatus kind, MetricSamples samples) {
+    String[] tags = {"kind", kind.name()};
+    samples.addGauge("kinetra_kind_actors", "Activations.", kind.actorCount(), tags);
+    samples.addGauge(
+        "kinetra_kind_queued_inputs", "Inputs that wait in mailboxes.", kind.queuedCount(), tags);
+    samples.addCounter(
+        "kinetra_kind_handled_messages",
+        "Invocations of message handlers.",
+        (double) kind.handledCount(),
+        tags);
+    samples.addCounter(
+        "kinetra_kind_handler_seconds",
+        "Time in callbacks.",
+        kind.handlerNanos() / NANOS_PER_SECOND,
+        tags);
+    samples.addCounter(
+        "kinetra_kind_mailbox_delay_seconds",
+        "Time that the handled messages waited.",
+        kind.mailboxDelayNanos() / NANOS_PER_SECOND,
+        tags);
+    samples.addCounter(
+        "kinetra_kind_failures",
+        "Activations that threw or were stuck.",
+        (double) kind.failureCount(),
+        tags);
+    samples.addCounter(
+        "kinetra_kind_overloaded_messages",
+        "Messages refused or dropped for load.",
+        (double) kind.overloadedCount(),
+        tags);
   }
 
-  private void addGauge(MeterRegistry registry, String name, DoubleSupplier value, String... tags) {
-    Gauge.builder("kinetra." + name, value::getAsDouble).tags(tags).register(registry);
+  private static void collectEffect(EffectStatus effect, MetricSamples samples) {
+    String[] tags = {"effect", effect.name()};
+    samples.addGauge(
+        "kinetra_effect_pending_calls", "Unfinished calls.", effect.pendingCount(), tags);
+    samples.addCounter(
+        "kinetra_effect_calls", "Started calls.", (double) effect.startedCount(), tags);
+    samples.addCounter(
+        "kinetra_effect_failures",
+        "Calls that threw, timed out or were refused.",
+        (double) effect.failedCount(),
+        tags);
+    samples.addCounter(
+        "kinetra_effect_seconds",
+        "Time from the start of each call to its end.",
+        effect.totalNanos() / NANOS_PER_SECOND,
+        tags);
   }
 
-  private void addCounter(
-      MeterRegistry registry, String name, DoubleSupplier value, String... tags) {
-    FunctionCounter.builder("kinetra." + name, this, unused -> value.getAsDouble())
-        .tags(tags)
-        .register(registry);
+  private static String formatLabel(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
   }
 }

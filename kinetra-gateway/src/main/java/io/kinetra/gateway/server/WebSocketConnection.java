@@ -5,6 +5,7 @@ import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -26,13 +27,18 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   /** A refusal closes a WebSocket with this number plus the refusal's HTTP status. */
   private static final int CLOSE_CODE_BASE = 4_000;
 
+  private static final int FINAL_TEXT_FRAME = 0x81;
+  private static final int MAX_FRAME_HEADER_LENGTH = 10;
+
   static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A client that ignores this many refusals for its rate within a second is disconnected. */
   private static final int MAX_RATE_REFUSAL_COUNT = 1_000;
 
   private @Nullable ClientSession session;
+  private final Runnable flush = this::flushOutput;
   private String token = "";
+  private boolean isFlushDeferred;
   private int rateRefusalCount;
   private boolean isPingOutstanding;
   private boolean isLeaving;
@@ -47,10 +53,6 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
     if (frame instanceof CloseWebSocketFrame) {
       sendClose(WebSocketCloseStatus.NORMAL_CLOSURE.code(), "");
       closeChannel();
-    } else if (frame instanceof TextWebSocketFrame
-        && !ByteBufUtil.isText(frame.content(), StandardCharsets.UTF_8)) {
-      gateway.metrics.countResult(new Result.Refused(Reason.MALFORMED));
-      sendClose(WebSocketCloseStatus.INVALID_PAYLOAD_DATA.code(), "a text message must be UTF-8");
     } else if (!isClosing) {
       handleFrame(frame);
     }
@@ -62,7 +64,14 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
       if (frame instanceof PingWebSocketFrame) {
         sendFrame(new PongWebSocketFrame(frame.content().retain()));
       } else if (!(frame instanceof PongWebSocketFrame)) {
-        readMessage(frame, message);
+        byte[] bytes = ByteBufUtil.getBytes(frame.content());
+        if (frame instanceof TextWebSocketFrame && !isUtf8(bytes)) {
+          gateway.metrics.countResult(new Result.Refused(Reason.MALFORMED));
+          sendClose(
+              WebSocketCloseStatus.INVALID_PAYLOAD_DATA.code(), "a text message must be UTF-8");
+          return;
+        }
+        readMessage(bytes, message);
         handleMessage(message);
       }
     } catch (RuntimeException e) {
@@ -74,10 +83,18 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
     }
   }
 
+  private static boolean isUtf8(byte[] bytes) {
+    int signs = 0;
+    for (byte value : bytes) {
+      signs |= value;
+    }
+    return signs >= 0 || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8);
+  }
+
   /** Malformed messages count against the rate too; the refusal needs the id, so it comes last. */
-  private void readMessage(WebSocketFrame frame, ClientMessage message) {
+  private void readMessage(byte[] bytes, ClientMessage message) {
     try {
-      message.read(ByteBufUtil.getBytes(frame.content()));
+      message.read(bytes);
     } finally {
       if (session != null) {
         session.admitRequest();
@@ -125,14 +142,39 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   @Override
   public void sendText(byte[] message) {
-    sendFrame(new TextWebSocketFrame(Unpooled.wrappedBuffer(message)));
+    if (!isClosing) {
+      // Framed here, because Netty's encoder would copy it into a second buffer (RFC 6455, 5.2).
+      ByteBuf frame = channel.alloc().ioBuffer(MAX_FRAME_HEADER_LENGTH + message.length);
+      frame.writeByte(FINAL_TEXT_FRAME);
+      if (message.length < 126) {
+        frame.writeByte(message.length);
+      } else if (message.length <= 0xFFFF) {
+        frame.writeByte(126).writeShort(message.length);
+      } else {
+        frame.writeByte(127).writeLong(message.length);
+      }
+      writeOutput(frame.writeBytes(message));
+    }
+  }
+
+  private void writeOutput(Object output) {
+    var unused = channel.write(output, channel.voidPromise());
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      ioThread.deferFlush(flush);
+    }
+  }
+
+  private void flushOutput() {
+    isFlushDeferred = false;
+    channel.flush();
   }
 
   private void sendFrame(WebSocketFrame frame) {
     if (isClosing) {
       frame.release();
     } else {
-      var unused = channel.writeAndFlush(frame, channel.voidPromise());
+      writeOutput(frame);
     }
   }
 
