@@ -12,7 +12,6 @@ import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.ViewGate;
 import io.kinetra.core.data.hosting.ActorLoad;
@@ -32,6 +31,10 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RoutingMessages;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -84,7 +87,7 @@ public final class DataLoop implements Loop {
 
   /** Adds the protocol fields of one link message to {@code fields}. */
   public static void describeMessage(WireReader reader, Map<String, Object> fields) {
-    DataMessageDescriber.describe(reader, fields);
+    DataMessageType.describeMessage(reader, fields);
   }
 
   @Override
@@ -264,15 +267,19 @@ public final class DataLoop implements Loop {
     public void onMessage(int slot, int senderRefutation, WireReader message) {
 
       try {
-        MessageType type = message.readChoice(MessageType.VALUES);
+        DataMessageType type = DataMessageType.read(message);
         switch (type) {
-          case REPLY, REFUSED, FAILED, BOUNCE, FLUSH, FLUSHED, SYNC, SYNCED ->
-              router.handleMessage(type, slot, senderRefutation, message);
+          case TELL, ASK, CREATE, LOOKUP, WATCH ->
+              actors.handleEnvelope(slot, Envelope.read(type, message));
+          case REPLY ->
+              router.handleReply(slot, senderRefutation, RoutingMessages.Reply.read(message));
+          case REFUSED, FAILED, BOUNCE, FLUSH, FLUSHED, SYNC, SYNCED ->
+              router.handleMessage(slot, type.readBody(message));
           default -> {
             if (type.isViewStamped()) {
-              viewGate.handleMessage(type, slot, message);
+              viewGate.handleMessage(slot, message.readVarInt(), type.readBody(message));
             } else {
-              actors.handleMessage(type, slot, message);
+              actors.handleMessage(slot, type.readBody(message));
             }
           }
         }
@@ -282,11 +289,11 @@ public final class DataLoop implements Loop {
     }
 
     @Override
-    public void handle(MessageType type, int slot, int senderView, WireReader body) {
+    public void handle(int slot, int senderView, DataMessage message) {
       try {
-        switch (type) {
-          case GRANT, DENY, MIGRATE -> actors.handleMessage(type, slot, body);
-          default -> directory.handleMessage(type, slot, senderView, body);
+        switch (message.type()) {
+          case GRANT, DENY, MIGRATE -> actors.handleMessage(slot, message);
+          default -> directory.handleMessage(slot, senderView, message);
         }
       } catch (MalformedMessageException e) {
         rejectMalformed(slot);

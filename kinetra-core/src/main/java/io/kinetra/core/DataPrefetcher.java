@@ -3,13 +3,13 @@ package io.kinetra.core;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.link.LinkPrefetcher;
 import io.kinetra.core.data.registry.RegistrationPrefetcher;
-import io.kinetra.core.data.routing.Envelope;
 import io.kinetra.core.data.routing.RoutePrefetcher;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
 
 /**
  * Loads the state that a batch of future inputs will need into the cache. Handling an input follows
@@ -68,10 +68,10 @@ public final class DataPrefetcher {
   /** Adds a link message of any content. */
   void addMessage(DataLoop loop, WireReader message) {
     try {
-      MessageType type = message.readChoice(MessageType.VALUES);
+      DataMessageType type = DataMessageType.read(message);
       if (type.isEnvelope()) {
         loop.getActors().addActivationTo(registrations, Envelope.readKeyHash(message));
-      } else if (type == MessageType.REPLY) {
+      } else if (type == DataMessageType.REPLY) {
         routes.addAnswer(loop.getRouter(), message.readVarLong());
       }
     } catch (MalformedMessageException expected) {

@@ -3,6 +3,9 @@ package io.kinetra.core.data;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.link.LinkLayer;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
 
 /** Encodes the data loop's messages and queues them on their links. */
 public final class DataSender {
@@ -21,20 +24,21 @@ public final class DataSender {
     return links;
   }
 
-  /** Starts a message in the one shared buffer, discarding the previous message. */
-  public WireWriter beginMessage(MessageType type) {
-    writer.clear().writeByte(type.getCode());
-    return type.isViewStamped() ? writer.writeVarLong(cluster.getView().getNumber()) : writer;
+  /** Queues {@code message} for {@code slot}; returns its encoded length. */
+  public int send(int slot, DataMessage message) {
+    int length = encode(message);
+    links.send(slot, writer.getBuffer(), 0, length);
+    return length;
   }
 
-  /** Returns the message that {@link #beginMessage} started. */
-  public WireWriter getMessage() {
-    return writer;
-  }
-
-  /** Queues the current message, which stays available for further sends. */
-  public void sendMessage(int slot) {
-    links.send(slot, writer.getBuffer(), 0, writer.getLength());
+  /** Queues a new message to a name if the link admits it. */
+  public boolean trySendRequest(int slot, Envelope envelope) {
+    int length = encode(envelope);
+    boolean isAdmitted = links.tryAdmitRequest(slot, length, envelope.key().getHash());
+    if (isAdmitted) {
+      links.send(slot, writer.getBuffer(), 0, length);
+    }
+    return isAdmitted;
   }
 
   /**
@@ -46,5 +50,13 @@ public final class DataSender {
 
   public boolean isOversized(int payloadLength) {
     return payloadLength > maxPayloadBytes;
+  }
+
+  private int encode(DataMessage message) {
+    DataMessageType type = message.type();
+    writer.clear().writeByte(type.getCode());
+    message.write(
+        type.isViewStamped() ? writer.writeVarLong(cluster.getView().getNumber()) : writer);
+    return writer.getLength();
   }
 }

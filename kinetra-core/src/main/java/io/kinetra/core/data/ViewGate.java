@@ -1,6 +1,6 @@
 package io.kinetra.core.data;
 
-import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.wire.DataMessage;
 import java.util.ArrayDeque;
 
 /**
@@ -11,11 +11,10 @@ import java.util.ArrayDeque;
 public final class ViewGate {
   /** Receives a message whose {@code senderView} is not ahead of this node's. */
   public interface Handler {
-    void handle(MessageType type, int slot, int senderView, WireReader body);
+    void handle(int slot, int senderView, DataMessage message);
   }
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Delayed(MessageType type, int slot, int generation, int senderView, byte[] body) {}
+  private record Delayed(int slot, int generation, int senderView, DataMessage body) {}
 
   private final ClusterContext cluster;
   private final Handler handler;
@@ -26,18 +25,11 @@ public final class ViewGate {
     this.handler = handler;
   }
 
-  public void handleMessage(MessageType type, int slot, WireReader reader) {
-    int senderView = reader.readVarInt();
+  public void handleMessage(int slot, int senderView, DataMessage message) {
     if (senderView <= cluster.getView().getNumber()) {
-      handler.handle(type, slot, senderView, reader);
+      handler.handle(slot, senderView, message);
     } else {
-      queue.add(
-          new Delayed(
-              type,
-              slot,
-              cluster.getView().getGeneration(slot),
-              senderView,
-              reader.readRawBytes(reader.getRemaining())));
+      queue.add(new Delayed(slot, cluster.getView().getGeneration(slot), senderView, message));
     }
   }
 
@@ -53,11 +45,7 @@ public final class ViewGate {
       if (message.senderView() > cluster.getView().getNumber()) {
         queue.add(message);
       } else {
-        handler.handle(
-            message.type(),
-            message.slot(),
-            message.senderView(),
-            new WireReader().wrap(message.body()));
+        handler.handle(message.slot(), message.senderView(), message.body());
       }
     }
   }

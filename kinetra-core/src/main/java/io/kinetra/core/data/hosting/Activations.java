@@ -11,12 +11,12 @@ import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.migration.MoveResult;
+import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
-import io.kinetra.core.migration.MoveResult;
-import io.kinetra.core.migration.PendingStart;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -188,8 +188,7 @@ final class Activations {
         if (mayBounce
             && message.isDirect
             && responder.canBounceLate(message.callerSlot, message.envelope)) {
-          responder.bounce(
-              message.callerSlot, message.envelope, message.readPayload(), cluster.getSelfSlot());
+          responder.bounce(message.callerSlot, message.envelope, cluster.getSelfSlot());
         } else {
           responder.reject(
               message.callerSlot,

@@ -2,7 +2,7 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Mailbox;
-import io.kinetra.core.migration.PendingStart;
+import io.kinetra.core.data.migration.PendingStart;
 import org.jspecify.annotations.Nullable;
 
 /** The inputs and the scheduling state of an actor that has work. An idle actor has none. */

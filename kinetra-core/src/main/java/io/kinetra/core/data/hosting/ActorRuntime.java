@@ -13,28 +13,29 @@ import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Turn;
-import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.RegistrationPrefetcher;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.registry.TransferQueue;
-import io.kinetra.core.data.routing.Envelope;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.HostingMessages;
+import io.kinetra.core.wire.RegistryMessages;
+import io.kinetra.core.wire.WatchMessages;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -160,20 +161,24 @@ public final class ActorRuntime {
     scheduler.execute(task);
   }
 
-  /** Handles a message for an actor, a watch, a migration or this host's registrations. */
-  public void handleMessage(MessageType type, int slot, WireReader reader) {
-    switch (type) {
-      case UPDATE, TERMINATED -> watches.handleMessage(type, slot, reader);
-      case UNWATCH -> subscriptions.remove(slot, reader.readVarLong());
-      case GRANT -> registrar.handleGrant(slot, reader);
-      case DENY -> registrar.handleDeny(slot, reader);
-      case MIGRATE -> moves.arrivals.handleMigrate(slot, reader);
-      case MIGRATED -> moves.departures.handleMigrated(slot, reader);
-      case QUARANTINE ->
-          quarantine.handleMessage(ActorKey.read(reader), reader.readVarInt(), reader.readVarInt());
+  public void handleEnvelope(int slot, Envelope envelope) {
+    deliveries.handleEnvelope(slot, envelope);
+  }
+
+  /** Handles a message for a watch, a move, the quarantine or this host's registrations. */
+  public void handleMessage(int slot, DataMessage message) {
+    switch (message.type()) {
+      case UPDATE -> watches.handleUpdate(slot, (WatchMessages.Update) message);
+      case TERMINATED ->
+          watches.handleTermination(slot, ((WatchMessages.Terminated) message).watchId());
+      case UNWATCH -> subscriptions.remove(slot, ((WatchMessages.Unwatch) message).watchId());
+      case GRANT -> registrar.handleGrant(slot, (RegistryMessages.Grant) message);
+      case DENY -> registrar.handleDeny(slot, (RegistryMessages.Deny) message);
+      case MIGRATE -> moves.arrivals.handleMigrate(slot, (HostingMessages.Migrate) message);
+      case MIGRATED -> moves.departures.handleMigrated(slot, (HostingMessages.Migrated) message);
+      case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->
-          deliveries.handleEnvelope(
-              slot, Envelope.read(type, reader), reader.readRawBytes(reader.getRemaining()));
+          throw new IllegalArgumentException("type=" + message.type() + " is not a host's message");
     }
   }
 
@@ -353,10 +358,8 @@ public final class ActorRuntime {
     }
 
     @Override
-    public void deliverBuffered(
-        HostedActor actor, int slot, Envelope envelope, WireReader payload) {
-      deliveries.deliverBuffered(
-          actor, slot, envelope, payload.readRawBytes(payload.getRemaining()));
+    public void deliverBuffered(HostedActor actor, int slot, Envelope envelope) {
+      deliveries.deliverBuffered(actor, slot, envelope);
     }
   }
 }

@@ -5,17 +5,17 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.migration.Arrivals;
+import io.kinetra.core.data.migration.HostSelector;
+import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.Resolution;
-import io.kinetra.core.data.routing.Envelope;
 import io.kinetra.core.data.routing.LocalReceiver;
 import io.kinetra.core.data.routing.Responder;
-import io.kinetra.core.migration.Arrivals;
-import io.kinetra.core.migration.HostSelector;
-import io.kinetra.core.migration.PendingStart;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** Validates each incoming envelope, and queues, answers, bounces or refuses it. */
@@ -89,30 +89,28 @@ final class Deliveries implements LocalReceiver {
     this.admission = admission;
   }
 
-  void handleEnvelope(int slot, Envelope envelope, byte[] payload) {
-    refuseIfSet(slot, envelope, route(slot, envelope, payload, null));
+  void handleEnvelope(int slot, Envelope envelope) {
+    refuseIfSet(slot, envelope, route(slot, envelope, null));
   }
 
   @Override
-  public @Nullable Refusal receiveLocally(
-      Envelope envelope, byte[] payload, @Nullable ActorKey sender) {
-    return route(cluster.getSelfSlot(), envelope, payload, sender);
+  public @Nullable Refusal receiveLocally(Envelope envelope, @Nullable ActorKey sender) {
+    return route(cluster.getSelfSlot(), envelope, sender);
   }
 
   /** Handles a message that waited for a move, and so has already been admitted. */
-  void deliverBuffered(HostedActor actor, int slot, Envelope envelope, byte[] payload) {
+  void deliverBuffered(HostedActor actor, int slot, Envelope envelope) {
     refuseIfSet(
         slot,
         envelope,
-        dispatch(actor, new Delivery(cluster.getState(), slot, envelope, payload, null, false)));
+        dispatch(actor, new Delivery(cluster.getState(), slot, envelope, null, false)));
   }
 
   /** Returns null, or the refusal that the caller must get. */
-  private @Nullable Refusal route(
-      int slot, Envelope envelope, byte[] payload, @Nullable ActorKey sender) {
+  private @Nullable Refusal route(int slot, Envelope envelope, @Nullable ActorKey sender) {
     HostedActor actor = registrar.find(envelope.key());
     boolean isBlocked = responder.isBlocked(slot, envelope.key());
-    Delivery message = new Delivery(cluster.getState(), slot, envelope, payload, sender, true);
+    Delivery message = new Delivery(cluster.getState(), slot, envelope, sender, true);
     return actor != null && actor.isRunning() && !isBlocked && !actor.isHoldingMessages()
         ? dispatch(actor, message)
         : routeWithoutActor(actor, message, isBlocked);
@@ -126,9 +124,7 @@ final class Deliveries implements LocalReceiver {
     if (actor == null || !(actor.isRegistered() || actor.isInTransit())) {
       return handleUnhosted(message, isBlocked || actor != null);
     }
-    if (isBlocked
-        || !actor.tryBuffer(
-            cluster.getView(), message.callerSlot, message.envelope, message.readPayload())) {
+    if (isBlocked || !actor.tryBuffer(cluster.getView(), message.callerSlot, message.envelope)) {
       int target = actor.getRedirectSlot();
       bounce(message, target < 0 ? cluster.getSelfSlot() : target);
     }
@@ -144,9 +140,7 @@ final class Deliveries implements LocalReceiver {
         && !isPrimary(envelope)
         && kinds.canHost(envelope.key())) {
       Refusal refusal = checkStart(envelope);
-      return refusal != null
-          ? refusal
-          : arrivals.tryStart(message.callerSlot, envelope, message.readPayload());
+      return refusal != null ? refusal : arrivals.tryStart(message.callerSlot, envelope);
     }
     if (resolution.status() == Resolution.Status.ELSEWHERE) {
       bounce(message, resolution.slot());
@@ -176,12 +170,12 @@ final class Deliveries implements LocalReceiver {
     }
     if (mustWait) {
       bounce(message, host);
-    } else if (envelope.type() != MessageType.CREATE && !envelope.isActivating()) {
+    } else if (envelope.type() != DataMessageType.CREATE && !envelope.isActivating()) {
       return Refusal.NOT_FOUND;
     } else if (host < 0) {
       return Refusal.UNAVAILABLE;
     } else {
-      responder.delegateStart(message.callerSlot, envelope, message.readPayload(), host);
+      responder.delegateStart(message.callerSlot, envelope, host);
     }
     return null;
   }
@@ -190,7 +184,7 @@ final class Deliveries implements LocalReceiver {
    * Returns null if {@code envelope} may start an actor for its free name here, or else why not.
    */
   private @Nullable Refusal checkStart(Envelope envelope) {
-    return envelope.type() == MessageType.CREATE
+    return envelope.type() == DataMessageType.CREATE
             || (envelope.isActivating() && kinds.isActivatedOnDemand(envelope.key()))
         ? kinds.checkAdmission(envelope.key())
         : Refusal.NOT_FOUND;
@@ -203,7 +197,7 @@ final class Deliveries implements LocalReceiver {
     if (refusal != null) {
       return refusal;
     }
-    boolean isCreation = envelope.type() == MessageType.CREATE;
+    boolean isCreation = envelope.type() == DataMessageType.CREATE;
     HostedActor actor =
         kinds.createActor(envelope.key(), isCreation ? new Creation(message) : null);
     if (!isCreation && !admission.tryAdmit(actor, message)) {
@@ -226,7 +220,7 @@ final class Deliveries implements LocalReceiver {
     if (actor.isOvertaken(cluster.getView(), message.callerSlot, envelope)) {
       return Refusal.UNAVAILABLE;
     }
-    if (!message.isRequest() && envelope.type() != MessageType.TELL) {
+    if (!message.isRequest() && envelope.type() != DataMessageType.TELL) {
       return answerWithOwner(actor, message);
     }
     if (message.isDirect && !admission.tryAdmit(actor, message)) {
@@ -238,12 +232,14 @@ final class Deliveries implements LocalReceiver {
 
   private @Nullable Refusal answerWithOwner(HostedActor actor, Delivery message) {
     Envelope envelope = message.envelope;
-    if (envelope.type() == MessageType.CREATE) {
+    if (envelope.type() == DataMessageType.CREATE) {
       return Refusal.ALREADY_EXISTS;
     }
-    if (envelope.type() == MessageType.WATCH
+    if (envelope.type() == DataMessageType.WATCH
         && !subscriptions.tryAdd(
-            envelope.key(), message.callerSlot, Codecs.LONG.decode(message.readPayload()))) {
+            envelope.key(),
+            message.callerSlot,
+            Codecs.fromBytes(Codecs.LONG, envelope.payload()))) {
       return Refusal.OVERLOADED;
     }
     responder.sendOwner(message.callerSlot, envelope, actor.getFencingToken());
@@ -252,7 +248,7 @@ final class Deliveries implements LocalReceiver {
   }
 
   private void bounce(Delivery message, int suggestedSlot) {
-    responder.bounce(message.callerSlot, message.envelope, message.readPayload(), suggestedSlot);
+    responder.bounce(message.callerSlot, message.envelope, suggestedSlot);
   }
 
   private void refuseIfSet(int slot, Envelope envelope, @Nullable Refusal refusal) {

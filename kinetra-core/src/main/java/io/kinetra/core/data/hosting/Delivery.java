@@ -2,11 +2,10 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.MessageType;
-import io.kinetra.core.data.routing.Envelope;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** A message in a mailbox, with the way back to its caller. */
@@ -27,10 +26,9 @@ final class Delivery extends Input.Message {
       ClusterState state,
       int callerSlot,
       Envelope envelope,
-      byte[] payload,
       @Nullable ActorKey sender,
       boolean isDirect) {
-    super(payload, envelope.type() == MessageType.ASK);
+    super(envelope.payload(), envelope.type() == DataMessageType.ASK);
     this.envelope = envelope;
     this.callerSlot = callerSlot;
     this.sender = sender;
@@ -60,9 +58,5 @@ final class Delivery extends Input.Message {
     return state.generation() == hostGeneration
         && (state.view() == view
             || state.view().getGeneration(callerSlot) == view.getGeneration(callerSlot));
-  }
-
-  WireReader readPayload() {
-    return new WireReader().wrap(getPayload());
   }
 }

@@ -6,10 +6,9 @@ import io.kinetra.core.actor.ActivationRecord;
 import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.routing.Envelope;
-import io.kinetra.core.migration.MovableActor;
-import io.kinetra.core.migration.MoveResult;
+import io.kinetra.core.data.migration.MovableActor;
+import io.kinetra.core.data.migration.MoveResult;
+import io.kinetra.core.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,7 @@ public final class HostedActor extends MovableActor implements ActivationRecord 
 
     void requestHandOver(HostedActor actor, HandOverRequest request);
 
-    void deliverBuffered(HostedActor actor, int slot, Envelope envelope, WireReader payload);
+    void deliverBuffered(HostedActor actor, int slot, Envelope envelope);
   }
 
   // Bytes, because an idle actor may take only 256 of them.
@@ -149,8 +148,8 @@ public final class HostedActor extends MovableActor implements ActivationRecord 
   }
 
   @Override
-  protected void deliverBuffered(int slot, Envelope envelope, WireReader payload) {
-    hostedKind.listener.deliverBuffered(this, slot, envelope, payload);
+  protected void deliverBuffered(int slot, Envelope envelope) {
+    hostedKind.listener.deliverBuffered(this, slot, envelope);
   }
 
   @Override

@@ -9,7 +9,7 @@ import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.migration.PendingStart;
+import io.kinetra.core.data.migration.PendingStart;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

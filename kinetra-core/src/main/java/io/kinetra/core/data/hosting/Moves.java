@@ -6,15 +6,15 @@ import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.migration.Arrivals;
+import io.kinetra.core.data.migration.Departures;
+import io.kinetra.core.data.migration.Drain;
+import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.EventSink;
-import io.kinetra.core.migration.Arrivals;
-import io.kinetra.core.migration.Departures;
-import io.kinetra.core.migration.Drain;
-import io.kinetra.core.migration.HostSelector;
 
 /** Connects and drives the parts that move actors to and from this node. */
 final class Moves {

@@ -11,12 +11,12 @@ import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.routing.Request;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.wire.DataMessageType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ final class OutputDispatcher {
     private final @Nullable HostedActor caller;
     private final Call<?> call;
 
-    CallRequest(MessageType type, @Nullable HostedActor caller, Call<?> call) {
+    CallRequest(DataMessageType type, @Nullable HostedActor caller, Call<?> call) {
       super(type, call.getTarget(), call.getTimeoutNanos());
       this.caller = caller;
       this.call = call;
@@ -182,10 +182,12 @@ final class OutputDispatcher {
       new LocalCreation(cluster, time, kinds, call, outcome -> complete(source, call, outcome))
           .tryClaim();
     } else {
-      MessageType type =
+      DataMessageType type =
           call.getType() == Call.Type.ASK
-              ? MessageType.ASK
-              : call.getType() == Call.Type.LOOKUP ? MessageType.LOOKUP : MessageType.CREATE;
+              ? DataMessageType.ASK
+              : call.getType() == Call.Type.LOOKUP
+                  ? DataMessageType.LOOKUP
+                  : DataMessageType.CREATE;
       router.sendRequest(
           new CallRequest(type, source, call),
           call.takePayload(),

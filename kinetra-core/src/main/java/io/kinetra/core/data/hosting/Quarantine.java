@@ -5,8 +5,8 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.wire.HostingMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 
 /**
@@ -63,11 +63,12 @@ final class Quarantine {
     }
   }
 
-  void handleMessage(ActorKey key, int strikeCount, int remainingMillis) {
+  void handleMessage(HostingMessages.Quarantine message) {
+    ActorKey key = message.key();
     Penalty previous = entries.get(key);
-    long endNanos = time.getNowNanos() + remainingMillis * 1_000_000L;
+    long endNanos = time.getNowNanos() + message.remainingMillis() * 1_000_000L;
     if (previous == null || endNanos > previous.endNanos()) {
-      store(key, new Penalty(strikeCount, endNanos));
+      store(key, new Penalty(message.strikeCount(), endNanos));
     }
   }
 
@@ -109,12 +110,10 @@ final class Quarantine {
     if (remainingMillis > 0
         && slot != cluster.getSelfSlot()
         && cluster.getView().isOccupied(slot)) {
-      key.write(sender.beginMessage(MessageType.QUARANTINE));
-      sender
-          .getMessage()
-          .writeVarLong(entry.strikeCount())
-          .writeVarLong(Math.min(remainingMillis, Integer.MAX_VALUE));
-      sender.sendMessage(slot);
+      sender.send(
+          slot,
+          new HostingMessages.Quarantine(
+              key, entry.strikeCount(), (int) Math.min(remainingMillis, Integer.MAX_VALUE)));
     }
   }
 }

@@ -3,8 +3,8 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.wire.WatchMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -73,13 +73,10 @@ final class Subscriptions {
 
     for (Subscriber subscriber : topic.subscribers) {
       if (sender.getLinks().hasCapacity(subscriber.slot(), body.length)) {
-        sender
-            .beginMessage(MessageType.UPDATE)
-            .writeVarLong(subscriber.watchId())
-            .writeVarLong(publisher.getFencingToken())
-            .writeVarLong(topic.sequence)
-            .writeRawBytes(body, 0, body.length);
-        sender.sendMessage(subscriber.slot());
+        sender.send(
+            subscriber.slot(),
+            new WatchMessages.Update(
+                subscriber.watchId(), publisher.getFencingToken(), topic.sequence, body));
         publisher.noteOutput(subscriber.slot());
       }
     }
@@ -91,8 +88,7 @@ final class Subscriptions {
     if (topic != null) {
       for (Subscriber subscriber : topic.subscribers) {
         topicsBySubscriber.remove(subscriber);
-        sender.beginMessage(MessageType.TERMINATED).writeVarLong(subscriber.watchId());
-        sender.sendMessage(subscriber.slot());
+        sender.send(subscriber.slot(), new WatchMessages.Terminated(subscriber.watchId()));
         publisher.noteOutput(subscriber.slot());
       }
     }

@@ -5,15 +5,15 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Watch;
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.routing.Request;
 import io.kinetra.core.data.routing.Router;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.WatchMessages;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class Watches {
     int attachedSlot = NOT_ATTACHED;
 
     Attachment(@Nullable HostedActor watcher, Watch<?> watch) {
-      super(MessageType.WATCH, watch.getTarget(), timeoutNanos);
+      super(DataMessageType.WATCH, watch.getTarget(), timeoutNanos);
       this.watcher = watcher;
       this.watch = watch;
     }
@@ -112,18 +112,18 @@ final class Watches {
     }
   }
 
-  /** Handles an {@code UPDATE} or {@code TERMINATED} message. */
-  void handleMessage(MessageType type, int slot, WireReader reader) {
-    long id = reader.readVarLong();
-    Attachment attachment = attachments.get(id);
+  void handleUpdate(int slot, WatchMessages.Update update) {
+    Attachment attachment = attachments.get(update.watchId());
     if (attachment == null || attachment.attachedSlot != slot) {
-      if (type == MessageType.UPDATE) {
-        sendUnwatch(slot, id); // The host attached after the request had timed out.
-      }
-    } else if (type == MessageType.UPDATE) {
-      attachment.handleUpdate(
-          reader.readVarLong(), reader.readVarLong(), reader.readRawBytes(reader.getRemaining()));
+      sendUnwatch(slot, update.watchId()); // The host attached after the request had timed out.
     } else {
+      attachment.handleUpdate(update.token(), update.sequence(), update.payload());
+    }
+  }
+
+  void handleTermination(int slot, long watchId) {
+    Attachment attachment = attachments.get(watchId);
+    if (attachment != null && attachment.attachedSlot == slot) {
       attachment.terminate();
     }
   }
@@ -139,7 +139,6 @@ final class Watches {
   }
 
   private void sendUnwatch(int slot, long id) {
-    sender.beginMessage(MessageType.UNWATCH).writeVarLong(id);
-    sender.sendMessage(slot);
+    sender.send(slot, new WatchMessages.Unwatch(id));
   }
 }

@@ -33,7 +33,7 @@ final class Link {
   /** Whether unsent records wait for the window while the peer is answering. */
   boolean isWindowLimited;
 
-  @Nullable Detour detour;
+  @Nullable RouteChange detour;
 
   // The incoming stream.
   int nextReceiveSequence;
@@ -84,7 +84,7 @@ final class Link {
   }
 
   /** The path through a third member that a link uses in place of the direct one. */
-  static final class Detour {
+  static final class RouteChange {
     int relaySlot;
     long nextPathProbeNanos;
   }

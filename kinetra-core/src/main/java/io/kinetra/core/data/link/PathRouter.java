@@ -55,7 +55,7 @@ final class PathRouter {
   }
 
   void sendStream(long nowNanos, Link link) {
-    Link.Detour detour = link.detour;
+    Link.RouteChange detour = link.detour;
     if (detour == null || !table.getState().view().isOccupied(detour.relaySlot)) {
       transmit(link.slot, streamWriter);
       return;
@@ -74,7 +74,7 @@ final class PathRouter {
   void adoptRelay(Link link, int relaySlot) {
     lastAdoptedRelaySlot = relaySlot;
     if (link.detour == null) {
-      link.detour = new Link.Detour();
+      link.detour = new Link.RouteChange();
     }
     link.detour.relaySlot = relaySlot;
   }

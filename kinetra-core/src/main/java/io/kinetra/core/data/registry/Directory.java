@@ -1,16 +1,16 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.Predecessor;
+import io.kinetra.core.wire.RegistryMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,16 +105,20 @@ public final class Directory {
   }
 
   /** Handles a message from a host or a former primary. */
-  public void handleMessage(MessageType type, int slot, int senderView, WireReader reader) {
-    switch (type) {
-      case HINT -> hints.handleHint(slot, reader);
-      case UNHINT -> hints.handleUnhint(slot, reader);
-      case HAND_OFF -> history.handleHandOff(reader);
-      case TAKEN_NAMES -> {
-        takenNames.handleMessage(slot, reader);
-        waitingClaims.removeIf(claim -> claim.entry().token() == 0 && tryDecide(claim));
-      }
-      default -> handleEntryMessage(type, slot, senderView, reader);
+  public void handleMessage(int slot, int senderView, DataMessage message) {
+    if (message instanceof RegistryMessages.Hint hint) {
+      hints.handleHint(slot, hint);
+    } else if (message instanceof RegistryMessages.Unhint unhint) {
+      hints.handleUnhint(slot, unhint);
+    } else if (message instanceof RegistryMessages.HandOff handOff) {
+      history.handleHandOff(handOff);
+    } else if (message instanceof RegistryMessages.TakenHashes hashes) {
+      takenNames.handleMessage(slot, hashes);
+      waitingClaims.removeIf(claim -> claim.entry().token() == 0 && tryDecide(claim));
+    } else if (message instanceof RegistryMessages.Claim claim) {
+      handleClaim(slot, senderView, claim);
+    } else {
+      handleEntryMessage(slot, senderView, (RegistryMessages.EntryMessage) message);
     }
   }
 
@@ -194,26 +198,27 @@ public final class Directory {
     return hasMoved;
   }
 
-  private void handleEntryMessage(MessageType type, int slot, int senderView, WireReader reader) {
-    ActorKey key = ActorKey.read(reader);
-    Entry entry = new Entry(slot, cluster.getView().getGeneration(slot), reader.readVarLong());
+  private void handleEntryMessage(int slot, int senderView, RegistryMessages.EntryMessage message) {
+    ActorKey key = message.key();
+    Entry entry = new Entry(slot, cluster.getView().getGeneration(slot), message.token());
     // A sender that has yet to see a change of this shard's primary repeats itself when it does.
     if (shards.findOwnedSince(ShardTable.getShard(key), senderView) == null) {
       return;
     }
-    if (type == MessageType.PUBLISH) {
+    if (message instanceof RegistryMessages.Publish) {
       handlePublish(key, entry);
-    } else if (type == MessageType.RELEASE) {
-      if (entries.remove(key, entry)) {
-        history.addOwnership(key);
-      }
-    } else {
-      Claim claim =
-          new Claim(key, entry, senderView, reader.readVarInt(), Predecessor.read(reader));
-      if (!tryDecide(claim)) {
-        waitingClaims.add(claim);
-        scheduleRetry();
-      }
+    } else if (entries.remove(key, entry)) {
+      history.addOwnership(key);
+    }
+  }
+
+  private void handleClaim(int slot, int senderView, RegistryMessages.Claim message) {
+    Entry entry = new Entry(slot, cluster.getView().getGeneration(slot), message.token());
+    Claim claim =
+        new Claim(message.key(), entry, senderView, message.evictionView(), message.predecessor());
+    if (!tryDecide(claim)) {
+      waitingClaims.add(claim);
+      scheduleRetry();
     }
   }
 
@@ -268,7 +273,7 @@ public final class Directory {
   /** Decides a claim on the name of a stopped activation; returns false if it has to wait. */
   private boolean tryTransfer(
       Claim claim, Predecessor predecessor, Shard shard, @Nullable Entry existing) {
-    Entry previous = predecessor.toEntry();
+    Entry previous = new Entry(predecessor.slot(), predecessor.generation(), predecessor.token());
     boolean isCurrent = previous.equals(existing);
     boolean isAllowed;
     if (predecessor.offerViewNumber() != 0) {
@@ -300,8 +305,8 @@ public final class Directory {
 
   private void grantClaim(Claim claim) {
     long token = grant(claim.key(), claim.entry().slot(), claim.entry().token());
-    beginAnswer(MessageType.GRANT, claim.key(), token, claim.claimView());
-    sender.sendMessage(claim.entry().slot());
+    sender.send(
+        claim.entry().slot(), new RegistryMessages.Grant(claim.key(), token, claim.claimView()));
   }
 
   /** Adds an entry. A reclaim keeps its token and is no new owner, so it is not recorded. */
@@ -322,16 +327,14 @@ public final class Directory {
 
   private void sendDeny(ActorKey key, Entry loser, int claimView, @Nullable Entry winner) {
     boolean isWinnerLive = winner != null && winner.hasHostIn(cluster.getView());
-    beginAnswer(MessageType.DENY, key, loser.token(), claimView)
-        .writeVarLong(winner != null && isWinnerLive ? winner.slot() + 1L : 0)
-        .writeVarLong(winner == null ? 0 : winner.token());
-    sender.sendMessage(loser.slot());
-  }
-
-  private WireWriter beginAnswer(MessageType type, ActorKey key, long token, int claimView) {
-    WireWriter writer = sender.beginMessage(type);
-    key.write(writer);
-    return writer.writeVarLong(token).writeVarLong(claimView);
+    sender.send(
+        loser.slot(),
+        new RegistryMessages.Deny(
+            key,
+            loser.token(),
+            claimView,
+            winner != null && isWinnerLive ? winner.slot() : -1,
+            winner == null ? 0 : winner.token()));
   }
 
   private void scheduleRetry() {

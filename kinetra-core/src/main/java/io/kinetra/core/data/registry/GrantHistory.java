@@ -2,17 +2,16 @@ package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.wire.RegistryMessages;
+import io.kinetra.core.wire.RegistryMessages.HistorySegment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -30,9 +29,6 @@ final class GrantHistory {
   private static final int MAX_NAME_COUNT = 1_000_000;
   private static final int HAND_OFF_LENGTH = 8 * 1024;
 
-  /** The complete history of one shard in views {@code startView} to {@code endView} - 1. */
-  private record Segment(int shard, int startView, int endView, Long2IntMap lastViews) {}
-
   private record Eviction(int viewNumber, long expiryNanos) {}
 
   private final ClusterContext cluster;
@@ -45,7 +41,7 @@ final class GrantHistory {
   private final ArrayDeque<Eviction> evictions = new ArrayDeque<>();
 
   /** Segments that arrived before the one that joins them to their shard's history. */
-  private final List<Segment> detachedSegments = new ArrayList<>();
+  private final List<HistorySegment> detachedSegments = new ArrayList<>();
 
   private long fenceNanos = ClusterState.NO_FENCE;
 
@@ -107,10 +103,13 @@ final class GrantHistory {
   }
 
   /** Merges the segments of owned shards, and forwards the others to their current primaries. */
-  void handleHandOff(WireReader reader) {
-    List<Segment> forwarded = new ArrayList<>();
-    while (reader.getRemaining() > 0 && isRecording()) {
-      Segment segment = readSegment(reader);
+  void handleHandOff(RegistryMessages.HandOff message) {
+    List<HistorySegment> forwarded = new ArrayList<>();
+    for (HistorySegment segment : isRecording() ? message.segments() : List.<HistorySegment>of()) {
+      if (segment.shard() >= ShardTable.SHARD_COUNT) {
+        throw new MalformedMessageException(
+            "shard=" + segment.shard() + " must be < " + ShardTable.SHARD_COUNT);
+      }
       (shards.find(segment.shard()) == null ? forwarded : detachedSegments).add(segment);
     }
     boolean hasMerged = true;
@@ -120,7 +119,7 @@ final class GrantHistory {
     queueHandOffs(forwarded);
   }
 
-  private boolean tryMerge(Segment segment) {
+  private boolean tryMerge(HistorySegment segment) {
     Shard shard = shards.find(segment.shard());
     if (shard == null || segment.endView() < shard.historyStartView) {
       return false;
@@ -157,31 +156,33 @@ final class GrantHistory {
     if (lost.isEmpty()) {
       return;
     }
-    Int2ObjectLinkedOpenHashMap<Segment> segments = new Int2ObjectLinkedOpenHashMap<>();
+    Int2ObjectLinkedOpenHashMap<HistorySegment> segments = new Int2ObjectLinkedOpenHashMap<>();
     for (Shard shard : lost) {
       segments.put(
           shard.index,
-          new Segment(shard.index, shard.historyStartView, viewNumber, new Long2IntOpenHashMap(0)));
+          new HistorySegment(
+              shard.index, shard.historyStartView, viewNumber, new Long2IntOpenHashMap(0)));
     }
     lastViews
         .long2IntEntrySet()
         .removeIf(
             entry -> {
-              Segment segment = segments.get(ShardTable.getShard(entry.getLongKey()));
+              HistorySegment segment = segments.get(ShardTable.getShard(entry.getLongKey()));
               if (segment != null) {
                 segment.lastViews().put(entry.getLongKey(), entry.getIntValue());
               }
               return segment != null;
             });
-    List<Segment> outgoing = new ArrayList<>(segments.values());
+    List<HistorySegment> outgoing = new ArrayList<>(segments.values());
     detachedSegments.removeIf(
         segment -> shards.find(segment.shard()) == null && outgoing.add(segment));
     queueHandOffs(outgoing);
   }
 
-  private void queueHandOffs(List<Segment> segments) {
-    Int2ObjectLinkedOpenHashMap<ArrayDeque<Segment>> batches = new Int2ObjectLinkedOpenHashMap<>();
-    for (Segment segment : segments) {
+  private void queueHandOffs(List<HistorySegment> segments) {
+    Int2ObjectLinkedOpenHashMap<ArrayDeque<HistorySegment>> batches =
+        new Int2ObjectLinkedOpenHashMap<>();
+    for (HistorySegment segment : segments) {
       batches
           .computeIfAbsent(
               cluster.getShards().getPrimary(segment.shard()), slot -> new ArrayDeque<>())
@@ -191,41 +192,17 @@ final class GrantHistory {
   }
 
   /** Sends one message of {@code batch} to its first shard's primary, which forwards as needed. */
-  private int sendHandOff(ArrayDeque<Segment> batch) {
+  private int sendHandOff(ArrayDeque<HistorySegment> batch) {
     int primary = cluster.getShards().getPrimary(batch.element().shard());
-    WireWriter writer = sender.beginMessage(MessageType.HAND_OFF);
-    while (!batch.isEmpty() && writer.getLength() < HAND_OFF_LENGTH) {
-      writeSegment(writer, batch.remove());
+    List<HistorySegment> segments = new ArrayList<>();
+    for (int length = 0;
+        !batch.isEmpty() && length < HAND_OFF_LENGTH;
+        length += batch.remove().estimateLength()) {
+      segments.add(batch.element());
     }
-    sender.sendMessage(primary);
     if (!batch.isEmpty()) {
       transfers.add(() -> sendHandOff(batch));
     }
-    return writer.getLength();
-  }
-
-  private static void writeSegment(WireWriter writer, Segment segment) {
-    writer.writeVarLong(segment.shard()).writeVarLong(segment.startView());
-    writer.writeVarLong(segment.endView()).writeVarLong(segment.lastViews().size());
-    for (Long2IntMap.Entry entry : segment.lastViews().long2IntEntrySet()) {
-      writer.writeLong(entry.getLongKey()).writeVarLong(entry.getIntValue());
-    }
-  }
-
-  private static Segment readSegment(WireReader reader) {
-    Segment segment =
-        new Segment(
-            reader.readVarInt(),
-            reader.readVarInt(),
-            reader.readVarInt(),
-            new Long2IntOpenHashMap(0));
-    if (segment.shard() >= ShardTable.SHARD_COUNT) {
-      throw new MalformedMessageException(
-          "shard=" + segment.shard() + " must be < " + ShardTable.SHARD_COUNT);
-    }
-    for (int count = reader.readVarInt(); count > 0; count--) {
-      segment.lastViews().put(reader.readLong(), reader.readVarInt());
-    }
-    return segment;
+    return sender.send(primary, new RegistryMessages.HandOff(segments));
   }
 }

@@ -1,10 +1,10 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.wire.RegistryMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 
@@ -70,18 +70,17 @@ final class HintStore {
     moves.remove(key);
   }
 
-  void handleHint(int slot, WireReader reader) {
-    ActorKey key = ActorKey.read(reader);
-    Entry hint = new Entry(slot, cluster.getView().getGeneration(slot), reader.readVarLong());
+  void handleHint(int slot, RegistryMessages.Hint message) {
+    ActorKey key = message.key();
+    Entry hint = new Entry(slot, cluster.getView().getGeneration(slot), message.token());
     if (isNeeded(key)) {
       hints.merge(key, hint, (first, second) -> first.token() > second.token() ? first : second);
     }
   }
 
-  void handleUnhint(int slot, WireReader reader) {
+  void handleUnhint(int slot, RegistryMessages.Unhint message) {
     hints.remove(
-        ActorKey.read(reader),
-        new Entry(slot, cluster.getView().getGeneration(slot), reader.readVarLong()));
+        message.key(), new Entry(slot, cluster.getView().getGeneration(slot), message.token()));
   }
 
   void removeObsolete() {

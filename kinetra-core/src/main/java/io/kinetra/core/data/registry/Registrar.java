@@ -2,12 +2,12 @@ package io.kinetra.core.data.registry;
 
 import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.Predecessor;
+import io.kinetra.core.wire.RegistryMessages;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -114,13 +114,12 @@ public final class Registrar<T extends Registration> {
   }
 
   /** Accepts a grant only for the outstanding claim, so never one from a former primary. */
-  public void handleGrant(int slot, WireReader reader) {
-    T registration = registrations.get(ActorKey.read(reader));
-    long token = reader.readVarLong();
-    if (registration == null || !isAnswerToClaim(registration, slot, reader.readVarInt())) {
+  public void handleGrant(int slot, RegistryMessages.Grant grant) {
+    T registration = registrations.get(grant.key());
+    if (registration == null || !isAnswerToClaim(registration, slot, grant.claimView())) {
       return;
     }
-    registration.token = token;
+    registration.token = grant.token();
     registration.isRegistered = true;
     registration.claimView = 0;
     registration.predecessor = null;
@@ -132,13 +131,11 @@ public final class Registrar<T extends Registration> {
   }
 
   /** Handles the refusal of a claim, or the notice that a registered name has a newer owner. */
-  public void handleDeny(int slot, WireReader reader) {
-    T registration = registrations.get(ActorKey.read(reader));
-    long token = reader.readVarLong();
-    int claimView = reader.readVarInt();
-    int ownerSlot = reader.readVarInt() - 1;
-    long ownerToken = reader.readVarLong();
-    if (registration == null || registration.token != token) {
+  public void handleDeny(int slot, RegistryMessages.Deny deny) {
+    T registration = registrations.get(deny.key());
+    int claimView = deny.claimView();
+    int ownerSlot = deny.ownerSlot();
+    if (registration == null || registration.token != deny.token()) {
       return;
     }
     if (claimView == 0
@@ -151,7 +148,7 @@ public final class Registrar<T extends Registration> {
       }
       Owner winner =
           cluster.getView().isOccupied(ownerSlot)
-              ? cluster.createOwner(ownerSlot, 0, ownerToken)
+              ? cluster.createOwner(ownerSlot, 0, deny.ownerToken())
               : null;
       registration.onDenied(winner);
     }
@@ -188,71 +185,67 @@ public final class Registrar<T extends Registration> {
       registration.isBackupOutdated |=
           !isPreviousBackupPresent || previousBackup != shards.findBackup(shard);
     } else if (isPreviousBackupPresent) {
-      send(MessageType.UNHINT, registration, previousBackup);
+      send(previousBackup, new RegistryMessages.Unhint(registration.key, registration.token));
     }
   }
 
   /** Sends what the current primary and backup lack; returns the approximate number of bytes. */
   private int sendUpdates(Registration registration) {
-    int messageCount = 0;
+    int byteCount = 0;
     if (registration.equals(registrations.get(registration.key))) {
       int primary = cluster.getShards().getPrimary(ShardTable.getShard(registration.key));
       if (registration.isPrimaryOutdated) {
-        if (registration.isRegistered) {
-          send(MessageType.PUBLISH, registration, primary);
-        } else {
-          sendClaim(registration);
-        }
-        if (primary != cluster.getSelfSlot()) {
-          messageCount += registration.isRegistered ? 1 : MESSAGES_PER_CLAIM;
-        }
+        int length =
+            registration.isRegistered
+                ? send(primary, new RegistryMessages.Publish(registration.key, registration.token))
+                : MESSAGES_PER_CLAIM * sendClaim(registration);
+        byteCount += primary == cluster.getSelfSlot() ? 0 : length;
       }
       if (registration.isBackupOutdated && registration.isRemote) {
-        sendHint(registration);
-        messageCount++;
+        byteCount += sendHint(registration);
       }
     }
     registration.isPrimaryOutdated = false;
     registration.isBackupOutdated = false;
-    return messageCount * sender.getMessage().getLength();
+    return byteCount;
   }
 
-  private void sendClaim(Registration registration) {
+  private int sendClaim(Registration registration) {
     registration.claimView = cluster.getView().getNumber();
-    Predecessor.write(
-        registration.predecessor,
-        beginMessage(MessageType.CLAIM, registration.key, registration.token)
-            .writeVarLong(Math.max(0, registration.evictionView)));
-    sender.sendMessage(cluster.getShards().getPrimary(ShardTable.getShard(registration.key)));
+    return send(
+        cluster.getShards().getPrimary(ShardTable.getShard(registration.key)),
+        new RegistryMessages.Claim(
+            registration.key,
+            registration.token,
+            Math.max(0, registration.evictionView),
+            registration.predecessor));
   }
 
-  private void sendHint(Registration registration) {
-    int backup = cluster.getShards().findBackup(ShardTable.getShard(registration.key));
-    send(MessageType.HINT, registration, backup);
+  private int sendHint(Registration registration) {
+    return send(
+        findBackup(registration), new RegistryMessages.Hint(registration.key, registration.token));
   }
 
   private void sendUnhint(Registration registration) {
     if (registration.isRemote) {
-      int backup = cluster.getShards().findBackup(ShardTable.getShard(registration.key));
-      send(MessageType.UNHINT, registration, backup);
+      send(
+          findBackup(registration),
+          new RegistryMessages.Unhint(registration.key, registration.token));
     }
   }
 
   private void sendRelease(ActorKey key, long token) {
-    beginMessage(MessageType.RELEASE, key, token);
-    sender.sendMessage(cluster.getShards().getPrimary(ShardTable.getShard(key)));
+    send(
+        cluster.getShards().getPrimary(ShardTable.getShard(key)),
+        new RegistryMessages.Release(key, token));
   }
 
-  private void send(MessageType type, Registration registration, int slot) {
-    if (slot >= 0) {
-      beginMessage(type, registration.key, registration.token);
-      sender.sendMessage(slot);
-    }
+  private int findBackup(Registration registration) {
+    return cluster.getShards().findBackup(ShardTable.getShard(registration.key));
   }
 
-  private WireWriter beginMessage(MessageType type, ActorKey key, long token) {
-    WireWriter writer = sender.beginMessage(type);
-    key.write(writer);
-    return writer.writeVarLong(token);
+  /** Returns the length of {@code message}, or 0 if {@code slot} is -1. */
+  private int send(int slot, DataMessage message) {
+    return slot < 0 ? 0 : sender.send(slot, message);
   }
 }

@@ -2,6 +2,7 @@ package io.kinetra.core.data.registry;
 
 import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.wire.Predecessor;
 import org.jspecify.annotations.Nullable;
 
 /**

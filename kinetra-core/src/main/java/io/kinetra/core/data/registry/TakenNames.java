@@ -1,14 +1,12 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
+import io.kinetra.core.wire.RegistryMessages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -79,24 +77,23 @@ final class TakenNames {
       IntSet hashes = outgoing.get(shard.index);
       if (hashes != null && hashes.size() <= MAX_NAME_COUNT) {
         int primary = cluster.getShards().getPrimary(shard.index);
-        transfers.addFirst(() -> sendHashes(primary, shard.index, viewId, hashes));
+        transfers.addFirst(
+            () ->
+                sender.send(
+                    primary, new RegistryMessages.TakenHashes(shard.index, viewId, hashes)));
       }
     }
   }
 
   /** Accepts hashes only for a shard acquired in the very view in which their sender lost it. */
-  void handleMessage(int slot, WireReader reader) {
-    Shard shard = shards.find(reader.readVarInt());
+  void handleMessage(int slot, RegistryMessages.TakenHashes message) {
+    Shard shard = shards.find(message.shard());
     if (shard == null
-        || shard.acquisition.viewId != reader.readLong()
+        || shard.acquisition.viewId != message.viewId()
         || shard.isReady(time.getNowNanos())) {
       return;
     }
-    IntSet hashes = new IntOpenHashSet(reader.getRemaining() / Integer.BYTES);
-    while (reader.getRemaining() > 0) {
-      hashes.add(reader.readInt());
-    }
-    hashesByShard.put(shard.index, hashes);
+    hashesByShard.put(shard.index, message.hashes());
     shard.formerPrimary = slot;
   }
 
@@ -111,14 +108,6 @@ final class TakenNames {
                 return shard == null || shard.isReady(time.getNowNanos());
               });
     }
-  }
-
-  private int sendHashes(int slot, int shard, long viewId, IntSet hashes) {
-    WireWriter writer =
-        sender.beginMessage(MessageType.TAKEN_NAMES).writeVarLong(shard).writeLong(viewId);
-    hashes.forEach((int hash) -> writer.writeInt(hash));
-    sender.sendMessage(slot);
-    return writer.getLength();
   }
 
   /** Uses the lower bits, because all names of a shard share some upper ones. */

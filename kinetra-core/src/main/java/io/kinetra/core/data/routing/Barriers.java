@@ -3,6 +3,7 @@ package io.kinetra.core.data.routing;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.wire.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -13,7 +14,7 @@ final class Barriers {
   private final LoopTime time;
   private final DataSender sender;
   private final RouteTable routes;
-  private final Detours detours;
+  private final RouteChanges routeChanges;
   private final PendingRequests requests;
   private final List<SendBarrier> barriers = new ArrayList<>();
 
@@ -25,20 +26,20 @@ final class Barriers {
       LoopTime time,
       DataSender sender,
       RouteTable routes,
-      Detours detours,
+      RouteChanges routeChanges,
       PendingRequests requests) {
     this.cluster = cluster;
     this.time = time;
     this.sender = sender;
     this.routes = routes;
-    this.detours = detours;
+    this.routeChanges = routeChanges;
     this.requests = requests;
   }
 
   /** Starts a barrier over all output; that of a leaving node involves every peer. */
   SendBarrier startForNode(boolean isLeaving) {
     SendBarrier barrier =
-        add(new SendBarrier(cluster, time, sender, routes, detours, null, isLeaving));
+        add(new SendBarrier(cluster, time, sender, routes, routeChanges, null, isLeaving));
     for (int slot = 0; slot < cluster.getView().getSlotCount(); slot++) {
       if (isLeaving || routes.getLastOneWayId(slot) >= coveredId) {
         barrier.addPeer(slot);
@@ -55,7 +56,7 @@ final class Barriers {
       return startForNode(false);
     }
     SendBarrier barrier =
-        add(new SendBarrier(cluster, time, sender, routes, detours, log.names, false));
+        add(new SendBarrier(cluster, time, sender, routes, routeChanges, log.names, false));
     forEachPeer(log, barrier::addPeer);
     return barrier;
   }
@@ -65,7 +66,7 @@ final class Barriers {
     log.slots.forEach(action);
     log.names.forEach(
         key -> {
-          int flushedSlot = detours.findOldSlot(key);
+          int flushedSlot = routeChanges.findOldSlot(key);
           int slot = flushedSlot >= 0 ? flushedSlot : routes.findLastSlot(key);
           if (slot >= 0) {
             action.accept(slot);

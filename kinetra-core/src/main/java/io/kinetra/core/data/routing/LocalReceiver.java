@@ -2,6 +2,7 @@ package io.kinetra.core.data.routing;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the messages that a node sends to itself, without the encoding that a link needs. */
@@ -12,5 +13,5 @@ public interface LocalReceiver {
    *
    * @param sender the sending actor, or null for the node
    */
-  @Nullable Refusal receiveLocally(Envelope envelope, byte[] payload, @Nullable ActorKey sender);
+  @Nullable Refusal receiveLocally(Envelope envelope, @Nullable ActorKey sender);
 }

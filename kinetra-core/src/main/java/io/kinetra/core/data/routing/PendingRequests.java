@@ -2,9 +2,7 @@ package io.kinetra.core.data.routing;
 
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * request: one scan ends all requests that are in the last 1/32 of their timeout.
  */
 final class PendingRequests {
-  private static final List<Refusal> REFUSALS = List.of(Refusal.values());
+
   private static final int MAX_RING_LENGTH = 65_536;
 
   private final LoopTime time;
@@ -31,10 +29,6 @@ final class PendingRequests {
 
   PendingRequests(LoopTime time) {
     this.time = time;
-  }
-
-  static int encodeRefusal(Refusal refusal) {
-    return REFUSALS.indexOf(refusal);
   }
 
   int getCount() {
@@ -105,19 +99,6 @@ final class PendingRequests {
     return matches;
   }
 
-  /** Handles a {@code REPLY}, {@code REFUSED} or {@code FAILED} message. */
-  void handleAnswer(MessageType type, int slot, int refutation, WireReader reader) {
-    long id = reader.readVarLong();
-    if (type == MessageType.REPLY) {
-      handleReply(
-          id, slot, refutation, reader.readVarLong(), reader.readRawBytes(reader.getRemaining()));
-    } else if (type == MessageType.REFUSED) {
-      handleRejection(id, new Outcome.Refused<>(reader.readChoice(REFUSALS), reader.readString()));
-    } else {
-      handleRejection(id, new Outcome.Unknown<>(reader.readString(), true));
-    }
-  }
-
   /** The reply may come from another node than the request went to, if the actor has migrated. */
   void handleReply(long id, int slot, int refutation, long token, byte[] payload) {
     Request request = find(id);
@@ -126,7 +107,7 @@ final class PendingRequests {
     }
   }
 
-  private void handleRejection(long id, Outcome<?> outcome) {
+  void handleRejection(long id, Outcome<?> outcome) {
     Request request = find(id);
     if (request != null && remove(request)) {
       reject(request, outcome);

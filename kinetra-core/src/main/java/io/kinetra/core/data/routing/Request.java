@@ -2,7 +2,7 @@ package io.kinetra.core.data.routing;
 
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
-import io.kinetra.core.data.MessageType;
+import io.kinetra.core.wire.DataMessageType;
 
 /**
  * A message that expects an answer, from its submission until its one outcome. Its methods run
@@ -15,14 +15,14 @@ public abstract class Request {
   /** The value of {@link #slot} after the member that received the message has passed it on. */
   static final int UNKNOWN_SLOT = -2;
 
-  final MessageType type;
+  final DataMessageType type;
   final ActorRef<?, ?> target;
   final long timeoutNanos;
   long id;
   long deadlineNanos;
   int slot = NOT_IN_FLIGHT;
 
-  protected Request(MessageType type, ActorRef<?, ?> target, long timeoutNanos) {
+  protected Request(DataMessageType type, ActorRef<?, ?> target, long timeoutNanos) {
     this.type = type;
     this.target = target;
     this.timeoutNanos = timeoutNanos;

@@ -3,12 +3,12 @@ package io.kinetra.core.data.routing;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RoutingMessages;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
@@ -52,12 +52,7 @@ public final class Responder {
   }
 
   private void sendReply(int slot, long id, long token, byte[] payload) {
-    sender
-        .beginMessage(MessageType.REPLY)
-        .writeVarLong(id)
-        .writeVarLong(token)
-        .writeRawBytes(payload, 0, payload.length);
-    sender.sendMessage(slot);
+    sender.send(slot, new RoutingMessages.Reply(id, token, payload));
   }
 
   /** Answers a creation, lookup or watch with the token of the activation on this node. */
@@ -71,22 +66,16 @@ public final class Responder {
 
   /** Ends a request as refused or as failed; a one-way message gets no answer. */
   public void reject(int slot, Envelope envelope, Outcome<?> outcome) {
-    if (envelope.type() == MessageType.TELL) {
+    if (envelope.type() == DataMessageType.TELL) {
       return;
     }
     if (outcome instanceof Outcome.Refused<?> refused) {
-      sender
-          .beginMessage(MessageType.REFUSED)
-          .writeVarLong(envelope.id())
-          .writeByte(PendingRequests.encodeRefusal(refused.reason()))
-          .writeString(refused.detail());
+      sender.send(
+          slot, new RoutingMessages.Refused(envelope.id(), refused.reason(), refused.detail()));
     } else {
-      sender
-          .beginMessage(MessageType.FAILED)
-          .writeVarLong(envelope.id())
-          .writeString(((Outcome.Unknown<?>) outcome).cause());
+      sender.send(
+          slot, new RoutingMessages.Failed(envelope.id(), ((Outcome.Unknown<?>) outcome).cause()));
     }
-    sender.sendMessage(slot);
   }
 
   /**
@@ -103,16 +92,16 @@ public final class Responder {
   }
 
   /** Returns an unhandled message to its caller, naming {@code suggestedSlot} or -1. */
-  public void bounce(int slot, Envelope envelope, WireReader payload, int suggestedSlot) {
-    sendBounce(slot, envelope.withNameFree(false), payload, suggestedSlot);
+  public void bounce(int slot, Envelope envelope, int suggestedSlot) {
+    sendBounce(slot, envelope.withNameFree(false), suggestedSlot);
   }
 
   /** Returns a message for a free name to its caller, to start the actor on {@code hostSlot}. */
-  public void delegateStart(int slot, Envelope envelope, WireReader payload, int hostSlot) {
-    sendBounce(slot, envelope.withNameFree(true), payload, hostSlot);
+  public void delegateStart(int slot, Envelope envelope, int hostSlot) {
+    sendBounce(slot, envelope.withNameFree(true), hostSlot);
   }
 
-  private void sendBounce(int slot, Envelope envelope, WireReader payload, int suggestedSlot) {
+  private void sendBounce(int slot, Envelope envelope, int suggestedSlot) {
     if (sender.getLinks().isBacklogged(slot)) {
       refuse(slot, envelope, Refusal.OVERLOADED);
       return;
@@ -120,20 +109,16 @@ public final class Responder {
     blockedNames
         .computeIfAbsent(slot, unused -> new Object2LongOpenHashMap<>(2))
         .put(envelope.key(), envelope.id());
-    WireWriter writer =
-        sender
-            .beginMessage(MessageType.BOUNCE)
-            .writeVarLong(suggestedSlot + 1L)
-            .writeVarLong(cluster.getView().getGeneration(suggestedSlot))
-            .writeByte(envelope.type().getCode());
-    envelope.write(writer);
-    writer.writeRawBytes(payload.getBuffer(), payload.getPosition(), payload.getRemaining());
-    sender.sendMessage(slot);
+    sender.send(
+        slot,
+        new RoutingMessages.Bounce(
+            suggestedSlot, cluster.getView().getGeneration(suggestedSlot), envelope));
   }
 
-  void handleFlush(int slot, WireReader reader) {
-    long flushId = reader.readVarLong();
-    ActorKey key = ActorKey.read(reader);
+  void handleFlush(int slot, RoutingMessages.Flush flush) {
+    long flushId = flush.id();
+    ActorKey key = flush.key();
+
     Object2LongOpenHashMap<ActorKey> names = blockedNames.get(slot);
     if (names != null && names.getLong(key) <= flushId) {
       names.removeLong(key);
@@ -141,10 +126,9 @@ public final class Responder {
         blockedNames.remove(slot);
       }
     }
-    if (reader.readBoolean()) {
+    if (flush.expectsAnswer()) {
       noteBarrier(slot, flushId);
-      key.write(sender.beginMessage(MessageType.FLUSHED).writeVarLong(flushId));
-      sender.sendMessage(slot);
+      sender.send(slot, new RoutingMessages.Flushed(flushId, key));
     }
   }
 

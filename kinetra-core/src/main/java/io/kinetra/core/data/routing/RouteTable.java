@@ -3,9 +3,10 @@ package io.kinetra.core.data.routing;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -69,7 +70,7 @@ final class RouteTable {
 
   void noteSent(int slot, Envelope envelope) {
     lastSentIds[slot] = envelope.id();
-    if (envelope.type() == MessageType.TELL) {
+    if (envelope.type() == DataMessageType.TELL) {
       lastOneWayIds[slot] = envelope.id();
     }
   }

@@ -1,18 +1,20 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RoutingMessages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
@@ -28,7 +30,7 @@ public final class Router {
   private final DataSender sender;
   private final RouteTable routes;
   private final PendingRequests requests;
-  private final Detours detours;
+  private final RouteChanges routeChanges;
   private final int maxPendingCount;
   private final long defaultTimeoutNanos;
   private final Barriers barriers;
@@ -45,8 +47,8 @@ public final class Router {
     routes = new RouteTable(cluster, time, events, config.get(DataConfig.ROUTE_CACHE_SIZE));
     requests = new PendingRequests(time);
     responder = new Responder(cluster, sender, requests);
-    detours =
-        new Detours(
+    routeChanges =
+        new RouteChanges(
             cluster,
             time,
             sender,
@@ -55,7 +57,7 @@ public final class Router {
             config.get(DataConfig.MAX_HELD_SIZE),
             this::handleResend);
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
-    barriers = new Barriers(cluster, time, sender, routes, detours, requests);
+    barriers = new Barriers(cluster, time, sender, routes, routeChanges, requests);
   }
 
   public Responder getResponder() {
@@ -72,7 +74,7 @@ public final class Router {
    * refused.
    */
   public boolean sendOneWay(ActorRef<?, ?> target, byte[] payload, @Nullable ActorKey source) {
-    return submit(MessageType.TELL, target, payload, source, null) == null;
+    return submit(DataMessageType.TELL, target, payload, source, null) == null;
   }
 
   /** Sends {@code request}, which then gets exactly one outcome. */
@@ -115,21 +117,33 @@ public final class Router {
     return routes.isLeaving(slot);
   }
 
-  /** Handles an answer, a bounce or a barrier message. */
-  public void handleMessage(MessageType type, int slot, int refutation, WireReader reader) {
-    switch (type) {
-      case BOUNCE -> detours.handleBounce(slot, reader);
-      case FLUSH -> responder.handleFlush(slot, reader);
-      case FLUSHED -> detours.handleFlushed(slot, reader);
-      case SYNC -> handleSync(slot, reader);
-      case SYNCED -> barriers.handleSynced(slot, reader.readVarLong());
-      default -> requests.handleAnswer(type, slot, refutation, reader);
+  public void handleReply(int slot, int refutation, RoutingMessages.Reply reply) {
+    requests.handleReply(reply.id(), slot, refutation, reply.token(), reply.payload());
+  }
+
+  /** Handles a refusal, a failure, a bounce or a barrier message. */
+  public void handleMessage(int slot, DataMessage message) {
+    if (message instanceof RoutingMessages.Refused refused) {
+      requests.handleRejection(
+          refused.id(), new Outcome.Refused<>(refused.reason(), refused.detail()));
+    } else if (message instanceof RoutingMessages.Failed failed) {
+      requests.handleRejection(failed.id(), new Outcome.Unknown<>(failed.cause(), true));
+    } else if (message instanceof RoutingMessages.Bounce bounce) {
+      routeChanges.handleBounce(slot, bounce);
+    } else if (message instanceof RoutingMessages.Flush flush) {
+      responder.handleFlush(slot, flush);
+    } else if (message instanceof RoutingMessages.Flushed flushed) {
+      routeChanges.handleFlushed(slot, flushed);
+    } else if (message instanceof RoutingMessages.Sync sync) {
+      handleSync(slot, sync);
+    } else {
+      barriers.handleSynced(slot, ((RoutingMessages.Synced) message).id());
     }
   }
 
   /** Routes around a peer that has stopped acknowledging. */
   public void handleStall(int slot) {
-    detours.abandonFlushes(candidate -> candidate == slot);
+    routeChanges.abandonFlushes(candidate -> candidate == slot);
     // A stalled link admits no new request, so a lookup without another route keeps waiting there.
     retryLookups(
         lookup ->
@@ -142,7 +156,7 @@ public final class Router {
     IntPredicate isRemoved = slot -> !cluster.getShards().hasSameMember(slot, previous);
     routes.handleView(previous);
     responder.handleView(previous);
-    detours.abandonFlushes(isRemoved);
+    routeChanges.abandonFlushes(isRemoved);
     retryLookups(lookup -> isRemoved.test(lookup.slot));
     requests
         .findAll(request -> request.slot >= 0 && isRemoved.test(request.slot))
@@ -168,8 +182,8 @@ public final class Router {
         requests.getCount(),
         requests.getRefusedCount(),
         requests.getUnknownCount(),
-        detours.getBounceCount(),
-        detours.getDroppedTellCount());
+        routeChanges.getBounceCount(),
+        routeChanges.getDroppedTellCount());
   }
 
   RouteTable getRoutes() {
@@ -199,14 +213,12 @@ public final class Router {
         : (int) Math.min(Integer.MAX_VALUE, request.timeoutNanos / 1_000_000 + 1);
   }
 
-  private void handleSync(int slot, WireReader reader) {
-    long id = reader.readVarLong();
-    responder.noteBarrier(slot, id);
-    if (reader.readBoolean()) {
+  private void handleSync(int slot, RoutingMessages.Sync sync) {
+    responder.noteBarrier(slot, sync.id());
+    if (sync.isLeaving()) {
       routes.markLeaving(slot);
     }
-    sender.beginMessage(MessageType.SYNCED).writeVarLong(id);
-    sender.sendMessage(slot);
+    sender.send(slot, new RoutingMessages.Synced(sync.id()));
   }
 
   /** A lookup has no effect, so unlike other requests it can be repeated on another route. */
@@ -214,7 +226,7 @@ public final class Router {
     for (Request request :
         requests.findAll(
             candidate ->
-                candidate.type == MessageType.LOOKUP
+                candidate.type == DataMessageType.LOOKUP
                     && candidate.slot >= 0
                     && filter.test(candidate))) {
       requests.remove(request);
@@ -235,7 +247,7 @@ public final class Router {
 
   /** Sends or holds one message; returns null, or the reason why it did neither. */
   private @Nullable Refusal submit(
-      MessageType type,
+      DataMessageType type,
       ActorRef<?, ?> target,
       byte[] payload,
       @Nullable ActorKey source,
@@ -250,14 +262,17 @@ public final class Router {
     }
     long id = routes.allocateId();
     Envelope envelope =
-        new Envelope(type, id, 0, id, getTimeoutMillis(request), false, target.pinnedToken(), key);
+        new Envelope(
+            type, id, 0, id, getTimeoutMillis(request), false, target.pinnedToken(), key, payload);
     Refusal refusal;
     if (slot < 0) {
-      refusal = detours.tryHold(envelope, payload) ? null : Refusal.OVERLOADED;
+      refusal = routeChanges.tryHold(envelope) ? null : Refusal.OVERLOADED;
     } else if (localReceiver != null && sender.canDeliverDirectly(slot)) {
-      refusal = localReceiver.receiveLocally(envelope, payload, source);
+      refusal = localReceiver.receiveLocally(envelope, source);
+    } else if (sender.trySendRequest(slot, envelope)) {
+      refusal = null;
     } else {
-      refusal = transmit(slot, envelope, payload);
+      refusal = cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
     }
     if (refusal == null && slot >= 0) {
       routes.noteSent(slot, envelope);
@@ -269,25 +284,16 @@ public final class Router {
     return refusal;
   }
 
-  private @Nullable Refusal transmit(int slot, Envelope envelope, byte[] payload) {
-    WireWriter writer = sender.beginMessage(envelope.type());
-    envelope.write(writer);
-    writer.writeRawBytes(payload, 0, payload.length);
-    if (!sender.getLinks().tryAdmitRequest(slot, writer.getLength(), envelope.key().getHash())) {
-      return cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
-    }
-    sender.sendMessage(slot);
-    return null;
-  }
-
-  /** Returns the slot for a new message, or {@code NOT_IN_FLIGHT} if it must join a detour. */
+  /**
+   * Returns the slot for a new message, or {@code NOT_IN_FLIGHT} if it must join a route change.
+   */
   private int selectSlot(ActorKey key) {
-    if (detours.contains(key)) {
+    if (routeChanges.contains(key)) {
       return Request.NOT_IN_FLIGHT;
     }
     int slot = routes.selectSlot(key, routes.peekId());
     if (slot < 0) {
-      detours.begin(key, ~slot);
+      routeChanges.begin(key, ~slot);
       return Request.NOT_IN_FLIGHT;
     }
     return slot;

@@ -4,8 +4,9 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.link.AckFence;
+import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RoutingMessages;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -28,7 +29,7 @@ public final class SendBarrier {
   private final LoopTime time;
   private final DataSender sender;
   private final RouteTable routes;
-  private final Detours detours;
+  private final RouteChanges routeChanges;
   private final boolean isLeaving;
   private final long boundId;
 
@@ -52,14 +53,14 @@ public final class SendBarrier {
       LoopTime time,
       DataSender sender,
       RouteTable routes,
-      Detours detours,
+      RouteChanges routeChanges,
       @Nullable Set<ActorKey> names,
       boolean isLeaving) {
     this.cluster = cluster;
     this.time = time;
     this.sender = sender;
     this.routes = routes;
-    this.detours = detours;
+    this.routeChanges = routeChanges;
     this.names = names;
     this.isLeaving = isLeaving;
     boundId = routes.peekId();
@@ -75,7 +76,7 @@ public final class SendBarrier {
       sendBurstIfDue();
       isComplete =
           awaited.isEmpty()
-              && !detours.holdsMessageBefore(boundId, names)
+              && !routeChanges.holdsMessageBefore(boundId, names)
               && replyFence.isComplete();
     }
     return isComplete;
@@ -129,11 +130,11 @@ public final class SendBarrier {
     if (unsentSlots.isEmpty() || time.getNowNanos() < nextBurstNanos) {
       return;
     }
-    sender.beginMessage(MessageType.SYNC).writeVarLong(roundId).writeBoolean(isLeaving);
+
     for (int count = 0; count < BURST_PEER_COUNT && !unsentSlots.isEmpty(); count++) {
       int slot = unsentSlots.dequeueInt();
       if (awaited.containsKey(slot)) {
-        sender.sendMessage(slot);
+        sender.send(slot, new RoutingMessages.Sync(roundId, isLeaving));
       }
     }
     if (!unsentSlots.isEmpty()) {

@@ -1,11 +1,10 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.data.migration;
 
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.registry.Registration;
-import io.kinetra.core.data.routing.Envelope;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ public abstract class MovableActor extends Registration {
   protected abstract void requestHandOver(HandOverRequest request);
 
   /** Passes a message that was buffered to the running actor. */
-  protected abstract void deliverBuffered(int slot, Envelope envelope, WireReader payload);
+  protected abstract void deliverBuffered(int slot, Envelope envelope);
 
   public final boolean isInTransit() {
     return transit != null;
@@ -43,10 +42,10 @@ public abstract class MovableActor extends Registration {
   }
 
   /** Keeps a message until the move is over; returns false if it has to be returned instead. */
-  public final boolean tryBuffer(View view, int slot, Envelope envelope, WireReader payload) {
+  public final boolean tryBuffer(View view, int slot, Envelope envelope) {
     return transit != null
         && !isOvertaken(view, slot, envelope)
-        && transit.tryBuffer(slot, envelope, payload);
+        && transit.tryBuffer(slot, envelope);
   }
 
   /** Returns the member that has been sent this actor's state, or -1. */

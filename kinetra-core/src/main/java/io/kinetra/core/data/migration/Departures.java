@@ -1,26 +1,25 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.data.migration;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.migration.Departure.Phase;
 import io.kinetra.core.data.registry.Directory;
-import io.kinetra.core.data.registry.Predecessor;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.data.routing.SendBarrier;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MoveCause;
-import io.kinetra.core.migration.Arrivals.Answer;
-import io.kinetra.core.migration.Departure.Phase;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.HostingMessages;
+import io.kinetra.core.wire.HostingMessages.Answer;
+import io.kinetra.core.wire.Predecessor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,14 +163,12 @@ public final class Departures {
   }
 
   /** Handles the answer of the member in {@code slot} to an offered state. */
-  public void handleMigrated(int slot, WireReader reader) {
-    Answer answer = reader.readChoice(Answer.VALUES);
-    ActorKey key = ActorKey.read(reader);
+  public void handleMigrated(int slot, HostingMessages.Migrated message) {
     for (Departure departure : active) {
       if (departure.phase == Phase.OFFERED
           && departure.targetSlot == slot
-          && departure.actor.getKey().equals(key)) {
-        handleAnswer(departure, answer);
+          && departure.actor.getKey().equals(message.key())) {
+        handleAnswer(departure, message.answer());
         return;
       }
     }
@@ -247,8 +244,7 @@ public final class Departures {
       MovableActor actor = departure.actor;
       finish(departure, departure.declineResult);
       departure.messages.forEach(
-          cluster.getView(),
-          (slot, envelope, payload) -> arrivals.deliver(actor, slot, envelope, payload));
+          cluster.getView(), (slot, envelope) -> arrivals.deliver(actor, slot, envelope));
       return true;
     }
     if (departure.phase == Phase.STOPPED) {
@@ -295,14 +291,14 @@ public final class Departures {
     }
     int length = departure.getStateLength() + departure.messages.getLength();
     if (sender.getLinks().hasCapacity(target, length)) {
-      WireWriter writer = sender.beginMessage(MessageType.MIGRATE);
-      actor.getKey().write(writer);
-      writer.writeVarLong(actor.getFencingToken()).writeBoolean(departure.state != null);
-      if (departure.state != null) {
-        writer.writeBytes(departure.state);
-      }
-      departure.messages.write(writer);
-      sender.sendMessage(target);
+      sender.send(
+          target,
+          new HostingMessages.Migrate(
+              actor.getKey(),
+              actor.getFencingToken(),
+              departure.state,
+              departure.messages.toBytes()));
+
       departure.phase = Phase.OFFERED;
       departure.targetSlot = target;
       departure.targetGeneration = cluster.getView().getGeneration(target);
@@ -395,11 +391,11 @@ public final class Departures {
     registrar.release(departure.actor);
     departure.messages.forEach(
         cluster.getView(),
-        (slot, envelope, payload) ->
+        (slot, envelope) ->
             responder.refuse(
                 slot,
                 envelope,
-                envelope.type() == MessageType.CREATE ? Refusal.UNAVAILABLE : refusal));
+                envelope.type() == DataMessageType.CREATE ? Refusal.UNAVAILABLE : refusal));
     finish(departure, MoveResult.ENDED);
   }
 

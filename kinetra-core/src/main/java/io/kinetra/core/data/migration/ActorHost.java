@@ -1,8 +1,8 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.data.migration;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.registry.Predecessor;
+import io.kinetra.core.wire.Predecessor;
 import org.jspecify.annotations.Nullable;
 
 /** What moves need from the part of a node that runs actors, beside {@link MovableActor}. */

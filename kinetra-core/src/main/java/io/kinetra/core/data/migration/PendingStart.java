@@ -1,4 +1,4 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.data.migration;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;

@@ -1,4 +1,4 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.data.migration;
 
 /** How an attempt to move an actor ended. */
 public enum MoveResult {

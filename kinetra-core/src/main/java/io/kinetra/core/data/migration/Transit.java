@@ -1,7 +1,6 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.data.migration;
 
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.wire.Envelope;
 
 /** An actor's way out of this node or into it. */
 interface Transit {
@@ -9,7 +8,7 @@ interface Transit {
   boolean isHoldingMessages();
 
   /** Keeps a message for later delivery; returns false if it has to be returned to its caller. */
-  boolean tryBuffer(int slot, Envelope envelope, WireReader payload);
+  boolean tryBuffer(int slot, Envelope envelope);
 
   /** Returns the member that a returned message should try next, or -1 for this node. */
   int getRedirectSlot();

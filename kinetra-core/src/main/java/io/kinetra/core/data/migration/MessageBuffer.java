@@ -1,28 +1,27 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.data.migration;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.data.MessageType;
-import io.kinetra.core.data.routing.Envelope;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.Envelope;
 
 /**
  * The messages that reach an actor while it moves. Each has the layout: caller's slot and
- * generation, envelope, length-prefixed payload.
+ * generation, then the length-prefixed envelope with its type.
  */
 final class MessageBuffer {
   /** Receives one buffered message. */
   interface Handler {
-    void handle(int slot, Envelope envelope, WireReader payload);
+    void handle(int slot, Envelope envelope);
   }
 
   private final WireWriter messages = new WireWriter(0);
   private boolean hasActivatingMessage;
 
-  /** Returns a buffer with the remaining bytes of {@code reader}, which {@link #write} wrote. */
-  static MessageBuffer read(WireReader reader) {
+  /** Returns a buffer with the result of {@link #toBytes}. */
+  static MessageBuffer fromBytes(byte[] bytes) {
     MessageBuffer buffer = new MessageBuffer();
-    buffer.messages.writeRawBytes(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
+    buffer.messages.writeRawBytes(bytes, 0, bytes.length);
     return buffer;
   }
 
@@ -35,20 +34,16 @@ final class MessageBuffer {
     return hasActivatingMessage;
   }
 
-  void add(View view, int slot, Envelope envelope, WireReader payload) {
+  void add(View view, int slot, Envelope envelope) {
     hasActivatingMessage |= envelope.isActivating();
-    messages
-        .writeVarLong(slot)
-        .writeVarLong(view.getGeneration(slot))
-        .writeByte(envelope.type().getCode());
-    envelope.write(messages);
-    messages
-        .writeVarLong(payload.getRemaining())
-        .writeRawBytes(payload.getBuffer(), payload.getPosition(), payload.getRemaining());
+    messages.writeVarLong(slot).writeVarLong(view.getGeneration(slot)).writeInt(0);
+    int start = messages.getLength();
+    envelope.write(messages.writeByte(envelope.type().getCode()));
+    messages.setInt(start - Integer.BYTES, messages.getLength() - start);
   }
 
-  void write(WireWriter writer) {
-    writer.writeRawBytes(messages.getBuffer(), 0, messages.getLength());
+  byte[] toBytes() {
+    return messages.toByteArray();
   }
 
   /** Passes on, in order, the messages whose callers are still in {@code view}. */
@@ -57,10 +52,12 @@ final class MessageBuffer {
     while (reader.getRemaining() > 0) {
       int slot = reader.readVarInt();
       int generation = reader.readVarInt();
-      Envelope envelope = Envelope.read(reader.readChoice(MessageType.VALUES), reader);
-      WireReader payload = new WireReader().wrap(reader.readBytes());
+      int length = reader.readInt();
+      Envelope envelope =
+          Envelope.readWithType(
+              new WireReader().wrap(reader.getBuffer(), reader.skip(length), length));
       if (view.isOccupied(slot) && view.getGeneration(slot) == generation) {
-        handler.handle(slot, envelope, payload);
+        handler.handle(slot, envelope);
       }
     }
   }

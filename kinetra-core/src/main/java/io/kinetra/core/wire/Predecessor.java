@@ -1,4 +1,4 @@
-package io.kinetra.core.data.registry;
+package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  *     otherwise 0
  */
 public record Predecessor(int slot, int generation, long token, int offerViewNumber) {
-  Entry toEntry() {
-    return new Entry(slot, generation, token);
-  }
 
   static void write(@Nullable Predecessor predecessor, WireWriter writer) {
     writer.writeBoolean(predecessor != null);

@@ -2,13 +2,12 @@ package io.kinetra.core.data.routing;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.MalformedMessageException;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.MessageType;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RoutingMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +17,7 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the messages of names whose route is changing, and sends them again in order. */
-final class Detours {
+final class RouteChanges {
   private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
   private static final long MIN_BACKOFF_NANOS = 1_000_000;
   private static final int MAX_BACKOFF_SHIFT = 6;
@@ -31,15 +30,12 @@ final class Detours {
 
   private static final int HELD_OVERHEAD_BYTES = 128;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Held(Envelope envelope, byte[] payload) {}
-
   /** One name's held messages; the bounced ones are older than those never sent. */
-  private static final class Detour {
+  private static final class RouteChange {
     final ActorKey key;
     final int oldSlot;
-    final List<Held> bounced = new ArrayList<>();
-    final List<Held> unsent = new ArrayList<>();
+    final List<Envelope> bounced = new ArrayList<>();
+    final List<Envelope> unsent = new ArrayList<>();
 
     /** The flush that {@code oldSlot} has yet to answer, or 0. */
     long flushId;
@@ -47,7 +43,7 @@ final class Detours {
     int suggestedSlot = -1;
     int suggestedGeneration;
 
-    Detour(ActorKey key, int oldSlot) {
+    RouteChange(ActorKey key, int oldSlot) {
       this.key = key;
       this.oldSlot = oldSlot;
     }
@@ -60,14 +56,14 @@ final class Detours {
   private final PendingRequests requests;
   private final ObjIntConsumer<Envelope> resendListener;
   private final long maxHeldBytes;
-  private final Object2ObjectOpenHashMap<ActorKey, Detour> detours =
+  private final Object2ObjectOpenHashMap<ActorKey, RouteChange> routeChanges =
       new Object2ObjectOpenHashMap<>();
   private long heldBytes;
   private long bounceCount;
   private long droppedTellCount;
 
   /** Creates the table; {@code resendListener} receives each held message as it is sent. */
-  Detours(
+  RouteChanges(
       ClusterContext cluster,
       LoopTime time,
       DataSender sender,
@@ -85,7 +81,7 @@ final class Detours {
   }
 
   boolean contains(ActorKey key) {
-    return !detours.isEmpty() && detours.containsKey(key);
+    return !routeChanges.isEmpty() && routeChanges.containsKey(key);
   }
 
   long getBounceCount() {
@@ -96,10 +92,12 @@ final class Detours {
     return droppedTellCount;
   }
 
-  /** Returns the node that {@code key} is being routed away from, or -1 if it has no detour. */
+  /**
+   * Returns the node that {@code key} is being routed away from, or -1 if it has no route change.
+   */
   int findOldSlot(ActorKey key) {
-    Detour detour = detours.get(key);
-    return detour == null ? -1 : detour.oldSlot;
+    RouteChange change = routeChanges.get(key);
+    return change == null ? -1 : change.oldSlot;
   }
 
   /**
@@ -107,11 +105,11 @@ final class Detours {
    * any.
    */
   boolean holdsMessageBefore(long id, @Nullable Set<ActorKey> names) {
-    for (ActorKey key : names == null || detours.isEmpty() ? detours.keySet() : names) {
-      Detour detour = detours.get(key);
-      if (detour != null) {
-        List<Held> oldest = detour.bounced.isEmpty() ? detour.unsent : detour.bounced;
-        if (!oldest.isEmpty() && oldest.get(0).envelope().firstId() < id) {
+    for (ActorKey key : names == null || routeChanges.isEmpty() ? routeChanges.keySet() : names) {
+      RouteChange change = routeChanges.get(key);
+      if (change != null) {
+        List<Envelope> oldest = change.bounced.isEmpty() ? change.unsent : change.bounced;
+        if (!oldest.isEmpty() && oldest.get(0).firstId() < id) {
           return true;
         }
       }
@@ -121,133 +119,128 @@ final class Detours {
 
   /** Starts holding the messages for {@code key} until {@code oldSlot} has answered a flush. */
   void begin(ActorKey key, int oldSlot) {
-    Detour detour = new Detour(key, oldSlot);
-    detours.put(key, detour);
+    RouteChange change = new RouteChange(key, oldSlot);
+    routeChanges.put(key, change);
     if (cluster.isUnresponsive(oldSlot)) {
       routes.abandon(oldSlot);
 
-      scheduleRelease(detour);
+      scheduleRelease(change);
     } else {
-      requestFlush(detour);
+      requestFlush(change);
     }
   }
 
-  /** Holds a new message for a name that has a detour; returns false if the limit is reached. */
-  boolean tryHold(Envelope envelope, byte[] payload) {
-    Detour detour = detours.get(envelope.key());
-    return detour != null && tryAdd(detour.unsent, new Held(envelope, payload));
+  /**
+   * Holds a new message for a name that has a route change; returns false if the limit is reached.
+   */
+  boolean tryHold(Envelope envelope) {
+    RouteChange change = routeChanges.get(envelope.key());
+    return change != null && tryAdd(change.unsent, envelope);
   }
 
-  void handleBounce(int slot, WireReader reader) {
-    int suggestedSlot = reader.readVarInt() - 1;
-    int suggestedGeneration = reader.readVarInt();
-    MessageType type = reader.readChoice(MessageType.VALUES);
-    if (!type.isEnvelope()) {
-      throw new MalformedMessageException("bounced type=" + type + " is not an envelope");
-    }
-    Envelope envelope = Envelope.read(type, reader);
-    Held message = new Held(envelope, reader.readRawBytes(reader.getRemaining()));
+  void handleBounce(int slot, RoutingMessages.Bounce bounce) {
+    Envelope envelope = bounce.envelope();
+
     bounceCount++;
     Request request = requests.find(envelope.id());
     if (request != null) {
       request.slot = Request.NOT_IN_FLIGHT;
     }
-    Detour detour = findDetourForBounce(slot, envelope);
-    if (detour == null) {
+    RouteChange change = findRouteChangeForBounce(slot, envelope);
+    if (change == null) {
       sendFlush(envelope.key(), slot, envelope.id(), false);
-      refuse(message, Refusal.UNAVAILABLE);
+      refuse(envelope, Refusal.UNAVAILABLE);
       return;
     }
-    detour.suggestedSlot = suggestedSlot;
-    detour.suggestedGeneration = suggestedGeneration;
-    if (!tryAdd(detour.bounced, message)) {
-      refuse(message, Refusal.OVERLOADED);
+    change.suggestedSlot = bounce.suggestedSlot();
+    change.suggestedGeneration = bounce.suggestedGeneration();
+    if (!tryAdd(change.bounced, envelope)) {
+      refuse(envelope, Refusal.OVERLOADED);
     }
-    if (detour.flushId == 0) {
-      scheduleRelease(detour);
+    if (change.flushId == 0) {
+      scheduleRelease(change);
     }
   }
 
-  void handleFlushed(int slot, WireReader reader) {
-    long flushId = reader.readVarLong();
-    ActorKey key = ActorKey.read(reader);
+  void handleFlushed(int slot, RoutingMessages.Flushed message) {
+    long flushId = message.id();
+    ActorKey key = message.key();
     routes.handleFlushed(key, slot, flushId);
-    Detour detour = detours.get(key);
-    if (detour != null && detour.flushId == flushId && flushId != 0) {
-      detour.flushId = 0;
-      scheduleRelease(detour);
+    RouteChange change = routeChanges.get(key);
+    if (change != null && change.flushId == flushId && flushId != 0) {
+      change.flushId = 0;
+      scheduleRelease(change);
     }
   }
 
   /** Stops waiting for flushes from the slots that match {@code filter}. */
   void abandonFlushes(IntPredicate filter) {
-    for (Detour detour : new ArrayList<>(detours.values())) {
-      if (detour.flushId != 0 && filter.test(detour.oldSlot)) {
-        routes.abandon(detour.oldSlot);
-        detour.flushId = 0;
-        scheduleRelease(detour);
+    for (RouteChange change : new ArrayList<>(routeChanges.values())) {
+      if (change.flushId != 0 && filter.test(change.oldSlot)) {
+        routes.abandon(change.oldSlot);
+        change.flushId = 0;
+        scheduleRelease(change);
       }
     }
   }
 
-  /** Returns the detour that may send a bounced message again, or null if that could reorder. */
-  private @Nullable Detour findDetourForBounce(int slot, Envelope envelope) {
+  /**
+   * Returns the route change that may send a bounced message again, or null if that could reorder.
+   */
+  private @Nullable RouteChange findRouteChangeForBounce(int slot, Envelope envelope) {
     if (routes.mayBeOvertaken(slot, envelope.id())) {
       return null;
     }
     ActorKey key = envelope.key();
-    Detour detour = detours.get(key);
-    if (detour != null) {
-      return detour.oldSlot == slot && detour.flushId != 0 ? detour : null;
+    RouteChange change = routeChanges.get(key);
+    if (change != null) {
+      return change.oldSlot == slot && change.flushId != 0 ? change : null;
     }
-    detour = new Detour(key, slot);
-    detours.put(key, detour);
+    change = new RouteChange(key, slot);
+    routeChanges.put(key, change);
     if (routes.getLastSentId(slot) == envelope.id()) {
       // Nothing was sent to that node after this message, so no further bounce can follow.
       sendFlush(key, slot, envelope.id(), false);
     } else {
-      requestFlush(detour);
+      requestFlush(change);
     }
-    return detour;
+    return change;
   }
 
-  private void requestFlush(Detour detour) {
-    detour.flushId = routes.allocateId();
-    sendFlush(detour.key, detour.oldSlot, detour.flushId, true);
+  private void requestFlush(RouteChange change) {
+    change.flushId = routes.allocateId();
+    sendFlush(change.key, change.oldSlot, change.flushId, true);
   }
 
   /** Unblocks {@code key} at {@code slot}, unless a message above {@code id} has bounced there. */
   private void sendFlush(ActorKey key, int slot, long id, boolean expectsAnswer) {
-    WireWriter writer = sender.beginMessage(MessageType.FLUSH).writeVarLong(id);
-    key.write(writer);
-    writer.writeBoolean(expectsAnswer);
-    sender.sendMessage(slot);
+    sender.send(slot, new RoutingMessages.Flush(id, key, expectsAnswer));
   }
 
-  private void scheduleRelease(Detour detour) {
-    int attempt = detour.bounced.isEmpty() ? 0 : detour.bounced.get(0).envelope().attempt();
+  private void scheduleRelease(RouteChange change) {
+    int attempt = change.bounced.isEmpty() ? 0 : change.bounced.get(0).attempt();
     int maxShift = MAX_BACKOFF_SHIFT + (attempt < LONG_WAIT_ATTEMPT_COUNT ? 0 : 1);
     int shift = Math.min(attempt - IMMEDIATE_ATTEMPT_COUNT, maxShift);
     if (shift < 0) {
-      time.defer(() -> release(detour));
+      time.defer(() -> release(change));
     } else {
-      time.scheduleAt(time.getNowNanos() + (MIN_BACKOFF_NANOS << shift), () -> release(detour));
+      time.scheduleAt(time.getNowNanos() + (MIN_BACKOFF_NANOS << shift), () -> release(change));
     }
   }
 
-  private void release(Detour detour) {
-    detours.remove(detour.key);
+  private void release(RouteChange change) {
+    routeChanges.remove(change.key);
     int slot = -1;
     if (cluster.isLeased()) {
       boolean isSuggestionValid =
-          detour.suggestedGeneration != 0
-              && cluster.getView().getGeneration(detour.suggestedSlot)
-                  == detour.suggestedGeneration;
+          change.suggestedGeneration != 0
+              && cluster.getView().getGeneration(change.suggestedSlot)
+                  == change.suggestedGeneration;
       slot =
-          routes.reroute(detour.key, isSuggestionValid ? detour.suggestedSlot : -1, detour.oldSlot);
+          routes.reroute(change.key, isSuggestionValid ? change.suggestedSlot : -1, change.oldSlot);
     }
-    detour.bounced.addAll(detour.unsent);
-    for (Held message : detour.bounced) {
+    change.bounced.addAll(change.unsent);
+    for (Envelope message : change.bounced) {
       heldBytes -= getSize(message);
       if (slot < 0 || cluster.isMarkedDead(slot)) {
         refuse(message, Refusal.UNAVAILABLE);
@@ -259,10 +252,10 @@ final class Detours {
     }
   }
 
-  private void resend(Held message, int slot) {
-    Envelope retry = message.envelope().createRetry(routes.allocateId());
-    if (retry.type() != MessageType.TELL) {
-      Request request = requests.find(message.envelope().id());
+  private void resend(Envelope message, int slot) {
+    Envelope retry = message.createRetry(routes.allocateId());
+    if (retry.type() != DataMessageType.TELL) {
+      Request request = requests.find(message.id());
       if (request == null) {
         return; // It expired while it was held, and was reported as refused.
       }
@@ -273,15 +266,12 @@ final class Detours {
       droppedTellCount++;
       return;
     }
-    WireWriter writer = sender.beginMessage(retry.type());
-    retry.write(writer);
-    writer.writeRawBytes(message.payload(), 0, message.payload().length);
-    sender.sendMessage(slot);
+    sender.send(slot, retry);
     routes.noteSent(slot, retry);
     resendListener.accept(retry, slot);
   }
 
-  private boolean tryAdd(List<Held> queue, Held message) {
+  private boolean tryAdd(List<Envelope> queue, Envelope message) {
     if (heldBytes >= maxHeldBytes) {
       return false;
     }
@@ -289,16 +279,16 @@ final class Detours {
     return queue.add(message);
   }
 
-  private void refuse(Held message, Refusal refusal) {
-    Request request = requests.find(message.envelope().id());
+  private void refuse(Envelope message, Refusal refusal) {
+    Request request = requests.find(message.id());
     if (request != null) {
       requests.refuse(request, refusal);
-    } else if (message.envelope().type() == MessageType.TELL) {
+    } else if (message.type() == DataMessageType.TELL) {
       droppedTellCount++;
     }
   }
 
-  private static int getSize(Held message) {
+  private static int getSize(Envelope message) {
     return message.payload().length + HELD_OVERHEAD_BYTES;
   }
 }

@@ -1,11 +1,10 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.data.migration;
 
 import io.kinetra.core.actor.HandOverRequest;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.routing.Envelope;
 import io.kinetra.core.data.routing.OutputLog;
 import io.kinetra.core.data.routing.SendBarrier;
 import io.kinetra.core.event.MoveCause;
+import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.Consumer;
@@ -96,9 +95,9 @@ final class Departure implements Transit {
 
   /** Returning the message instead could deadlock, because a barrier may be waiting for it. */
   @Override
-  public boolean tryBuffer(int slot, Envelope envelope, WireReader payload) {
+  public boolean tryBuffer(int slot, Envelope envelope) {
     return (phase == Phase.STOPPING || phase == Phase.STOPPED || phase == Phase.FLUSHED)
-        && budget.tryAdd(messages, slot, envelope, payload);
+        && budget.tryAdd(messages, slot, envelope);
   }
 
   @Override

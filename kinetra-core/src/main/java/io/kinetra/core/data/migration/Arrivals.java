@@ -1,18 +1,18 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.data.migration;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.MessageType;
 import io.kinetra.core.data.registry.Directory;
-import io.kinetra.core.data.registry.Predecessor;
 import io.kinetra.core.data.registry.Registrar;
-import io.kinetra.core.data.routing.Envelope;
 import io.kinetra.core.data.routing.Responder;
-import java.util.List;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.HostingMessages;
+import io.kinetra.core.wire.HostingMessages.Answer;
+import io.kinetra.core.wire.Predecessor;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,16 +22,6 @@ import org.jspecify.annotations.Nullable;
  * ones whose primary does not run their kind. Their messages wait until the name is granted.
  */
 public final class Arrivals {
-  /** The target's answer to an offered state. Declaration order is the wire format. */
-  public enum Answer {
-    /** The actor has not run here and never will, so the source may try elsewhere. */
-    REJECTED,
-    STARTED,
-    /** The name was granted, but restoring or starting the actor threw an exception. */
-    FAILED;
-
-    public static final List<Answer> VALUES = List.of(values());
-  }
 
   /** One activation that waits for its name. */
   private final class Arrival implements PendingStart, Transit {
@@ -81,18 +71,18 @@ public final class Arrivals {
       MovableActor started = finish(Answer.STARTED);
       carried.forEach(
           cluster.getView(),
-          (slot, envelope, payload) -> {
+          (slot, envelope) -> {
             started.noteCarriedMessage(cluster.getView(), slot, envelope);
-            deliver(started, slot, envelope, payload);
+            deliver(started, slot, envelope);
           });
       received.forEach(
           cluster.getView(),
-          (slot, envelope, payload) -> {
-            if (isCreationUnanswered && envelope.type() == MessageType.CREATE) {
+          (slot, envelope) -> {
+            if (isCreationUnanswered && envelope.type() == DataMessageType.CREATE) {
               isCreationUnanswered = false;
               responder.sendOwner(slot, envelope, token);
             } else {
-              deliver(started, slot, envelope, payload);
+              deliver(started, slot, envelope);
             }
           });
     }
@@ -102,11 +92,11 @@ public final class Arrivals {
       boolean wasGranted = refusal == Refusal.START_FAILED;
       finish(wasGranted ? Answer.FAILED : Answer.REJECTED);
       MessageBuffer.Handler refuser =
-          (slot, envelope, payload) ->
+          (slot, envelope) ->
               responder.refuse(
                   slot,
                   envelope,
-                  wasGranted || envelope.type() == MessageType.CREATE
+                  wasGranted || envelope.type() == DataMessageType.CREATE
                       ? refusal
                       : Refusal.UNAVAILABLE);
       if (wasGranted) {
@@ -121,8 +111,8 @@ public final class Arrivals {
     }
 
     @Override
-    public boolean tryBuffer(int slot, Envelope envelope, WireReader payload) {
-      return budget.tryAdd(received, slot, envelope, payload);
+    public boolean tryBuffer(int slot, Envelope envelope) {
+      return budget.tryAdd(received, slot, envelope);
     }
 
     @Override
@@ -164,24 +154,21 @@ public final class Arrivals {
   }
 
   /** Handles the state that the member in {@code slot} offers. */
-  public void handleMigrate(int slot, WireReader reader) {
-    ActorKey key = ActorKey.read(reader);
-    long token = reader.readVarLong();
-    byte[] state = reader.readBoolean() ? reader.readBytes() : null;
+  public void handleMigrate(int slot, HostingMessages.Migrate message) {
+    ActorKey key = message.key();
     int generation = cluster.getView().getGeneration(slot);
     Consumer<Answer> listener =
         answer -> {
           if (cluster.getView().getGeneration(slot) == generation) {
-            key.write(
-                sender.beginMessage(MessageType.MIGRATED).writeByte(Answer.VALUES.indexOf(answer)));
-            sender.sendMessage(slot);
+            sender.send(slot, new HostingMessages.Migrated(answer, key));
           }
         };
     if (host.checkAdmission(key) != null || registrar.find(key) != null) {
       listener.accept(Answer.REJECTED);
     } else {
-      Predecessor predecessor = new Predecessor(slot, generation, token, 0);
-      startSuccessor(key, predecessor, state, MessageBuffer.read(reader), listener);
+      Predecessor predecessor = new Predecessor(slot, generation, message.token(), 0);
+      startSuccessor(
+          key, predecessor, message.state(), MessageBuffer.fromBytes(message.messages()), listener);
     }
   }
 
@@ -189,11 +176,11 @@ public final class Arrivals {
    * Starts the actor of a name that its primary has found free, for the creation or message that
    * asked for it. Returns null, or why it did not.
    */
-  public @Nullable Refusal tryStart(int slot, Envelope envelope, WireReader payload) {
+  public @Nullable Refusal tryStart(int slot, Envelope envelope) {
     StartReason reason =
-        envelope.type() == MessageType.CREATE ? StartReason.CREATED : StartReason.ON_DEMAND;
+        envelope.type() == DataMessageType.CREATE ? StartReason.CREATED : StartReason.ON_DEMAND;
     Arrival arrival = new Arrival(reason, null, new MessageBuffer(), answer -> {});
-    if (!arrival.tryBuffer(slot, envelope, payload)) {
+    if (!arrival.tryBuffer(slot, envelope)) {
       return Refusal.OVERLOADED;
     }
     arrival.claim(envelope.key(), null);
@@ -212,9 +199,9 @@ public final class Arrivals {
   }
 
   /** Delivers a buffered message, or refuses it if an earlier one has ended the actor. */
-  void deliver(MovableActor actor, int slot, Envelope envelope, WireReader payload) {
+  void deliver(MovableActor actor, int slot, Envelope envelope) {
     if (actor.isRunning()) {
-      actor.deliverBuffered(slot, envelope, payload);
+      actor.deliverBuffered(slot, envelope);
     } else {
       responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
     }

@@ -1,9 +1,8 @@
-package io.kinetra.core.migration;
+package io.kinetra.core.data.migration;
 
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.routing.Envelope;
+import io.kinetra.core.wire.Envelope;
 
 /** Limits the bytes in all {@link MessageBuffer}s of one direction, and in each of them. */
 final class BufferBudget {
@@ -19,12 +18,12 @@ final class BufferBudget {
   }
 
   /** Adds a message to {@code buffer} if there is room. */
-  boolean tryAdd(MessageBuffer buffer, int slot, Envelope envelope, WireReader payload) {
+  boolean tryAdd(MessageBuffer buffer, int slot, Envelope envelope) {
     int previousLength = buffer.getLength();
-    if (usedBytes >= MAX_BYTES || sender.isOversized(previousLength + payload.getRemaining())) {
+    if (usedBytes >= MAX_BYTES || sender.isOversized(previousLength + envelope.payload().length)) {
       return false;
     }
-    buffer.add(cluster.getView(), slot, envelope, payload);
+    buffer.add(cluster.getView(), slot, envelope);
     usedBytes += buffer.getLength() - previousLength;
     return true;
   }

@@ -1,0 +1,261 @@
+package io.kinetra.core.wire;
+
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between the hosts, the primary and the backup of a name. */
+public final class RegistryMessages {
+  private RegistryMessages() {}
+
+  /** A message that consists of a name and the token of its activation on the sender. */
+  public interface EntryMessage extends DataMessage {
+    ActorKey key();
+
+    long token();
+
+    @Override
+    default void write(WireWriter writer) {
+      key().write(writer);
+      writer.writeVarLong(token());
+    }
+
+    @Override
+    default void describe(Map<String, Object> fields) {
+      fields.put("name", key().getName());
+      fields.put("fencing_token", token());
+    }
+  }
+
+  /**
+   * Asks the primary for a name; {@code token} is 0 unless the sender reclaims it after its
+   * eviction.
+   */
+  public record Claim(ActorKey key, long token, int evictionView, @Nullable Predecessor predecessor)
+      implements DataMessage {
+    public static Claim read(WireReader reader) {
+      return new Claim(
+          ActorKey.read(reader),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          Predecessor.read(reader));
+    }
+
+    @Override
+    public DataMessageType type() {
+      return DataMessageType.CLAIM;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      key.write(writer);
+      writer.writeVarLong(token);
+      writer.writeVarLong(evictionView);
+      Predecessor.write(predecessor, writer);
+    }
+
+    @Override
+    public void describe(Map<String, Object> fields) {
+      fields.put("name", key.getName());
+      fields.put("fencing_token", token);
+    }
+  }
+
+  /** Grants the claim that was sent in {@code claimView}. */
+  public record Grant(ActorKey key, long token, int claimView) implements DataMessage {
+    public static Grant read(WireReader reader) {
+      return new Grant(ActorKey.read(reader), reader.readVarLong(), reader.readVarInt());
+    }
+
+    @Override
+    public DataMessageType type() {
+      return DataMessageType.GRANT;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      key.write(writer);
+      writer.writeVarLong(token);
+      writer.writeVarLong(claimView);
+    }
+
+    @Override
+    public void describe(Map<String, Object> fields) {
+      fields.put("name", key.getName());
+      fields.put("fencing_token", token);
+    }
+  }
+
+  /**
+   * The activation with {@code token} does not own the name; {@code claimView} is 0 unless this
+   * answers a claim.
+   */
+  public record Deny(ActorKey key, long token, int claimView, int ownerSlot, long ownerToken)
+      implements DataMessage {
+    public static Deny read(WireReader reader) {
+      return new Deny(
+          ActorKey.read(reader),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.readVarInt() - 1,
+          reader.readVarLong());
+    }
+
+    @Override
+    public DataMessageType type() {
+      return DataMessageType.DENY;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      key.write(writer);
+      writer.writeVarLong(token);
+      writer.writeVarLong(claimView);
+      writer.writeVarLong(ownerSlot + 1L);
+      writer.writeVarLong(ownerToken);
+    }
+
+    @Override
+    public void describe(Map<String, Object> fields) {
+      fields.put("name", key.getName());
+      fields.put("fencing_token", token);
+    }
+  }
+
+  /** Tells a new primary of a registration. */
+  public record Publish(ActorKey key, long token) implements EntryMessage {
+    public static Publish read(WireReader reader) {
+      return new Publish(ActorKey.read(reader), reader.readVarLong());
+    }
+
+    @Override
+    public DataMessageType type() {
+      return DataMessageType.PUBLISH;
+    }
+  }
+
+  /** Frees a name at its primary. */
+  public record Release(ActorKey key, long token) implements EntryMessage {
+    public static Release read(WireReader reader) {
+      return new Release(ActorKey.read(reader), reader.readVarLong());
+    }
+
+    @Override
+    public DataMessageType type() {
+      return DataMessageType.RELEASE;
+    }
+  }
+
+  /** Tells the backup where a name is. */
+  public record Hint(ActorKey key, long token) implements EntryMessage {
+    public static Hint read(WireReader reader) {
+      return new Hint(ActorKey.read(reader), reader.readVarLong());
+    }
+
+    @Override
+    public DataMessageType type() {
+      return DataMessageType.HINT;
+    }
+  }
+
+  /** Withdraws a {@link Hint}. */
+  public record Unhint(ActorKey key, long token) implements EntryMessage {
+    public static Unhint read(WireReader reader) {
+      return new Unhint(ActorKey.read(reader), reader.readVarLong());
+    }
+
+    @Override
+    public DataMessageType type() {
+      return DataMessageType.UNHINT;
+    }
+  }
+
+  /** The complete grant history of one shard in views {@code startView} to {@code endView} - 1. */
+  public record HistorySegment(int shard, int startView, int endView, Long2IntMap lastViews) {
+    /** Returns about how many bytes the segment takes in a {@link HandOff}. */
+    public int estimateLength() {
+      return 8 + 10 * lastViews.size();
+    }
+  }
+
+  /** Passes grant history to the new primaries of its shards. */
+  public record HandOff(List<HistorySegment> segments) implements DataMessage {
+    public static HandOff read(WireReader reader) {
+      List<HistorySegment> segments = new ArrayList<>();
+      while (reader.getRemaining() > 0) {
+        HistorySegment segment =
+            new HistorySegment(
+                reader.readVarInt(),
+                reader.readVarInt(),
+                reader.readVarInt(),
+                new Long2IntOpenHashMap(0));
+        for (int count = reader.readVarInt(); count > 0; count--) {
+          segment.lastViews().put(reader.readLong(), reader.readVarInt());
+        }
+        segments.add(segment);
+      }
+      return new HandOff(segments);
+    }
+
+    @Override
+    public DataMessageType type() {
+      return DataMessageType.HAND_OFF;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      for (HistorySegment segment : segments) {
+        writer.writeVarLong(segment.shard()).writeVarLong(segment.startView());
+        writer.writeVarLong(segment.endView()).writeVarLong(segment.lastViews().size());
+        for (Long2IntMap.Entry entry : segment.lastViews().long2IntEntrySet()) {
+          writer.writeLong(entry.getLongKey()).writeVarLong(entry.getIntValue());
+        }
+      }
+    }
+
+    @Override
+    public void describe(Map<String, Object> fields) {}
+  }
+
+  /**
+   * The 32-bit hashes of the names that were not free when the view with {@code viewId} moved
+   * {@code shard}.
+   */
+  public record TakenHashes(int shard, long viewId, IntSet hashes) implements DataMessage {
+    public static TakenHashes read(WireReader reader) {
+      TakenHashes message =
+          new TakenHashes(
+              reader.readVarInt(),
+              reader.readLong(),
+              new IntOpenHashSet(reader.getRemaining() / Integer.BYTES));
+      while (reader.getRemaining() > 0) {
+        message.hashes.add(reader.readInt());
+      }
+      return message;
+    }
+
+    @Override
+    public DataMessageType type() {
+      return DataMessageType.TAKEN_NAMES;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      writer.writeVarLong(shard).writeLong(viewId);
+      hashes.forEach((int hash) -> writer.writeInt(hash));
+    }
+
+    @Override
+    public void describe(Map<String, Object> fields) {
+      fields.put("shard", shard);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.kinetra.core.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Pins wire version 2. A change of these bytes needs a new version. */
+class DataMessageTest {
+  private static final ActorKey KEY = ActorKey.of("k", "ab");
+  private static final byte[] PAYLOAD = {0x55, 0x66};
+
+  /** The bytes of {@link #KEY}: the kind's id, the name's length and the name. */
+  private static final String KEY_HEX = "6b000000026162";
+
+  private record Golden(DataMessage message, boolean isViewStamped, String hex) {
+    byte[] getBytes() {
+      return HexFormat.of().parseHex(hex.replace("KEY", KEY_HEX).replace(" ", ""));
+    }
+  }
+
+  private static Envelope createEnvelope(DataMessageType type) {
+    return new Envelope(type, 300, 0, 300, 0, false, 0, KEY, PAYLOAD);
+  }
+
+  static List<Golden> listGoldenMessages() {
+    return List.of(
+        new Golden(createEnvelope(DataMessageType.TELL), false, "00 ac02 00 00 KEY 5566"),
+        new Golden(
+            new Envelope(DataMessageType.ASK, 9, 2, 4, 5_000, true, 7, KEY, PAYLOAD),
+            false,
+            "01 09 13 04 8827 07 KEY 5566"),
+        new Golden(createEnvelope(DataMessageType.CREATE), false, "02 ac02 00 00 KEY 5566"),
+        new Golden(createEnvelope(DataMessageType.LOOKUP), false, "03 ac02 00 00 KEY 5566"),
+        new Golden(createEnvelope(DataMessageType.WATCH), false, "04 ac02 00 00 KEY 5566"),
+        new Golden(new RoutingMessages.Reply(1, 2, PAYLOAD), false, "05 01 02 5566"),
+        new Golden(
+            new RoutingMessages.Refused(1, Refusal.QUARANTINED, "x"), false, "06 01 08 0178"),
+        new Golden(new RoutingMessages.Failed(1, "x"), false, "07 01 0178"),
+        new Golden(
+            new RoutingMessages.Bounce(-1, 3, createEnvelope(DataMessageType.ASK)),
+            false,
+            "08 00 03 01 ac02 00 00 KEY 5566"),
+        new Golden(new RoutingMessages.Flush(2, KEY, true), false, "09 02 KEY 01"),
+        new Golden(new RoutingMessages.Flushed(2, KEY), false, "0a 02 KEY"),
+        new Golden(new RoutingMessages.Sync(2, true), false, "0b 02 01"),
+        new Golden(new RoutingMessages.Synced(2), false, "0c 02"),
+        new Golden(new WatchMessages.Update(1, 2, 3, PAYLOAD), false, "0d 01 02 03 5566"),
+        new Golden(new WatchMessages.Terminated(1), false, "0e 01"),
+        new Golden(new WatchMessages.Unwatch(1), false, "0f 01"),
+        new Golden(
+            new HostingMessages.Migrated(HostingMessages.Answer.FAILED, KEY), false, "10 02 KEY"),
+        new Golden(
+            new RegistryMessages.Claim(KEY, 1, 2, new Predecessor(3, 4, 5, 6)),
+            true,
+            "11 KEY 01 02 01 03 04 05 06"),
+        new Golden(new RegistryMessages.Grant(KEY, 1, 2), true, "12 KEY 01 02"),
+        new Golden(new RegistryMessages.Deny(KEY, 1, 2, 3, 5), true, "13 KEY 01 02 04 05"),
+        new Golden(new RegistryMessages.Publish(KEY, 1), true, "14 KEY 01"),
+        new Golden(new RegistryMessages.Release(KEY, 1), true, "15 KEY 01"),
+        new Golden(new RegistryMessages.Hint(KEY, 1), true, "16 KEY 01"),
+        new Golden(new RegistryMessages.Unhint(KEY, 1), true, "17 KEY 01"),
+        new Golden(
+            new RegistryMessages.HandOff(
+                List.of(
+                    new RegistryMessages.HistorySegment(1, 2, 3, Long2IntMaps.singleton(4, 5)))),
+            true,
+            "18 01 02 03 01 0400000000000000 05"),
+        new Golden(
+            new HostingMessages.Migrate(KEY, 1, new byte[] {0x77}, PAYLOAD),
+            true,
+            "19 KEY 01 01 0177 5566"),
+        new Golden(
+            new RegistryMessages.TakenHashes(1, 2, IntSet.of(3)),
+            true,
+            "1a 01 0200000000000000 03000000"),
+        new Golden(new HostingMessages.Quarantine(KEY, 1, 2), false, "1b KEY 01 02"));
+  }
+
+  private static byte[] encode(DataMessage message) {
+    WireWriter writer = new WireWriter().writeByte(message.type().getCode());
+    message.write(writer);
+    return writer.toByteArray();
+  }
+
+  private static DataMessage decode(byte[] bytes) {
+    WireReader reader = new WireReader().wrap(bytes);
+    DataMessage message = DataMessageType.read(reader).readBody(reader);
+    assertThat(reader.getRemaining()).isZero();
+    return message;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listGoldenMessages")
+  void writesAndReadsTheGoldenBytes(Golden golden) {
+    assertThat(encode(golden.message())).isEqualTo(golden.getBytes());
+    assertThat(encode(decode(golden.getBytes()))).isEqualTo(golden.getBytes());
+    assertThat(golden.message().type().isViewStamped()).isEqualTo(golden.isViewStamped());
+  }
+
+  @Test
+  void pinsEveryType() {
+    assertThat(listGoldenMessages().stream().map(golden -> golden.message().type()))
+        .containsOnly(DataMessageType.values());
+  }
+
+  @Test
+  void rejectsAnUnknownCodeAndABounceWithoutAnEnvelope() {
+    assertThatThrownBy(() -> decode(new byte[] {(byte) 200}))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessageContaining("code=200");
+    assertThatThrownBy(() -> decode(new byte[] {8, 0, 0, 8}))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessageContaining("type=BOUNCE");
+  }
+
+  @Test
+  void readsTheHashOfAnEnvelopesKeyWithoutTheRest() {
+    for (Golden golden : listGoldenMessages().subList(0, 2)) {
+      byte[] bytes = golden.getBytes();
+      assertThat(Envelope.readKeyHash(new WireReader().wrap(bytes, 1, bytes.length - 1)))
+          .isEqualTo(KEY.getHash());
+    }
+  }
+}
