@@ -159,7 +159,9 @@ public final class SimulatedProcess {
   void stop() {
     control.stop();
     data.stop();
-    getExecutors().setRunnable(false);
+    if (executors != null) {
+      executors.setRunnable(false);
+    }
   }
 
   void setClockDrift(int driftPpm) {
