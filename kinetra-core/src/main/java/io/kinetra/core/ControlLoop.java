@@ -10,9 +10,11 @@ import io.kinetra.core.control.lifecycle.ControlStatus;
 import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 
@@ -37,9 +39,14 @@ public final class ControlLoop implements Loop {
       long nowNanos) {
     ControlConfig controlConfig = ControlConfig.from(config);
     Membership membership = new Membership(identity, config, transport, events);
+    MemberProfile profile =
+        identity
+            .profile()
+            .withWireVersions(
+                DatagramHeader.WIRE_VERSION, config.get(ControlConfig.MAX_WIRE_VERSION));
     ControlContext context =
         new ControlContext(
-            identity,
+            identity.withProfile(profile),
             controlConfig,
             new Messenger(transport, membership, controlConfig),
             membership,

@@ -59,7 +59,7 @@ final class StatusCollector {
         state.view().getNumber(),
         control.highestViewNumber(),
         state.view().getWireVersion(),
-        NodeStatus.ProfileInfo.of(runtime.identity.profile()),
+        NodeStatus.ProfileInfo.of(control.profile()),
         state.generation(),
         state.refutation(),
         control.isLeased(),

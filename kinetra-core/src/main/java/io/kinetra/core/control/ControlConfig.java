@@ -3,6 +3,7 @@ package io.kinetra.core.control;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.transport.DatagramHeader;
 import java.util.List;
 
 /** The settings of views and leases, and the clock arithmetic that depends on them. */
@@ -59,6 +60,18 @@ public record ControlConfig(
           "1h",
           "How long the data loop may report no progress, while the control loop runs, before the"
               + " node stops being a member.");
+
+  /**
+   * Version 3 gains nothing, so it is off. Turn it on to rehearse an upgrade of the wire version;
+   * journal/wire-versions.md has the design.
+   */
+  public static final ConfigKey<Integer> MAX_WIRE_VERSION =
+      ConfigKey.ofInt(
+          "wire.max_version",
+          DatagramHeader.WIRE_VERSION,
+          DatagramHeader.WIRE_VERSION,
+          DatagramHeader.TEST_WIRE_VERSION,
+          "The newest wire version that the node supports. Version 3 exists only to test upgrades.");
 
   public static final List<ConfigKey<?>> KEYS =
       List.of(POLICY, LEASE_DURATION, MAX_DRIFT_PPM, EVICTION_TIMEOUT, SEND_RATE, STUCK_TIMEOUT);

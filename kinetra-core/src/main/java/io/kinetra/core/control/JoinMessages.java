@@ -4,6 +4,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewRef;
 import io.kinetra.core.transport.Transport;
 
@@ -77,6 +78,7 @@ public final class JoinMessages {
    * Asks for admission. A member forwards it to the proposer.
    *
    * @param joinId a random number that the process changes after each membership
+   * @param endedJoinId the join id of an earlier process whose lock this one holds, or 0
    * @param seenViewNumber the highest view of which this process has had a notice, which proves
    *     that it was alive after that view; 0 in the first request, which only asks for a notice
    * @param floorViewNumber a number that the admitting view must exceed
@@ -88,6 +90,7 @@ public final class JoinMessages {
       int machineId,
       long memberId,
       int joinId,
+      int endedJoinId,
       int configFingerprint,
       int seenViewNumber,
       int floorViewNumber,
@@ -102,10 +105,17 @@ public final class JoinMessages {
           reader.readLong(),
           reader.readInt(),
           reader.readInt(),
+          reader.readInt(),
           ViewRef.readNumber(reader),
           ViewRef.readNumber(reader),
           MemberProfile.read(reader),
           readPadding(reader));
+    }
+
+    /** Returns whether the process of the member at this address in {@code view} has ended. */
+    public boolean provesEndOfMember(View view) {
+      int slot = view.findSlot(address);
+      return slot >= 0 && endedJoinId != 0 && endedJoinId == view.getJoinId(slot);
     }
 
     @Override
@@ -117,7 +127,7 @@ public final class JoinMessages {
     public void write(WireWriter writer) {
       address.write(writer).writeString(clusterName);
       writer.writeInt(machineId).writeLong(memberId);
-      writer.writeInt(joinId);
+      writer.writeInt(joinId).writeInt(endedJoinId);
       writer.writeInt(configFingerprint);
       writer.writeVarLong(seenViewNumber);
       writer.writeVarLong(floorViewNumber);

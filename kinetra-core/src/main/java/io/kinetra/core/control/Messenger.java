@@ -26,6 +26,7 @@ public final class Messenger {
   private final WireWriter writer = new WireWriter();
   private long clusterId;
   private int generation;
+  private int wireVersion = DatagramHeader.WIRE_VERSION;
 
   /** The time at which the paced bytes sent so far would have left at the configured rate. */
   private long pacedUntilNanos;
@@ -40,6 +41,11 @@ public final class Messenger {
   public void setIdentity(long newClusterId, int newGeneration) {
     clusterId = newClusterId;
     generation = newGeneration;
+  }
+
+  /** Sets the version of later messages between members. */
+  public void setWireVersion(int version) {
+    wireVersion = version;
   }
 
   /** Sends {@code message} once, in fragments if it exceeds a datagram. */
@@ -107,6 +113,7 @@ public final class Messenger {
     boolean hasIncarnation = whole instanceof ViewMessage;
     DatagramHeader.write(
         writer.clear(),
+        hasIncarnation ? wireVersion : DatagramHeader.WIRE_VERSION,
         clusterId,
         hasIncarnation ? generation : 0,
         hasIncarnation ? membership.getOwnRefutation() : 0);

@@ -18,11 +18,29 @@ public final class RecoveryMessages {
    *
    * @param clusterId the cluster that it has been a member of or was sealed for, or 0
    * @param viewNumber the last view that it installed, or 0
+   * @param wireVersion the active version of that view
+   * @param maxWireVersion the newest version that it supports
    */
-  public record PeerInfo(String clusterName, long clusterId, long memberId, int viewNumber) {
+  public record PeerInfo(
+      String clusterName,
+      long clusterId,
+      long memberId,
+      int viewNumber,
+      int wireVersion,
+      int maxWireVersion) {
+    /** Returns whether the process knows a cluster and can be a member of it. */
+    public boolean canCoordinate() {
+      return clusterId != 0 && wireVersion <= maxWireVersion;
+    }
+
     static PeerInfo read(WireReader reader) {
       return new PeerInfo(
-          reader.readString(), reader.readLong(), reader.readLong(), ViewRef.readNumber(reader));
+          reader.readString(),
+          reader.readLong(),
+          reader.readLong(),
+          ViewRef.readNumber(reader),
+          reader.readUnsignedByte(),
+          reader.readUnsignedByte());
     }
 
     WireWriter write(WireWriter writer) {
@@ -30,7 +48,9 @@ public final class RecoveryMessages {
           .writeString(clusterName)
           .writeLong(clusterId)
           .writeLong(memberId)
-          .writeVarLong(viewNumber);
+          .writeVarLong(viewNumber)
+          .writeByte(wireVersion)
+          .writeByte(maxWireVersion);
     }
   }
 

@@ -10,11 +10,12 @@ import java.util.List;
 
 /**
  * The difference between a view and its successor, which is the value that consensus decides. Slot
- * lists are ascending. A restart appears as an eviction and an admission of the same slot.
+ * lists are ascending. A restart appears as a removal and an admission of the same slot.
  *
  * @param number the successor's number, which is higher than its parent's but need not be adjacent
  * @param evictedSlots members that are removed and may still hold a lease
- * @param leftSlots members that are removed and have stopped their actors
+ * @param leftSlots members that are removed and have stopped their actors, or whose process has
+ *     ended
  * @param newProfiles the profiles of admitted members that the parent does not contain
  * @param wireVersion the successor's active wire version, which never falls
  */

@@ -7,32 +7,58 @@ import io.kinetra.core.codec.WireWriter;
  * The first fields of every datagram on both channels, as a reusable decoder. Layout: wire version
  * (uint8), cluster id (int64), the sender's generation and refutation (varints). The cluster id is
  * 0 until the sender knows a cluster, and the generation is 0 while it is not a member.
+ *
+ * <p>A member sends in the active version of its view, and any other process in the oldest. Every
+ * supported version is accepted at all times.
  */
 public final class DatagramHeader {
+  /** The oldest version that this build supports, and the newest outside of tests. */
   public static final int WIRE_VERSION = 2;
+
+  /** Exercises upgrades. It differs only in that the cluster id comes last. */
+  public static final int TEST_WIRE_VERSION = 3;
+
   public static final int MAX_LENGTH = 1 + Long.BYTES + 5 + 5;
 
+  private int version;
   private long clusterId;
   private int generation;
   private int refutation;
 
+  /** Writes a header of the oldest version. */
   public static void write(WireWriter writer, long clusterId, int generation, int refutation) {
-    writer
-        .writeByte(WIRE_VERSION)
-        .writeLong(clusterId)
-        .writeVarLong(generation)
-        .writeVarLong(refutation);
+    write(writer, WIRE_VERSION, clusterId, generation, refutation);
   }
 
-  /** Reads a header; returns false, with the fields unchanged, if the wire version differs. */
+  public static void write(
+      WireWriter writer, int version, long clusterId, int generation, int refutation) {
+    writer.writeByte(version);
+    if (version == TEST_WIRE_VERSION) {
+      writer.writeVarLong(generation).writeVarLong(refutation).writeLong(clusterId);
+    } else {
+      writer.writeLong(clusterId).writeVarLong(generation).writeVarLong(refutation);
+    }
+  }
+
+  /** Reads a header; returns false, with the fields unchanged, if its wire version is unknown. */
   public boolean tryRead(WireReader reader) {
-    if (reader.readUnsignedByte() != WIRE_VERSION) {
+    int readVersion = reader.readUnsignedByte();
+    if (readVersion == WIRE_VERSION) {
+      clusterId = reader.readLong();
+    } else if (readVersion != TEST_WIRE_VERSION) {
       return false;
     }
-    clusterId = reader.readLong();
+    version = readVersion;
     generation = reader.readVarInt();
     refutation = reader.readVarInt();
+    if (readVersion == TEST_WIRE_VERSION) {
+      clusterId = reader.readLong();
+    }
     return true;
+  }
+
+  public int getVersion() {
+    return version;
   }
 
   public long getClusterId() {

@@ -14,6 +14,7 @@ final class Disk {
   private byte[] hint = NO_HINT;
   private byte[] staleHint = NO_HINT;
   private int replacedCount;
+  private long lockId = 1;
 
   Disk(SeededRandom random) {
     this.random = random;
@@ -26,8 +27,14 @@ final class Disk {
     hint = newHint;
   }
 
+  /** Returns the id of the lock file, which a restored or emptied directory does not keep. */
+  long getLockId() {
+    return lockId;
+  }
+
   /** Puts the directory into {@code state} and returns the hint that a new process reads. */
   byte[] restore(DiskState state) {
+    lockId += state == DiskState.INTACT ? 0 : 1;
     hint =
         switch (state) {
           case INTACT -> hint;

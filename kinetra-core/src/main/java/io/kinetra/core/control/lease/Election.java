@@ -68,6 +68,16 @@ final class Election {
     return bestSlot;
   }
 
+  /** Returns the best ranked member besides {@code leaderSlot} that is not dead, or this one. */
+  int findSuccessorSlot(int leaderSlot) {
+    IntSet deadSlots = sender.context.membership().getDeadSlots();
+    return rankedSlots
+        .intStream()
+        .filter(slot -> slot != leaderSlot && !deadSlots.contains(slot))
+        .findFirst()
+        .orElse(sender.selfSlot);
+  }
+
   /** Returns whether issuers this stale make this member a candidate. */
   boolean isCandidate(int leaderSlot, long stalenessNanos) {
     // The first comparison spares a healthy member the count.

@@ -63,6 +63,20 @@ public final class LeaseManager {
     return renewer.getLeaderSlot();
   }
 
+  /**
+   * Returns the member that should lead, now that the leader's process has ended. If that is this
+   * one, it campaigns without waiting for an overdue ack.
+   */
+  public int replaceEndedLeader() {
+    int successorSlot = election.findSuccessorSlot(getLeaderSlot());
+    for (RemoteIssuer remote : renewer.getIssuers()) {
+      if (successorSlot == selfSlot && remote.slot == getLeaderSlot()) {
+        remote.quorumAgeNanos = config.leaseNanos();
+      }
+    }
+    return successorSlot;
+  }
+
   /** Returns the evidence for evictions while this member leads, and otherwise null. */
   public @Nullable SilenceDetector getDetector() {
     return detector;

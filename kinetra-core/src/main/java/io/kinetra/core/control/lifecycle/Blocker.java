@@ -30,7 +30,9 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses)
     /** Members of the newest stored view do not answer with their disks. */
     MISSING_MEMBERS,
     /** No disk lists the members of a view. */
-    UNKNOWN_MEMBERS
+    UNKNOWN_MEMBERS,
+    /** The cluster has activated a wire version that this process does not support. */
+    WIRE_VERSION
   }
 
   static Blocker of(Reason reason, List<NodeAddress> addresses) {
@@ -64,6 +66,8 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses)
               + nodes
               + " do not answer with their data directories; the cluster continues when they do."
               + " If they are down for good or have lost their data, run `kinetra cluster recover`";
+      case WIRE_VERSION ->
+          "the cluster was upgraded to a wire version that this build does not support; run a newer one";
       case UNKNOWN_MEMBERS ->
           "there is no quorum, and no data directory lists the cluster's members; if every node"
               + " that does not answer is down for good, run `kinetra cluster recover`";

@@ -206,8 +206,9 @@ final class ChangeQueue {
   }
 
   /**
-   * Selects joins, and adds the predecessors of restarted processes to {@code evictedSlots}. The
-   * continuing members stay a quorum, so joiners that never arrive cannot block the cluster.
+   * Selects joins, and adds the predecessors of restarted processes to {@code evictedSlots}, or to
+   * {@code leftSlots} if they have provably ended. The continuing members stay a quorum, so joiners
+   * that never arrive cannot block the cluster.
    */
   private List<JoinRequest> selectJoins(long nowNanos, IntSet evictedSlots, IntSet leftSlots) {
     List<JoinRequest> requests = new ArrayList<>();
@@ -229,7 +230,10 @@ final class ChangeQueue {
           profiles.add(join.request().profile());
           byteCount += join.request().profile().getEncodedLength();
         }
-        if (replacesMember) {
+        if (join.request().provesEndOfMember(view)) {
+          evictedSlots.remove(slot);
+          leftSlots.add(slot);
+        } else if (replacesMember) {
           evictedSlots.add(slot);
         }
       }

@@ -5,6 +5,7 @@ import io.kinetra.core.control.Report.Intent;
 import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodePhase;
 import io.kinetra.core.model.View;
@@ -16,6 +17,7 @@ import java.util.List;
 /** Connects the parts of this package to the inputs of the control loop. */
 public final class ControlPlane implements Loop {
   private final Membership membership;
+  private final MemberProfile profile;
   private final ClusterMemory memory;
   private final Lifecycle lifecycle;
   private final Bootstrap bootstrap;
@@ -25,6 +27,7 @@ public final class ControlPlane implements Loop {
 
   public ControlPlane(long nowNanos, ControlContext context, byte[] hint, ControlOutput output) {
     membership = context.membership();
+    profile = context.identity().profile();
     memory = new ClusterMemory(context.identity(), new StateStore(context, hint, output));
     lifecycle = new Lifecycle(nowNanos, context, memory, output);
     bootstrap = new Bootstrap(nowNanos, context, memory, lifecycle);
@@ -118,6 +121,7 @@ public final class ControlPlane implements Loop {
         router.getRejectedCount(),
         memory.getStore().getClusterId(),
         memory.getStore().getHighestViewNumber(),
-        state.isLeased(nowNanos) ? Blocker.NONE : bootstrap.getBlocker(nowNanos));
+        state.isLeased(nowNanos) ? Blocker.NONE : bootstrap.getBlocker(nowNanos),
+        profile);
   }
 }

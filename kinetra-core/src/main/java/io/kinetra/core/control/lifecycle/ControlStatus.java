@@ -3,6 +3,7 @@ package io.kinetra.core.control.lifecycle;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.Member;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodePhase;
 import java.util.List;
@@ -26,7 +27,8 @@ public record ControlStatus(
     long rejectedDatagramCount,
     long storedClusterId,
     int highestViewNumber,
-    Blocker blocker) {
+    Blocker blocker,
+    MemberProfile profile) {
 
   /** One member and its entry in this node's membership table. */
   public record MemberEntry(Member member, int refutation, MemberStatus status) {}

@@ -36,6 +36,7 @@ final class CoordinatorElection {
   private long leaseHeardNanos = Durations.DISTANT_PAST;
   private long nextAnnouncementNanos = Durations.NEVER;
   private boolean mayFollowReferral;
+  private int activeWireVersion;
   private Blocker blocker = Blocker.NONE;
 
   CoordinatorElection(ControlContext context, ClusterMemory memory) {
@@ -52,6 +53,10 @@ final class CoordinatorElection {
   }
 
   Blocker getBlocker(long nowNanos) {
+    int version = Math.max(activeWireVersion, memory.getStore().getWireVersion());
+    if (!context.identity().profile().supportsWireVersion(version)) {
+      return Blocker.of(Blocker.Reason.WIRE_VERSION, List.of());
+    }
     return isClusterServing(nowNanos) ? Blocker.NONE : blocker;
   }
 
@@ -72,7 +77,7 @@ final class CoordinatorElection {
     if (source.equals(coordinator)) {
       coordinator = NodeAddress.NONE;
     }
-    if (peer.clusterId() != 0 && outranksCoordinator(source, peer.viewNumber())) {
+    if (peer.canCoordinate() && outranksCoordinator(source, peer.viewNumber())) {
       coordinator = source;
       coordinatorViewNumber = peer.viewNumber();
     }
@@ -82,6 +87,7 @@ final class CoordinatorElection {
     if (!isOwnCluster(reply.sender())) {
       return;
     }
+    activeWireVersion = Math.max(activeWireVersion, reply.sender().wireVersion());
     if (reply.isLeased()) {
       leaseHeardNanos = nowNanos;
       return;
@@ -132,7 +138,7 @@ final class CoordinatorElection {
     announce(
         seeds.isEmpty() ? NodeAddress.NONE : seeds.get(context.random().nextInt(seeds.size())));
     if (!coordinator.isNone()
-        || memory.getStore().getClusterId() == 0
+        || !memory.getStore().createPeerInfo().canCoordinate()
         || isClusterServing(nowNanos)) {
       return false;
     }
@@ -164,7 +170,7 @@ final class CoordinatorElection {
 
   private boolean outranksCoordinator(NodeAddress address, int viewNumber) {
     StateStore store = memory.getStore();
-    if (coordinator.isNone() && store.getClusterId() == 0) {
+    if (coordinator.isNone() && !store.createPeerInfo().canCoordinate()) {
       return true;
     }
     NodeAddress best = coordinator.isNone() ? context.selfAddress() : coordinator;

@@ -55,7 +55,10 @@ final class InboundRouter {
     RejectReason reason;
     try {
       reader.wrap(buffer, offset, length);
-      reason = header.tryRead(reader) ? route(nowNanos, source) : RejectReason.INCOMPATIBLE_VERSION;
+      boolean isSupported =
+          header.tryRead(reader)
+              && context.identity().profile().supportsWireVersion(header.getVersion());
+      reason = isSupported ? route(nowNanos, source) : RejectReason.INCOMPATIBLE_VERSION;
     } catch (MalformedMessageException e) {
       reason = RejectReason.MALFORMED;
     }
@@ -154,7 +157,8 @@ final class InboundRouter {
       return null;
     }
     if (!isOwnCluster(message)) {
-      return RejectReason.FOREIGN_CLUSTER;
+      // A new node is invited by the leader before it has asked its seeds.
+      return memory.getClusterId() == 0 ? null : RejectReason.FOREIGN_CLUSTER;
     }
     if (!isCompatible(message)) {
       // The notice lets the joiner report the mismatch too.

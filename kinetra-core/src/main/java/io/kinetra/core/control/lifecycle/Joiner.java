@@ -40,6 +40,9 @@ final class Joiner {
   private static final long MAX_SPREAD_NANOS = 400 * Durations.MILLISECOND;
   private static final int PAGE_RETRIES_PER_SOURCE = 5;
 
+  /** The leader forgets a request after 1.6 s, and then needs a moment to decide and to welcome. */
+  private static final long ADMISSION_TIMEOUT_NANOS = 2_500 * Durations.MILLISECOND;
+
   /** After this long without a notice, the cluster may be gone. */
   private static final long CLUSTER_TIMEOUT_NANOS = 10 * Durations.SECOND;
 
@@ -56,6 +59,8 @@ final class Joiner {
   private long nextPingResponseNanos;
   private int fastRequestCount;
   private long deadlineNanos;
+  private long admissibleRequestNanos = Durations.DISTANT_PAST;
+  private boolean isWithdrawn;
   private @Nullable Welcome welcome;
   private @Nullable SnapshotAssembler assembler;
   private int pageRetryCount;
@@ -76,6 +81,18 @@ final class Joiner {
   /** Returns whether a member has lately welcomed this process, which is about to vote. */
   boolean isAdmitted(long nowNanos) {
     return nowNanos - welcomeNanos < CLUSTER_TIMEOUT_NANOS / 2;
+  }
+
+  /**
+   * Returns whether a view may contain this process, or come to contain it, by an earlier request.
+   */
+  boolean mayBeAdmitted(long nowNanos) {
+    return nowNanos - admissibleRequestNanos < ADMISSION_TIMEOUT_NANOS || isAdmitted(nowNanos);
+  }
+
+  /** Makes later requests ask only for the result of the earlier ones. */
+  void withdraw() {
+    isWithdrawn = true;
   }
 
   /** Returns the generation whose view this process is downloading, or 0. */
@@ -100,7 +117,7 @@ final class Joiner {
       }
     } else if (generation > seenViewNumber) {
       nextPingResponseNanos = nowNanos + PAGE_TIMEOUT_NANOS;
-      sendRequest(source);
+      sendRequest(nowNanos, source);
     }
   }
 
@@ -168,7 +185,7 @@ final class Joiner {
       seenViewNumber = Math.max(seenViewNumber, viewNumber);
     }
     if (wasRefused && (seenViewNumber > 0 || !hasContactAnswered || !source.equals(contact))) {
-      sendRequest(source);
+      sendRequest(nowNanos, source);
       deadlineNanos = Math.min(deadlineNanos, nowNanos + FAST_REQUEST_INTERVAL_NANOS);
     }
     contact = source;
@@ -243,11 +260,11 @@ final class Joiner {
     }
     requestCount++;
     if (!contact.isNone()) {
-      sendRequest(contact);
+      sendRequest(nowNanos, contact);
     }
     // A member may answer and yet be unable to help, so other nodes are always tried in between.
     if ((!hasContactAnswered || requestCount % 4 == 0) && !isConfinedToContact(nowNanos)) {
-      askOtherNodes();
+      askOtherNodes(nowNanos);
     }
     contact =
         hasContactAnswered || requestCount % 8 != 0 || isConfinedToContact(nowNanos)
@@ -275,22 +292,24 @@ final class Joiner {
     return pageRetryCount < PAGE_RETRIES_PER_SOURCE;
   }
 
-  private void askOtherNodes() {
+  private void askOtherNodes(long nowNanos) {
     ObjectList<NodeAddress> seeds = memory.getSeeds();
     if (!seeds.isEmpty()) {
       // The first seed is usually the founder, and at a cold start the only member.
       NodeAddress seed =
           seeds.get(requestCount % 3 == 1 ? 0 : context.random().nextInt(seeds.size()));
-      sendRequest(seed);
+      sendRequest(nowNanos, seed);
     }
     NodeAddress member = memory.getStore().drawContact();
     if (!member.isNone()) {
-      sendRequest(member);
+      sendRequest(nowNanos, member);
     }
   }
 
-  private void sendRequest(NodeAddress destination) {
+  private void sendRequest(long nowNanos, NodeAddress destination) {
     NodeIdentity identity = context.identity();
+    int seenNumber = isWithdrawn ? 0 : seenViewNumber;
+    admissibleRequestNanos = seenNumber == 0 ? admissibleRequestNanos : nowNanos;
     context
         .messenger()
         .sendToCluster(
@@ -302,11 +321,12 @@ final class Joiner {
                 identity.machineId(),
                 memory.getStore().getMemberId(),
                 joinId,
+                memory.getStore().getEndedJoinId(),
                 context.config().getFingerprint(),
-                seenViewNumber,
+                seenNumber,
                 memory.getStore().getHighestViewNumber(),
-                seenViewNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
-                /* isPadded= */ seenViewNumber == 0));
+                seenNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
+                /* isPadded= */ seenNumber == 0));
   }
 
   private void requestPage(long nowNanos, ViewRef view) {

@@ -87,6 +87,9 @@ final class Lifecycle {
     }
     joiner = null;
     session = new MemberSession(nowNanos, context, memory, publisher, history);
+    if (isStopping) {
+      session.setIntent(Intent.DRAIN);
+    }
   }
 
   /**
@@ -191,7 +194,10 @@ final class Lifecycle {
   /** Asks for a view that marks this node as draining, or that removes it. */
   void requestStop(long nowNanos, Intent intent) {
     isStopping = true;
-    if (session == null) {
+    if (joiner != null && joiner.mayBeAdmitted(nowNanos)) {
+      // An admitted process that has exited would hold its shards until it is evicted.
+      joiner.withdraw();
+    } else if (session == null) {
       deactivate(nowNanos);
     } else if (session.getIntent() != Intent.LEAVE) {
       session.setIntent(intent);
@@ -213,6 +219,9 @@ final class Lifecycle {
     if (session != null) {
       session.poll(nowNanos, isStuck);
       checkSession(nowNanos);
+    }
+    if (isStopping && joiner != null && !joiner.mayBeAdmitted(nowNanos)) {
+      deactivate(nowNanos);
     }
     if (joiner != null
         && context.config().getSplitPolicy().mayLead(/* hasQuorum= */ false)

@@ -202,6 +202,12 @@ final class MemberSession {
         leader.handleJoinRequest(nowNanos, request);
       }
       notices.sweepIfReturning(nowNanos, request.address());
+    } else if (request.address().equals(getLeaderAddress())
+        && request.provesEndOfMember(getView())) {
+      int successorSlot = leases.replaceEndedLeader();
+      if (isDirect && successorSlot != selfSlot) {
+        context.send(getView().getAddress(successorSlot), request);
+      }
     } else if (isDirect) {
       context.send(getLeaderAddress(), request);
     }
@@ -358,7 +364,12 @@ final class MemberSession {
     acceptor = new Acceptor(view, memory.getStore());
 
     ObjectSet<NodeAddress> leftAddresses = new ObjectOpenHashSet<>();
-    delta.leftSlots().forEach(slot -> leftAddresses.add(previous.getAddress(slot)));
+    for (int slot : delta.leftSlots()) {
+      // A member that is replaced in the same view has crashed.
+      if (!view.isOccupied(slot)) {
+        leftAddresses.add(previous.getAddress(slot));
+      }
+    }
     announceView(nowNanos, leftAddresses);
     learner.enterView(nowNanos);
     leases.enterView(nowNanos, isOwnDecision);

@@ -31,6 +31,7 @@ final class StatePublisher {
   /** Reports a view before the first snapshot that contains it, and stores it. */
   void announceView(long nowNanos, View view) {
     context.events().onView(nowNanos, state.view(), view);
+    context.messenger().setWireVersion(view.getWireVersion());
     memory.getStore().recordView(memory.getClusterId(), view);
   }
 

@@ -103,7 +103,13 @@ final class StateStore implements ProposalLog {
   }
 
   PeerInfo createPeerInfo() {
-    return new PeerInfo(context.identity().clusterName(), clusterId, memberId, getViewNumber());
+    return new PeerInfo(
+        context.identity().clusterName(),
+        clusterId,
+        memberId,
+        getViewNumber(),
+        getWireVersion(),
+        context.identity().profile().getMaxWireVersion());
   }
 
   void recordView(long viewClusterId, View installed) {

@@ -28,6 +28,7 @@ final class MessageSender {
     int selfSlot = table.getSelfSlot();
     DatagramHeader.write(
         writer.clear(),
+        table.getView().getWireVersion(),
         clusterId,
         table.getView().getGeneration(selfSlot),
         table.getRefutation(selfSlot));

@@ -52,6 +52,7 @@ final class ControlCluster {
   double duplicateRate;
   int maxDriftPpm;
   String clusterName = "";
+  long lockId;
   long syncNanos = MILLISECOND;
   IntFunction<MemberProfile> profiles = index -> MemberProfile.EMPTY;
 

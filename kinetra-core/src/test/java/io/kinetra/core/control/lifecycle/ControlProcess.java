@@ -60,7 +60,7 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
             cluster.random.nextLong(),
             cluster.profiles.apply(index),
             cluster.clusterName,
-            0);
+            cluster.lockId);
     loop = new ControlLoop(identity, cluster.config, hint, this, this, this, getLocalNanos());
     cluster.schedule(0, this::reportProgress);
   }

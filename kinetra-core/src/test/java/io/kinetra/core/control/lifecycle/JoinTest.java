@@ -78,6 +78,73 @@ class JoinTest {
         .isBetween(3 * SECOND, 4_100 * MILLISECOND);
   }
 
+  @ParameterizedTest(name = "nextLockId={0}")
+  @ValueSource(longs = {7, 8, 0})
+  void setsNoFenceOnlyForAPredecessorThatHeldTheSameLock(long nextLockId) {
+    ControlCluster cluster = new ControlCluster(1, 5, Config.DEFAULT);
+    cluster.lockId = 7;
+    cluster.form().runFor(SECOND);
+    cluster.monitor.isEnabled = nextLockId != 7;
+    cluster.lockId = nextLockId;
+
+    cluster.start(3, cluster.get(3).hint);
+    cluster.waitUntilConverged(SECOND);
+
+    assertThat(cluster.listRunning())
+        .allMatch(
+            process ->
+                (process.getState().fenceNanos() == ClusterState.NO_FENCE) == (nextLockId == 7));
+  }
+
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {3, 100})
+  void replacesAnEndedLeaderWithoutWaitingForItsAcks(int nodeCount) {
+    ControlCluster cluster = new ControlCluster(1, nodeCount, Config.DEFAULT);
+    cluster.lockId = 7;
+    cluster.form().runFor(2 * SECOND);
+    cluster.monitor.isEnabled = false;
+
+    cluster.start(0, cluster.get(0).hint);
+
+    cluster.waitUntilConverged(600 * MILLISECOND);
+  }
+
+  @Test
+  void fencesAMemberThatJoinedAfterTheEndedProcess() {
+    ControlCluster cluster = new ControlCluster(1, 5, Config.DEFAULT);
+    cluster.lockId = 7;
+    cluster.form().runFor(SECOND);
+    byte[] oldHint = cluster.get(3).hint;
+    cluster.lockId = 8;
+    cluster.start(3, oldHint);
+    cluster.runFor(10 * SECOND);
+    cluster.lockId = 7;
+
+    cluster.start(3, oldHint);
+    cluster.waitUntilConverged(SECOND);
+
+    ControlProcess observer = cluster.get(0);
+    assertThat(observer.convertToRunNanos(observer.getState().fenceNanos()))
+        .isGreaterThan(cluster.getNowNanos());
+  }
+
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {0, 2, 5, 50, 103, 105})
+  void leavesNoMemberBehindWhenItIsStoppedWhileJoining(int delayMillis) {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    cluster.get(4).submit(new ControlCommand.Drain());
+    cluster.runFor(2 * SECOND);
+    cluster.start(4, cluster.get(4).hint);
+    cluster.runFor(delayMillis * MILLISECOND);
+
+    cluster.get(4).submit(new ControlCommand.Drain());
+    cluster.waitUntil("left", 3 * SECOND, () -> cluster.get(4).hasLeft);
+    cluster.runFor(10 * SECOND);
+
+    assertThat(cluster.get(0).getState().view().getMemberCount()).isEqualTo(4);
+    assertThat(cluster.get(0).getState().fenceNanos()).isEqualTo(ClusterState.NO_FENCE);
+  }
+
   @Test
   void ignoresEveryReplayedDatagramOfEarlierProcesses() {
     ControlCluster cluster = new ControlCluster(1, 5, Config.DEFAULT);

@@ -4,6 +4,7 @@ import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import java.util.List;
@@ -65,6 +66,8 @@ class OneClusterTest {
     cluster.start(2, NO_HINT);
 
     cluster.waitUntilConverged(2 * SECOND);
+    assertThat(cluster.listRunning())
+        .noneMatch(process -> process.rejections.contains(RejectReason.FOREIGN_CLUSTER));
   }
 
   @Test

@@ -1,0 +1,25 @@
+# Changing the wire format without stopping the cluster
+
+## The problem
+
+A datagram of another wire version was rejected, so every format change took a restart of all nodes. Message codes were enum ordinals, so
+inserting a constant changed the format without failing a test.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Each pair of nodes uses the newest version that both support | No command is needed, but gossip, forwarded proposals and relayed datagrams would need re-encoding, and nothing marks the point of no return |
+| The leader activates a version as soon as all members support it | The last restart of a deploy would end the possibility of a rollback, just when the new build gets its first full load |
+| **The view holds the active version, and a command raises it** | Chosen, after CockroachDB's cluster version |
+
+Members install a view at different times, so a receiver accepts every version that it supports, and only senders look at the view. Processes
+outside the view know no active version. They and the answers to them use the oldest one, so that a rolled-back build can still be told why it is refused.
+
+A refused command first stayed pending at its node. It would then have taken effect whenever the last old member happened to leave, so it now
+expires after 10 s. An old build with the newest disk first won the election of a recovery and could not found the view; it is no longer a candidate.
+
+## Version 3
+
+A version that differed only in its number would pass with any gate missing. Version 3 moves the cluster id to the end of the header, and a process
+without `wire.max_version: 3` drops it on the control channel. A member that sent it too early would be evicted, which the checkers report.
