@@ -95,7 +95,7 @@ final class KinetraBackend implements Backend {
                 isTuned ? REQUEST_CODEC : Codecs.forType(Request.class),
                 isTuned ? RESPONSE_CODEC : Codecs.forType(Response.class),
                 () -> new SessionActor(session))
-            .withActivationOnDemand();
+            .withActivationOnDemand().withParallelExecution();
     callback =
         outcome -> {
           if (outcome instanceof Outcome.Ok<Response> ok) {

@@ -42,7 +42,7 @@ public record Load(
     SEQUENTIAL,
     /** Uniform among the names of the impaired host, which then count like any others. */
     IMPAIRED,
-    /** Nine in ten requests go to one name, the others to uniform names. */
+    /** Each worker sends one name what one core can handle, and the other requests to uniform names. */
     HOT
   }
 
@@ -72,7 +72,9 @@ public record Load(
     return new Load(mode, names, firstName, nameCount, intensity, durationNanos, host, nanos);
   }
 
-  boolean isOpenLoop() {
+  double getHotShare() { return 1e9 / handlerNanos / intensity; }
+
+boolean isOpenLoop() {
     return mode == Mode.OPEN || mode == Mode.FAILOVER;
   }
 }
