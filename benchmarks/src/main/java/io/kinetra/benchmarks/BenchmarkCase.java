@@ -12,7 +12,7 @@ enum BenchmarkCase {
   LOSS(Setup.FAULTED, FaultCases::measureLoss),
   HOT(Setup.FAULTED, FaultCases::measureHotName),
   BUSY(Setup.FAULTED, FaultCases::measureBusyHandlers),
-SLOW(Setup.FAULTED, FaultCases::measureSlowPeer),
+  SLOW(Setup.FAULTED, FaultCases::measureSlowPeer),
   OVERLOAD(Setup.FAULTED, FaultCases::measureOverload),
   FAILOVER(Setup.FAULTED, FaultCases::measureFailover),
   IDLE(Setup.LARGE, ThroughputCases::measureIdleNode),

@@ -22,14 +22,14 @@ final class FaultCases {
 
   private static final long[] HOT_HANDLER_MICROS = {50, 1_000, 50_000};
 
-/** The requests per second that each node sends to other names than the hot one. */
-private static final int BYSTANDER_RATE = 4_000;
+  /** The requests per second that each node sends to other names than the hot one. */
+  private static final int BYSTANDER_RATE = 4_000;
 
-private static final long BUSY_HANDLER_NANOS = 20_000;
+  private static final long BUSY_HANDLER_NANOS = 20_000;
 
-/** The slow peer receives about twice what one core can handle. */
-
+  /** The slow peer receives about twice what one core can handle. */
   private static final long SLOW_HANDLER_NANOS = 75_000;
+
   private static final long OVERLOAD_HANDLER_NANOS = 5_000;
 
   private FaultCases() {}
@@ -125,23 +125,35 @@ private static final long BUSY_HANDLER_NANOS = 20_000;
   }
 
   /** Three nodes send one name three times what a core can handle. */
-static void measureHotName(Trial trial) throws IOException {
-for (long handlerMicros : HOT_HANDLER_MICROS) {
-Load load = Load.createOpen(Names.HOT, NAME_COUNT, BYSTANDER_RATE + (int) (1_000_000 / handlerMicros), STEP_SECONDS).withImpairment(-1, handlerMicros * 1_000);
-String label = "Other names beside a hot name of " + handlerMicros + " us, ";
-trial.reportService(label + "first step", trial.cluster.run(load));
-trial.reportService(label + "second step", trial.cluster.run(load));
-}
-}
+  static void measureHotName(Trial trial) throws IOException {
+    for (long handlerMicros : HOT_HANDLER_MICROS) {
+      Load load =
+          Load.createOpen(
+                  Names.HOT,
+                  NAME_COUNT,
+                  BYSTANDER_RATE + (int) (1_000_000 / handlerMicros),
+                  STEP_SECONDS)
+              .withImpairment(-1, handlerMicros * 1_000);
+      String label = "Other names beside a hot name of " + handlerMicros + " us, ";
+      trial.reportService(label + "first step", trial.cluster.run(load));
+      trial.reportService(label + "second step", trial.cluster.run(load));
+    }
+  }
 
-/** Two nodes saturate a third. Its cores are a third of {@code --cores}, so run it with 3 and with 24. */
-static void measureBusyHandlers(Trial trial) throws IOException {
-Load load = Load.createClosed(Names.IMPAIRED, NAME_COUNT, 1_000, STEP_SECONDS);
-runAgainstLastNode(trial, load, BUSY_HANDLER_NANOS);
-trial.report("Handlers of 20 us: replies per second of one node", HIGH, runAgainstLastNode(trial, load, BUSY_HANDLER_NANOS).getReplyRate());
-}
+  /**
+   * Two nodes saturate a third. Its cores are a third of {@code --cores}, so run it with 3 and with
+   * 24.
+   */
+  static void measureBusyHandlers(Trial trial) throws IOException {
+    Load load = Load.createClosed(Names.IMPAIRED, NAME_COUNT, 1_000, STEP_SECONDS);
+    runAgainstLastNode(trial, load, BUSY_HANDLER_NANOS);
+    trial.report(
+        "Handlers of 20 us: replies per second of one node",
+        HIGH,
+        runAgainstLastNode(trial, load, BUSY_HANDLER_NANOS).getReplyRate());
+  }
 
-static void measureSlowPeer(Trial trial) throws IOException {
+  static void measureSlowPeer(Trial trial) throws IOException {
     Load load = Load.createOpen(Names.UNIFORM, NAME_COUNT, PEAK_RATE, STEP_SECONDS);
     trial.reportService(
         "Other nodes beside an overloaded node",

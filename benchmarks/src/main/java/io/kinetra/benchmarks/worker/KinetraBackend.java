@@ -95,7 +95,8 @@ final class KinetraBackend implements Backend {
                 isTuned ? REQUEST_CODEC : Codecs.forType(Request.class),
                 isTuned ? RESPONSE_CODEC : Codecs.forType(Response.class),
                 () -> new SessionActor(session))
-            .withActivationOnDemand().withParallelExecution();
+            .withActivationOnDemand()
+            .withParallelExecution();
     callback =
         outcome -> {
           if (outcome instanceof Outcome.Ok<Response> ok) {

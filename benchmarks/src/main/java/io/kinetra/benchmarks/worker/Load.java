@@ -42,7 +42,9 @@ public record Load(
     SEQUENTIAL,
     /** Uniform among the names of the impaired host, which then count like any others. */
     IMPAIRED,
-    /** Each worker sends one name what one core can handle, and the other requests to uniform names. */
+    /**
+     * Each worker sends one name what one core can handle, and the other requests to uniform names.
+     */
     HOT
   }
 
@@ -72,9 +74,11 @@ public record Load(
     return new Load(mode, names, firstName, nameCount, intensity, durationNanos, host, nanos);
   }
 
-  double getHotShare() { return 1e9 / handlerNanos / intensity; }
+  double getHotShare() {
+    return 1e9 / handlerNanos / intensity;
+  }
 
-boolean isOpenLoop() {
+  boolean isOpenLoop() {
     return mode == Mode.OPEN || mode == Mode.FAILOVER;
   }
 }

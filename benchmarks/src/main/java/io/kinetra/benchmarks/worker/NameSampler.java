@@ -52,7 +52,10 @@ final class NameSampler {
     return switch (load.names()) {
       case ZIPF -> zipfSamples[cursor++ & (ZIPF_SAMPLE_COUNT - 1)];
       case UNIFORM -> random.nextInt(load.nameCount());
-      case HOT -> random.nextDouble() < load.getHotShare() ? Load.HOT_NAME_INDEX : random.nextInt(load.nameCount());
+      case HOT ->
+          random.nextDouble() < load.getHotShare()
+              ? Load.HOT_NAME_INDEX
+              : random.nextInt(load.nameCount());
       case IMPAIRED -> drawImpairedName();
       case SEQUENTIAL -> {
         int index = cursor;
