@@ -24,6 +24,9 @@ public final class AdminCommands {
   /** Starts {@link KinetraNode#recover}; the argument is empty or the token floor. */
   public static final String RECOVER = "recover";
 
+  /** Asks for a view whose active wire version is the argument. */
+  public static final String UPGRADE = "upgrade";
+
   /** Responds when the node has left the cluster. */
   public static final String DRAIN = "drain";
 
@@ -59,6 +62,11 @@ public final class AdminCommands {
         RECOVER,
         (argument, response) ->
             runtime.control.submitCommand(new ControlCommand.Recover(parseTokenFloor(argument))));
+    handlers.put(
+        UPGRADE,
+        (argument, response) ->
+            runtime.control.submitCommand(
+                new ControlCommand.RaiseWireVersion(Integer.parseInt(argument))));
     handlers.put(
         DRAIN,
         (argument, response) -> {

@@ -26,6 +26,7 @@ import picocli.CommandLine.Spec;
       UpCommand.class,
       DownCommand.class,
       RestartCommand.class,
+      UpgradeCommand.class,
       TopCommand.class,
       FaultCommands.Kill.class,
       FaultCommands.Freeze.class,

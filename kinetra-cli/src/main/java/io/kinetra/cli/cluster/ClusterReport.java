@@ -161,6 +161,7 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes, List<JsonNode> othe
     }
     printTable(out, rows);
     printKinds(out);
+    out.println("Active wire version: " + contact.path("wire_version").asInt());
     if (!blocker.isEmpty()) {
       out.println("Waiting: " + blocker);
     }

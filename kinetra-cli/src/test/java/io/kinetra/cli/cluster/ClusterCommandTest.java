@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterCommandTest {
   @TempDir Path directory;
 
-  private static String runCommand(int expectedStatus, String... arguments) {
+  static String runCommand(int expectedStatus, String... arguments) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int status = KinetraCommand.execute(new PrintWriter(out), new PrintWriter(err), arguments);

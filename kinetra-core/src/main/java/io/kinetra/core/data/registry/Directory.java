@@ -49,6 +49,8 @@ public final class Directory {
   private final FencingTokens tokens;
   private final Object2ObjectOpenHashMap<ActorKey, Entry> entries =
       new Object2ObjectOpenHashMap<>();
+  private final Object2ObjectOpenHashMap<ActorKey, Entry> restartedEntries =
+      new Object2ObjectOpenHashMap<>(0);
   private final List<Claim> waitingClaims = new ArrayList<>();
   private boolean hasRemoteEntries;
   private boolean isRetryScheduled;
@@ -128,6 +130,7 @@ public final class Directory {
     hints.removeObsolete();
     takenNames.removeObsolete();
     entries.clear();
+    restartedEntries.clear();
     waitingClaims.clear();
   }
 
@@ -151,6 +154,7 @@ public final class Directory {
 
   public void handleSettledView() {
     if (shards.handleSettledView()) {
+      expireRestartedEntries();
       hints.removeObsolete();
       waitingClaims.removeIf(this::tryDecide);
     }
@@ -350,17 +354,40 @@ public final class Directory {
     }
   }
 
-  /** Removes, at the fence, the entries of the hosts that the current view removed. */
+  /**
+   * Removes, at the fence, the entries of the hosts that the current view removed. A restarted host
+   * may have no fence, so its entries also wait until every member rejects its queued output.
+   */
   private void scheduleExpiry(View previous) {
-    Object2ObjectOpenHashMap<ActorKey, Entry> expiring = new Object2ObjectOpenHashMap<>();
+    View view = cluster.getView();
+    Object2ObjectOpenHashMap<ActorKey, Entry> removed = new Object2ObjectOpenHashMap<>();
     hasRemoteEntries = false;
     entries.forEach(
         (key, entry) -> {
           hasRemoteEntries |= entry.slot() != cluster.getSelfSlot();
-          if (entry.hasHostIn(previous) && !entry.hasHostIn(cluster.getView())) {
-            expiring.put(key, entry);
+          if (entry.hasHostIn(previous) && !entry.hasHostIn(view)) {
+            (view.isOccupied(entry.slot()) ? restartedEntries : removed).put(key, entry);
           }
         });
+    removeAtFence(removed);
+  }
+
+  /** Expires the entries of restarted hosts whose successors' admissions have settled. */
+  private void expireRestartedEntries() {
+    Object2ObjectOpenHashMap<ActorKey, Entry> settled = new Object2ObjectOpenHashMap<>();
+    restartedEntries.forEach(
+        (key, entry) -> {
+          if (cluster.getView().getLastGeneration(entry.slot())
+              <= cluster.getState().settledViewNumber()) {
+            settled.put(key, entry);
+          }
+        });
+    restartedEntries.keySet().removeAll(settled.keySet());
+    restartedEntries.trim();
+    removeAtFence(settled);
+  }
+
+  private void removeAtFence(Object2ObjectOpenHashMap<ActorKey, Entry> expiring) {
     if (!expiring.isEmpty()) {
       int generation = cluster.getState().generation();
       time.scheduleAt(
