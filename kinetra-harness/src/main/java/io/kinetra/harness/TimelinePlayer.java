@@ -1,5 +1,6 @@
 package io.kinetra.harness;
 
+import io.kinetra.harness.child.ChildCommand;
 import io.kinetra.harness.child.NodeReport;
 import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.scenario.Scenario;
@@ -154,6 +155,10 @@ final class TimelinePlayer {
       slot.leave();
     } else if (step instanceof TimelineEvent.Restart restart) {
       slot.restart(restart.disk());
+    } else if (step instanceof TimelineEvent.Recover recover) {
+      slot.send(
+          recover.isFirst() ? ChildCommand.RECOVER_OR_INITIALIZE : ChildCommand.RECOVER,
+          recover.tokenFloor());
     }
   }
 

@@ -5,6 +5,7 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.sim.search.Search;
 import io.kinetra.sim.search.SearchSummary;
 import io.kinetra.sim.search.Trial;
+import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,7 +41,8 @@ public final class SearchCommand implements Callable<Integer> {
   @Option(
       names = "--output",
       paramLabel = "DIR",
-      description = "Write each failed schedule to DIR/seed-N.yaml.")
+      description =
+          "Write each failed schedule to DIR/seed-N.yaml, and each inconclusive one to DIR/inconclusive-N.yaml.")
   @Nullable Path outputDirectory;
 
   @Option(
@@ -81,7 +83,7 @@ public final class SearchCommand implements Callable<Integer> {
             });
     spec.commandLine().getOut().println(isJson ? summary.toJson() : summary.toText());
     if (summary.getFailureCount() == 0) {
-      return ExitStatus.SUCCESS;
+      return ExitStatus.of(summary.getVerdict());
     }
     spec.commandLine()
         .getErr()
@@ -94,6 +96,9 @@ public final class SearchCommand implements Callable<Integer> {
   private void reportFailure(Trial trial) {
     Violation violation = trial.violation();
     if (violation == null) {
+      if (trial.getVerdict() == Verdict.INCONCLUSIVE) {
+        writeSchedule("inconclusive-", trial);
+      }
       return;
     }
     long seed = trial.scenario().seed();
@@ -108,10 +113,15 @@ public final class SearchCommand implements Callable<Integer> {
                 + violation.invariant()
                 + ": "
                 + violation.message());
+    writeSchedule("seed-", trial);
+  }
+
+  private void writeSchedule(String prefix, Trial trial) {
     if (outputDirectory != null) {
       try {
         Files.writeString(
-            outputDirectory.resolve("seed-" + seed + ".yaml"), trial.toScenarioFile());
+            outputDirectory.resolve(prefix + trial.scenario().seed() + ".yaml"),
+            trial.toScenarioFile());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -10,6 +10,10 @@ public enum ChildCommand {
   REGISTER,
   /** Scenario time 0 is at the given run time; a restarted process gets this before its start. */
   SCHEDULE,
+  /** Recover the cluster with the given token floor, if this node waits for that. */
+  RECOVER,
+  /** The same, or found the cluster anew if no node knows one. */
+  RECOVER_OR_INITIALIZE,
   /** Stop gracefully. */
   DRAIN,
   /** Stop at once and close the trace. */

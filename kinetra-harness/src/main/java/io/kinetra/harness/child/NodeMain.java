@@ -182,6 +182,8 @@ public final class NodeMain {
         scenarioStartNanos = argument;
         startLoadIfScheduled();
       }
+      case RECOVER, RECOVER_OR_INITIALIZE ->
+          recover(argument, command == ChildCommand.RECOVER_OR_INITIALIZE);
       case DRAIN -> {
         isStopRequested = true;
         var unused = getNode().drain();
@@ -190,6 +192,16 @@ public final class NodeMain {
         isStopRequested = true;
         getNode().close();
       }
+    }
+  }
+
+  /** Reads the node's status as an operator does, and runs the command that it names. */
+  private void recover(long tokenFloor, boolean mayInitialize) {
+    String advice = getNode().getStatus().blocker();
+    if (advice.contains("cluster recover")) {
+      getNode().recover(tokenFloor);
+    } else if (advice.contains("cluster init") && mayInitialize) {
+      getNode().initialize(tokenFloor);
     }
   }
 

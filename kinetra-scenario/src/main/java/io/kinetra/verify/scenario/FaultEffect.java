@@ -166,6 +166,33 @@ public sealed interface FaultEffect {
     }
   }
 
+  /**
+   * An operator continues a cluster that waits for one: the selected nodes are asked in turn, and
+   * one that waits gets {@code cluster recover}, or {@code cluster init} if no node knows a
+   * cluster.
+   */
+  record Recover(Selection nodes, long tokenFloor) implements OnNodes {
+    public static final String TYPE = "recover";
+
+    /** The time that the operator takes to ask all selected nodes. */
+    public static final long LENGTH_NANOS = 5_000_000_000L;
+
+    @Override
+    public Recover withNodes(Selection newNodes) {
+      return new Recover(newNodes, tokenFloor);
+    }
+
+    @Override
+    public String getType() {
+      return TYPE;
+    }
+
+    @Override
+    public boolean isCondition() {
+      return false;
+    }
+  }
+
   /** Steps the wall clock. */
   record ClockStep(Selection nodes, long stepNanos) implements OnNodes {
     @Override

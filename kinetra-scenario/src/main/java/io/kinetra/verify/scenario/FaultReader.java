@@ -18,6 +18,7 @@ final class FaultReader {
   /** The limit on actions, counted once for each node and repetition; it bounds the timeline. */
   private static final long MAX_ACTION_COUNT = 2_000_000;
 
+  private static final long MAX_TOKEN_FLOOR = 1L << 62;
   private static final int MAX_DRIFT_PPM = 100_000;
   private static final int MAX_BURST_LENGTH = 1_000_000;
   private static final int MAX_CPU_FACTOR = 100_000;
@@ -34,6 +35,7 @@ final class FaultReader {
     SLOW("nodes factor"),
     CRASH("nodes restart_after disk"),
     LEAVE("nodes restart_after"),
+    RECOVER("nodes token_floor"),
     CLOCK("nodes wall_step drift_ppm");
 
     private final String keys;
@@ -134,6 +136,11 @@ final class FaultReader {
               value.getRequired("factor").parse(createNumberParser(1, MAX_CPU_FACTOR)));
       case CRASH -> readCrash(value);
       case LEAVE -> new FaultEffect.Leave(readNodes(value), readRestartDelay(value));
+      case RECOVER ->
+          new FaultEffect.Recover(
+              selections.readOptional(value, "nodes"),
+              value.parseOrDefault(
+                  "token_floor", text -> ValueParsers.parseInteger(text, 0, MAX_TOKEN_FLOOR), 0L));
       case CLOCK -> readClock(value);
     };
   }

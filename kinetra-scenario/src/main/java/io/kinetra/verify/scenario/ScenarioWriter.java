@@ -138,6 +138,8 @@ public final class ScenarioWriter {
           crash.disk() != DiskState.INTACT, "disk", crash.disk().name().toLowerCase(Locale.ROOT));
     } else if (effect instanceof FaultEffect.Leave leave) {
       addRestartDelay(mapping, leave.restartAfterNanos());
+    } else if (effect instanceof FaultEffect.Recover recover) {
+      mapping.addIf(recover.tokenFloor() > 0, "token_floor", recover.tokenFloor());
     } else if (effect instanceof FaultEffect.ClockStep step) {
       mapping.add("wall_step", formatTime(step.stepNanos()));
     } else if (effect instanceof FaultEffect.ClockDrift drift) {

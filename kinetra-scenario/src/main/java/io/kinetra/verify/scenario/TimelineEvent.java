@@ -29,6 +29,9 @@ public sealed interface TimelineEvent {
   /** Starts a new process; if the old one is still leaving, as soon as it has stopped. */
   record Restart(long timeNanos, int node, DiskState disk, boolean isExternal) implements OnNode {}
 
+  /** See {@link FaultEffect.Recover}; only the first selected node may found a cluster. */
+  record Recover(long timeNanos, int node, long tokenFloor, boolean isFirst) implements OnNode {}
+
   /** Sets the product of the active {@code slow} factors, which outlasts a restart. */
   record SetCpuFactor(long timeNanos, int node, double factor) implements OnNode {}
 

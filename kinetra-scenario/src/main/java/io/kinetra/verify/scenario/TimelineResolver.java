@@ -96,6 +96,9 @@ final class TimelineResolver {
           .forEach(
               node ->
                   processes.leave(nowNanos, node, leave.restartAfterNanos(), fault.isExternal()));
+    } else if (effect instanceof FaultEffect.Recover recover) {
+      recoveryNanos = FaultEffect.Recover.LENGTH_NANOS;
+      planRecovery(nowNanos, nodes.stream().toArray(), recover.tokenFloor());
     } else if (effect instanceof FaultEffect.ClockStep step) {
       nodes.stream()
           .forEach(
@@ -111,6 +114,14 @@ final class TimelineResolver {
           nextNanos, index, () -> performAction(index, fault, streamSeed, nextNanos));
     } else {
       steps.addEndMarker(nowNanos + (recoveryNanos == Fault.UNBOUNDED ? 0 : recoveryNanos), index);
+    }
+  }
+
+  private void planRecovery(long nowNanos, int[] nodes, long tokenFloor) {
+    for (int i = 0; i < nodes.length; i++) {
+      long timeNanos = nowNanos + FaultEffect.Recover.LENGTH_NANOS / nodes.length * i;
+      TimelineEvent step = new TimelineEvent.Recover(timeNanos, nodes[i], tokenFloor, i == 0);
+      steps.addRecovery(timeNanos, () -> steps.emit(step));
     }
   }
 

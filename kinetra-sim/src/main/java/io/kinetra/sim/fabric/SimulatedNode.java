@@ -1,5 +1,6 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.core.control.lifecycle.Blocker;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
@@ -95,6 +96,8 @@ public final class SimulatedNode {
       process.sendCommand(new ControlCommand.Drain());
     } else if (step instanceof TimelineEvent.Restart restart) {
       start(restart.disk());
+    } else if (step instanceof TimelineEvent.Recover recover && process != null) {
+      recover(process, recover);
     } else if (step instanceof TimelineEvent.SetCpuFactor slow) {
       setCpuFactor(Math.min(MAX_CPU_FACTOR, slow.factor()));
     } else if (step instanceof TimelineEvent.SetClockDrift drift) {
@@ -118,7 +121,7 @@ public final class SimulatedNode {
             FabricAddresses.getAddress(index),
             machine.index() + 1,
             fabric.getSeeds(),
-            true,
+            false,
             processRandom.nextLong());
     process =
         new SimulatedProcess(fabric, this, new ProcessClock(getNowNanos(), originNanos, driftPpm));
@@ -172,6 +175,16 @@ public final class SimulatedNode {
 
   long takeEventCounter() {
     return eventCounter++;
+  }
+
+  private void recover(SimulatedProcess running, TimelineEvent.Recover step) {
+    long localNanos = running.getClock().toLocalNanos(getNowNanos());
+    Blocker.Reason reason = running.getControlLoop().getStatus(localNanos).blocker().reason();
+    if (reason == Blocker.Reason.MISSING_MEMBERS || reason == Blocker.Reason.UNKNOWN_MEMBERS) {
+      running.sendCommand(new ControlCommand.Recover(step.tokenFloor()));
+    } else if (reason == Blocker.Reason.NO_CLUSTER && step.isFirst()) {
+      running.sendCommand(new ControlCommand.Initialize(step.tokenFloor()));
+    }
   }
 
   private void pause() {

@@ -3,6 +3,7 @@ package io.kinetra.sim.search;
 import static io.kinetra.sim.search.Draws.MILLISECOND;
 import static io.kinetra.sim.search.Draws.SECOND;
 
+import io.kinetra.verify.scenario.DiskState;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.FaultEffect;
 import io.kinetra.verify.scenario.Scenario;
@@ -30,6 +31,9 @@ public final class ScheduleGenerator {
 
   private static final int MAX_FAULT_COUNT = 12;
 
+  /** The time for restarted nodes to learn what the cluster lacks. */
+  private static final long OPERATOR_DELAY_NANOS = 10 * SECOND;
+
   private final Scenario setup;
   private final Draws draws;
   private final FaultFactory factory;
@@ -54,11 +58,54 @@ public final class ScheduleGenerator {
     long endNanos = added.stream().mapToLong(ScheduleGenerator::getLastChangeNanos).max().orElse(0);
     long durationNanos = (endNanos / SECOND + 1) * SECOND + SETTLE_NANOS;
     List<Fault> sorted = added.stream().sorted(Comparator.comparingLong(Fault::atNanos)).toList();
-    Scenario extended =
-        scenario
-            .withFaults(Stream.concat(scenario.faults().stream(), sorted.stream()).toList())
-            .withDuration(Math.max(scenario.durationNanos(), durationNanos));
-    return DiskAssumption.enforce(extended, scenario.faults().size());
+    return scenario
+        .withFaults(Stream.concat(scenario.faults().stream(), sorted.stream()).toList())
+        .withDuration(Math.max(scenario.durationNanos(), durationNanos));
+  }
+
+  /**
+   * Returns {@code scenario} with every permanent fault ending when it would have, and with an
+   * operator who then recovers the cluster if that still waits.
+   *
+   * @param tokenFloor a value above every fencing token of the run so far
+   */
+  static Scenario addRepair(Scenario scenario, long tokenFloor) {
+    long endNanos = scenario.durationNanos();
+    List<Fault> ended = scenario.faults().stream().map(fault -> endFault(fault, endNanos)).toList();
+    long lastNanos =
+        ended.stream().mapToLong(ScheduleGenerator::getLastChangeNanos).max().orElse(0);
+    boolean hasLostDisk =
+        ended.stream()
+            .anyMatch(
+                fault ->
+                    fault.effect() instanceof FaultEffect.Crash crash
+                        && crash.disk() != DiskState.INTACT);
+    Fault recovery =
+        new Fault(
+            lastNanos + OPERATOR_DELAY_NANOS,
+            Fault.UNBOUNDED,
+            0,
+            new FaultEffect.Recover(Selection.ALL, tokenFloor));
+    return addFaults(
+        scenario.withFaults(ended).withDuration(lastNanos + SETTLE_NANOS),
+        hasLostDisk ? List.of(recovery) : List.of());
+  }
+
+  private static Fault endFault(Fault fault, long endNanos) {
+    long lengthNanos = Math.max(1, endNanos - fault.atNanos());
+    if (fault.effect() instanceof FaultEffect.Crash crash
+        && crash.restartAfterNanos() == Fault.UNBOUNDED) {
+      return fault.withEffect(new FaultEffect.Crash(crash.nodes(), lengthNanos, crash.disk()));
+    } else if (fault.effect() instanceof FaultEffect.Leave leave
+        && leave.restartAfterNanos() == Fault.UNBOUNDED) {
+      return fault.withEffect(new FaultEffect.Leave(leave.nodes(), lengthNanos));
+    }
+    boolean isPermanent =
+        fault.forNanos() == Fault.UNBOUNDED
+            && (fault.effect().isCondition() || fault.everyNanos() > 0);
+    return isPermanent
+        ? new Fault(fault.atNanos(), lengthNanos, fault.everyNanos(), fault.effect())
+        : fault;
   }
 
   /** Returns an upper bound on the time of the fault's last step; a permanent part has none. */
@@ -70,6 +117,8 @@ public final class ScheduleGenerator {
       recoveryNanos = crash.restartAfterNanos();
     } else if (fault.effect() instanceof FaultEffect.Leave leave) {
       recoveryNanos = leave.restartAfterNanos();
+    } else if (fault.effect() instanceof FaultEffect.Recover) {
+      recoveryNanos = FaultEffect.Recover.LENGTH_NANOS;
     }
     return (fault.forNanos() == Fault.UNBOUNDED ? fault.atNanos() : fault.getEndNanos())
         + (recoveryNanos == Fault.UNBOUNDED ? 0 : recoveryNanos);
@@ -79,6 +128,7 @@ public final class ScheduleGenerator {
    * Each schedule draws from its own subset of the kinds, so that rare ones meet (swarm testing).
    */
   Scenario generateSchedule() {
+
     List<FaultKind> kinds = new ArrayList<>(List.of(draws.drawElement(DISRUPTIVE_KINDS)));
     for (FaultKind kind : FaultKind.values()) {
       if (draws.drawChance(DISRUPTIVE_KINDS.contains(kind) ? 45 : 20)) {

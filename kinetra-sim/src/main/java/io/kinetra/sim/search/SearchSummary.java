@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class SearchSummary {
   private static final int MAX_LISTED_FAILURE_COUNT = 100;
   private static final int MAX_PRINTED_FAILURE_COUNT = 10;
+  private static final double MAX_INCONCLUSIVE_SHARE = 0.02;
 
   private static final class Distribution {
     double min = Double.POSITIVE_INFINITY;
@@ -45,9 +47,11 @@ public final class SearchSummary {
   private final Map<String, Long> faultCounts = new TreeMap<>();
   private final Map<String, Long> coverage = new LinkedHashMap<>();
   private final Map<Figure, Distribution> figures = new EnumMap<>(Figure.class);
+  private final TreeSet<Long> inconclusiveSeeds = new TreeSet<>();
   private final TreeSet<Long> runningSeeds = new TreeSet<>();
   private long seedCount;
   private long runCount;
+  private long inconclusiveCount;
 
   SearchSummary() {}
 
@@ -57,6 +61,20 @@ public final class SearchSummary {
 
   public long getFailureCount() {
     return failureCounts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  public long getInconclusiveCount() {
+    return inconclusiveCount;
+  }
+
+  /** A search is inconclusive if more than 2% of its seeds are. */
+  public Verdict getVerdict() {
+    if (getFailureCount() > 0) {
+      return Verdict.FAIL;
+    }
+    return inconclusiveCount > MAX_INCONCLUSIVE_SHARE * seedCount
+        ? Verdict.INCONCLUSIVE
+        : Verdict.PASS;
   }
 
   /** Returns the first violation of each of the lowest 100 failed seeds. */
@@ -92,6 +110,13 @@ public final class SearchSummary {
             .add(figure.read(report), seed);
       }
     }
+    if (last.getVerdict() == Verdict.INCONCLUSIVE) {
+      inconclusiveCount++;
+      inconclusiveSeeds.add(seed);
+      if (inconclusiveSeeds.size() > MAX_PRINTED_FAILURE_COUNT) {
+        inconclusiveSeeds.pollLast();
+      }
+    }
     Violation violation = last.violation();
     if (violation != null) {
       failureCounts.merge(violation.invariant(), 1L, Long::sum);
@@ -107,7 +132,10 @@ public final class SearchSummary {
     ObjectNode root = JsonNodeFactory.instance.objectNode();
     root.put("seed_count", seedCount)
         .put("run_count", runCount)
-        .put("failure_count", getFailureCount());
+        .put("verdict", getVerdict().format())
+        .put("failure_count", getFailureCount())
+        .put("inconclusive_count", inconclusiveCount);
+    inconclusiveSeeds.forEach(root.putArray("inconclusive_seeds")::add);
     failureCounts.forEach(root.putObject("failure_counts")::put);
     ArrayNode failures = root.putArray("failures");
     failuresBySeed.forEach(
@@ -142,7 +170,11 @@ public final class SearchSummary {
             + " runs: "
             + (failureCounts.isEmpty()
                 ? "no violation"
-                : getFailureCount() + " failed " + failureCounts));
+                : getFailureCount() + " failed " + failureCounts)
+            + ", "
+            + inconclusiveCount
+            + " inconclusive"
+            + (inconclusiveCount == 0 ? "" : ", such as " + inconclusiveSeeds));
     failuresBySeed.entrySet().stream()
         .limit(MAX_PRINTED_FAILURE_COUNT)
         .forEach(
@@ -184,6 +216,13 @@ public final class SearchSummary {
     coverage.merge("settled_s", Math.round(report.coverage().settledSeconds()), Long::sum);
     coverage.merge("requests_ok", report.requests().ok(), Long::sum);
     coverage.merge("detections", report.coverage().detectionCount(), Long::sum);
+    coverage.merge(
+        "quorum_s",
+        Math.round(report.coverage().quorumShare() * report.durationSeconds()),
+        Long::sum);
+    coverage.merge("settled_calls", report.coverage().settledCallCount(), Long::sum);
+    coverage.merge("restores", report.coverage().restoreCount(), Long::sum);
+    coverage.merge("moves", report.coverage().moveCount(), Long::sum);
     coverage.merge("views", (long) report.membership().viewCount(), Long::sum);
     coverage.merge("evictions", report.membership().evictionCount(), Long::sum);
     coverage.merge("actors_resumed", report.actors().resumedCount(), Long::sum);

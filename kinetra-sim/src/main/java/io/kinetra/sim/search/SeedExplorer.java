@@ -1,12 +1,16 @@
 package io.kinetra.sim.search;
 
 import io.kinetra.api.Application;
+import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs the schedule of one seed, then reruns it with each of its aimed faults added. */
+/**
+ * Runs the schedule of one seed, then reruns it with each of its aimed faults added. If the faults
+ * leave the cluster without a quorum, a last run repairs it.
+ */
 public final class SeedExplorer {
 
   private static final List<Integer> AIMED_FAULT_COUNTS = List.of(0, 0, 1, 1, 2, 3);
@@ -34,15 +38,17 @@ public final class SeedExplorer {
       ViewLog log = new ViewLog();
       Trial trial = Trial.run(scenario, applications, log);
       trials.add(trial);
+      if (trial.getVerdict() == Verdict.INCONCLUSIVE && trials.size() > aimedCount) {
+        trials.add(
+            Trial.run(
+                ScheduleGenerator.addRepair(scenario, log.computeTokenFloor()), applications));
+      }
       if (trial.violation() != null || trials.size() > aimedCount) {
         return trials;
       }
       Fault aimed = new AimedFaultGenerator(scenario, log, draws).generateFault(earliestNanos);
       earliestNanos = aimed.atNanos();
       scenario = ScheduleGenerator.addFaults(scenario, List.of(aimed));
-      // An aimed fault changes later random selections, and so which disks the earlier faults
-      // damage.
-      scenario = DiskAssumption.enforce(scenario, space.base().faults().size());
     }
   }
 

@@ -6,9 +6,11 @@ import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.verify.scenario.ClusterSpec;
+import io.kinetra.verify.scenario.Expectation;
 import io.kinetra.verify.scenario.NetworkSpec;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
+import java.util.EnumSet;
 import java.util.List;
 
 /** Chooses the cluster, network, configuration and workload that the base scenario leaves open. */
@@ -28,7 +30,9 @@ final class SetupGenerator {
   private SetupGenerator() {}
 
   static Scenario generateSetup(SearchSpace space, long seed, Draws draws) {
-    Scenario scenario = space.base().withSeed(seed);
+    // Generated faults may cause both, so each schedule must show its recovery.
+    Scenario scenario =
+        space.base().withSeed(seed).withExpectations(EnumSet.allOf(Expectation.class));
     SearchSpace.NodeCountRange range = space.nodeCounts();
     if (range != null) {
       scenario =

@@ -25,7 +25,6 @@ public final class Shrinker {
   private final int threadCount;
   private final Consumer<Trial> onImprovement;
   private final Set<String> testedFiles = new TreeSet<>();
-  private boolean requiresOneIntactDisk;
 
   /**
    * {@code onImprovement} receives each smaller failure, so that an interrupted shrink keeps it.
@@ -39,7 +38,7 @@ public final class Shrinker {
   /** Returns the smallest failure found, which may be {@code failure} itself. */
   public Trial shrink(Trial failure) throws InterruptedException {
     Violation violation = Objects.requireNonNull(failure.violation(), "failure.violation");
-    requiresOneIntactDisk = DiskAssumption.holdsFor(failure.scenario());
+
     testedFiles.add(ScenarioWriter.write(failure.scenario()));
     Trial smallest = failure;
     try (WorkerPool pool = new WorkerPool(threadCount)) {
@@ -84,11 +83,11 @@ public final class Shrinker {
         : () -> Optional.of(Trial.run(candidate, applications));
   }
 
-  /** A simplification may leave an empty selection, which the file format refuses, or no disk. */
+  /** A simplification may leave an empty selection, which the file format refuses. */
   private boolean isValid(Scenario candidate) {
     try {
       ScenarioReader.readText(ScenarioWriter.write(candidate.withConfig(Config.DEFAULT)));
-      return !requiresOneIntactDisk || DiskAssumption.holdsFor(candidate);
+      return true;
     } catch (BadInputException e) {
       return false;
     }

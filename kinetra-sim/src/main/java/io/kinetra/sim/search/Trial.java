@@ -5,6 +5,7 @@ import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.sim.ViewObserver;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioWriter;
@@ -44,6 +45,10 @@ public record Trial(Scenario scenario, @Nullable Report report, @Nullable Violat
       String message = e + (frames.length == 0 ? "" : " at " + frames[0]);
       return new Trial(scenario, null, new Violation(EXCEPTION, 0, message, -1, null));
     }
+  }
+
+  public Verdict getVerdict() {
+    return report == null ? Verdict.FAIL : report.verdict();
   }
 
   /** Returns whether this run has a violation that differs from {@code other} only in numbers. */

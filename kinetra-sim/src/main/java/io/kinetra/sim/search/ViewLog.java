@@ -1,6 +1,7 @@
 package io.kinetra.sim.search;
 
 import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.sim.ViewObserver;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -20,6 +21,13 @@ final class ViewLog implements ViewObserver {
     if (view.getMemberCount() > 0 && viewIds.add(view.getId())) {
       decisions.add(new Decision(timeNanos, node, view));
     }
+  }
+
+  /** Returns a value above every fencing token of the run, as an operator finds it in the logs. */
+  long computeTokenFloor() {
+    int highestNumber =
+        decisions.stream().mapToInt(decision -> decision.view().getNumber()).max().orElse(0);
+    return (highestNumber + 1L) << ViewNumbers.TOKEN_COUNTER_BITS;
   }
 
   List<Decision> listDecisionsAfter(long timeNanos) {

@@ -2,6 +2,7 @@ package io.kinetra.sim.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioReader;
 import java.io.IOException;
@@ -25,7 +26,11 @@ class PlantedBugTest {
   private static final Path PATCHES = Path.of("src", "test", "resources", "planted-bugs");
   private static final Path SCENARIOS = Path.of("..", "scenarios");
   private static final long LAST_SEED = Long.getLong("plantedBugs.lastSeed", 5_000);
-  private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int THREAD_COUNT =
+      Integer.getInteger("plantedBugs.threads", Runtime.getRuntime().availableProcessors());
+
+  /** Slight loss must not make the checkers excuse a bug. */
+  private static final String LOSS = "faults: [{at: 0s, type: loss, rate: 0.01}]\n";
 
   @TempDir Path directory;
 
@@ -51,7 +56,7 @@ class PlantedBugTest {
   @MethodSource("listPatchNames")
   @EnabledIfSystemProperty(named = PROPERTY, matches = ".+")
   void searchFindsTheBug(String patchName) throws Exception {
-    String base = Files.readString(SCENARIOS.resolve("search/small.yaml"));
+    String base = Files.readString(SCENARIOS.resolve("search/small.yaml")) + LOSS;
     try (PatchedBuild build = new PatchedBuild(PATCHES.resolve(patchName), directory)) {
       long firstSeed = 1;
       String failure;
@@ -72,6 +77,25 @@ class PlantedBugTest {
               + " "
               + failure.lines().findFirst().orElseThrow());
     }
+  }
+
+  @Test
+  void slightLossDoesNotHideNamesThatNeverAnswer() throws Exception {
+    String scenario =
+        """
+        duration: 45s
+        cluster: {nodes: 5}
+        workload: {actors: 500, rate: 20, lookup_rate: 2, local_share: 1}
+        faults: [{at: 1s, type: crash, nodes: [2]}, {at: 0s, type: loss, rate: 0.001}]
+        """;
+    try (PatchedBuild build =
+        new PatchedBuild(PATCHES.resolve("entry-never-expires.patch"), directory)) {
+      assertThat(build.call("listViolatedInvariants", scenario, 1))
+          .asInstanceOf(InstanceOfAssertFactories.LIST)
+          .contains("P5", "S7");
+    }
+    assertThat(Trial.run(ScenarioReader.readText(scenario), List.of()).getVerdict())
+        .isEqualTo(Verdict.PASS);
   }
 
   @Test

@@ -66,9 +66,6 @@ class SearchTest {
     for (Scenario schedule : schedules) {
       assertThat(ScenarioReader.readText(ScenarioWriter.write(schedule)).faults())
           .isEqualTo(schedule.faults());
-      assertThat(DiskAssumption.holdsFor(schedule))
-          .as("an intact disk for seed=%d", schedule.seed())
-          .isTrue();
     }
     List<Fault> faults =
         schedules.stream().flatMap(schedule -> schedule.faults().stream()).toList();

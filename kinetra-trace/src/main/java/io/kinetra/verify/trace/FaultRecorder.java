@@ -1,5 +1,6 @@
 package io.kinetra.verify.trace;
 
+import io.kinetra.verify.scenario.DiskState;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.FaultEffect;
 import io.kinetra.verify.scenario.FaultTimeline;
@@ -18,6 +19,9 @@ import java.util.stream.IntStream;
  * passes. The driver writes the {@code process} events itself, when it acts.
  */
 public final class FaultRecorder {
+  /** The id of the conditions that describe a disk, above that of every other condition. */
+  public static final int DISK_CONDITION_ID = Integer.MAX_VALUE;
+
   private record Step(long timeNanos, Runnable action) {}
 
   private final TraceWriter writer;
@@ -52,6 +56,18 @@ public final class FaultRecorder {
   public void recordUntil(long nowNanos) {
     while (nextIndex < steps.size() && steps.get(nextIndex).timeNanos() <= nowNanos - startNanos) {
       steps.get(nextIndex++).action().run();
+    }
+  }
+
+  /** Records the disk with which a node restarts, unless that is intact. */
+  public static void recordDisk(TraceWriter writer, long timeNanos, TimelineEvent.Restart restart) {
+    if (restart.disk() != DiskState.INTACT) {
+      Impairment.Kind kind =
+          restart.disk() == DiskState.EMPTY
+              ? Impairment.Kind.EMPTY_DISK
+              : Impairment.Kind.STALE_DISK;
+      writer.recordCondition(timeNanos, DISK_CONDITION_ID, describeNode(kind, restart.node(), 1));
+      writer.recordCondition(timeNanos, DISK_CONDITION_ID, List.of());
     }
   }
 
@@ -116,6 +132,8 @@ public final class FaultRecorder {
           drift.driftPpm() == 0
               ? List.of()
               : describeNode(Impairment.Kind.DRIFT, drift.node(), drift.driftPpm()));
+    } else if (event instanceof TimelineEvent.Restart restart) {
+      steps.add(new Step(timeNanos, () -> recordDisk(writer, startNanos + timeNanos, restart)));
     }
   }
 

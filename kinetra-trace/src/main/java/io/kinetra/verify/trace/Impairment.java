@@ -37,7 +37,11 @@ public record Impairment(
     /** The factor on CPU cost. */
     SLOW,
     /** The error of the monotonic clock in parts per million. */
-    DRIFT
+    DRIFT,
+    /** The node restarts with an empty disk. The condition ends at the same instant. */
+    EMPTY_DISK,
+    /** The node restarts with an old copy of its disk. The condition ends at the same instant. */
+    STALE_DISK
   }
 
   /** Creates a condition without bursts that applies to datagrams of every size. */

@@ -20,7 +20,8 @@ sealed interface ClusterEvent {
 
   record Gap(long timeNanos, int node) implements ClusterEvent {}
 
-  record Marker(long timeNanos, int node) implements ClusterEvent {}
+  /** The start or end of a fault, or of an operator's recovery. */
+  record Marker(long timeNanos, int node, boolean isRecovery) implements ClusterEvent {}
 
   record Condition(long timeNanos, int node, Records.Condition condition) implements ClusterEvent {}
 
@@ -37,8 +38,11 @@ sealed interface ClusterEvent {
   /** The node now has suspended activations, or has none any more. */
   record Suspension(long timeNanos, int node, boolean hasSuspended) implements ClusterEvent {}
 
-  /** A restarted node took a generation that is not above {@code earlierGeneration}. */
-  record ReusedGeneration(long timeNanos, int node, int generation, int earlierGeneration)
+  /**
+   * A node took a generation that is not above {@code earlierGeneration}, or even one that it had.
+   */
+  record ReusedGeneration(
+      long timeNanos, int node, int generation, int earlierGeneration, boolean isRepeated)
       implements ClusterEvent {}
 
   record LateRequest(long timeNanos, int node, Records.Request request) implements ClusterEvent {}

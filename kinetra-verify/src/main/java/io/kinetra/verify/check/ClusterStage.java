@@ -1,9 +1,12 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.MemberCause;
+import io.kinetra.verify.trace.FaultRecorder;
+import io.kinetra.verify.trace.Impairment;
 import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RunManifest;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -17,6 +20,7 @@ final class ClusterStage {
   private final Violations violations = new Violations();
   private final ProcessTable processes;
   private final ViewHistory views;
+  private final DiskHistory disks = new DiskHistory();
   private final GroundTruth truth;
   private final MemberTables tables;
   private final DetectionChecker detection;
@@ -24,6 +28,9 @@ final class ClusterStage {
   private final ConvergenceChecker convergence;
   private long nextSampleNanos = Limits.NEVER;
   private boolean isShuttingDown;
+
+  /** The nodes whose present generation began with a disk that lacked their latest data. */
+  private final BitSet wasRolledBack = new BitSet();
 
   /**
    * Any installation can give a side its quorum, but deriving that for each would cost O(nodes²).
@@ -38,12 +45,12 @@ final class ClusterStage {
     processes =
         new ProcessTable(nodeCount, context.getLimits().pauseNanos(), context.getAssumedNodes());
     views = new ViewHistory(manifest, violations);
-    truth = new GroundTruth(manifest, processes, views);
+    truth = new GroundTruth(manifest, processes, views, disks);
     tables = new MemberTables(nodeCount);
     detection = new DetectionChecker(nodeCount, truth, tables, violations);
     falseDeaths =
         new FalseDeathChecker(manifest.isExclusive(), truth, processes, views, violations);
-    convergence = new ConvergenceChecker(nodeCount, truth, processes, views, tables, violations);
+    convergence = new ConvergenceChecker(manifest, truth, processes, views, tables, violations);
   }
 
   /** Processes the events of one batch, which ends before {@code endNanos}. */
@@ -70,6 +77,10 @@ final class ClusterStage {
 
   GroundTruth getTruth() {
     return truth;
+  }
+
+  DiskHistory getDisks() {
+    return disks;
   }
 
   ViewHistory getViews() {
@@ -121,14 +132,16 @@ final class ClusterStage {
           node,
           view.change(),
           2 * view.change().memberCount() >= processes.countRunning())) {
-        processes.assumeGenerations(views.getLatestGenerations());
+        processes.assumeGenerations(views.getLatestGenerations(), disks::onAdmission);
         truth.invalidate();
       }
       views.drainRemovals(falseDeaths::onRemoval);
     } else if (event instanceof ClusterEvent.Suspension suspension) {
       convergence.onSuspension(node, suspension.hasSuspended());
     } else if (event instanceof ClusterEvent.ReusedGeneration reuse) {
-      FinalityChecker.checkRestart(reuse, isExclusive || !views.hasForked(), violations);
+      // Under the available policy, only its own disk tells another side of a node's generations.
+      FinalityChecker.checkRestart(
+          reuse, isExclusive || !views.hasForked() || !wasRolledBack.get(node), violations);
     } else if (event instanceof ClusterEvent.LateRequest late) {
       DeliveryChecker.checkDeadline(late, truth, violations);
     } else {
@@ -138,9 +151,10 @@ final class ClusterStage {
 
   private void applyFault(ClusterEvent event) {
     if (event instanceof ClusterEvent.Lifecycle process) {
+
       applyProcess(event.timeNanos(), event.node(), process.event());
     } else if (event instanceof ClusterEvent.Condition condition) {
-      truth.setCondition(condition.condition());
+      applyCondition(event.timeNanos(), condition.condition());
     } else if (event instanceof ClusterEvent.Congestion) {
       truth.noteCongestion();
     } else if (event instanceof ClusterEvent.Gap) {
@@ -149,7 +163,25 @@ final class ClusterStage {
       truth.invalidate();
       truth.noteProcessEvent(ProcessEvent.CRASH);
     } else {
+      if (event instanceof ClusterEvent.Marker marker && marker.isRecovery()) {
+        disks.onOperator();
+        truth.invalidate();
+      }
       truth.disturb();
+    }
+  }
+
+  private void applyCondition(long nowNanos, Records.Condition condition) {
+    if (condition.id() != FaultRecorder.DISK_CONDITION_ID) {
+      truth.setCondition(condition);
+      return;
+    }
+    for (Impairment disk : condition.impairments()) {
+      disks.onStart(
+          nowNanos,
+          disk.sources().nextSetBit(0),
+          disk.kind() == Impairment.Kind.EMPTY_DISK,
+          views.getLatestGenerations());
     }
   }
 
@@ -161,7 +193,9 @@ final class ClusterStage {
         && change.isLive()
         && change.generation() != processes.getGeneration(observer)) {
       processes.setGeneration(observer, change.generation());
-      detection.onGeneration(nowNanos, observer, change.generation());
+      wasRolledBack.set(observer, disks.isRolledBack(observer));
+      disks.onAdmission(observer);
+
       truth.invalidate();
     }
     tables.apply(observer, change);

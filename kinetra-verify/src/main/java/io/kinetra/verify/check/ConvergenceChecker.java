@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.RunManifest;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class ConvergenceChecker {
   static final long SAMPLE_PERIOD_NANOS = 50 * Limits.MILLISECOND;
 
-  /** The time that a disagreement may last if it begins in a settled cluster. */
+  /**
+   * The time that a disagreement may last if lasting loss or delay causes it in a settled cluster.
+   */
   private static final long RELAPSE_NANOS = 5 * Limits.SECOND;
 
+  private final boolean isSimulated;
   private final GroundTruth truth;
   private final ProcessTable processes;
   private final ViewHistory views;
@@ -31,7 +35,7 @@ final class ConvergenceChecker {
   private long settledNanos;
 
   ConvergenceChecker(
-      int nodeCount,
+      RunManifest manifest,
       GroundTruth truth,
       ProcessTable processes,
       ViewHistory views,
@@ -42,8 +46,10 @@ final class ConvergenceChecker {
     this.views = views;
     this.tables = tables;
     this.violations = violations;
-    viewIds = new long[nodeCount];
-    leaseExpiries = new long[nodeCount];
+    // Real machines lose and delay datagrams that no scenario declares.
+    isSimulated = manifest.transport().equals(RunManifest.SIMULATOR);
+    viewIds = new long[manifest.nodeCount()];
+    leaseExpiries = new long[manifest.nodeCount()];
   }
 
   void onView(int node, long viewId) {
@@ -90,7 +96,7 @@ final class ConvergenceChecker {
     }
     settledNanos += SAMPLE_PERIOD_NANOS;
     if (disagreement != null
-        && (isFromFault || nowNanos - disagreementNanos >= RELAPSE_NANOS)
+        && (isFromFault || nowNanos - disagreementNanos >= getRelapseNanos(situation))
         && reportedDisturbanceNanos != disturbanceNanos) {
       reportedDisturbanceNanos = disturbanceNanos;
       violations.add(
@@ -118,6 +124,10 @@ final class ConvergenceChecker {
 
   boolean isConverged() {
     return disagreementNanos == Limits.NEVER;
+  }
+
+  private long getRelapseNanos(Situation situation) {
+    return isSimulated && situation.timeoutProbability() == 0 ? 0 : RELAPSE_NANOS;
   }
 
   private @Nullable String findDisagreement(long nowNanos, BitSet core) {

@@ -22,7 +22,10 @@ final class CoverageJudge {
       return reasons;
     }
     Set<Expectation> expected = context.getManifest().checks().expectations();
-    if (!expected.isEmpty() && !calls.hasSettledAfterFaults()) {
+    if (!truth.getSituation(endNanos - 1).hasServingSide() && truth.needsOperator()) {
+      reasons.add(
+          "the run ended without a quorum, and with lost disks; add a fault of type recover to act as the operator");
+    } else if (!expected.isEmpty() && !calls.hasSettledAfterFaults()) {
       reasons.add(
           "the scenario has the key expect, so it must end with a connected quorum and 30 s without a change in its faults, to test the recovery");
     } else if (!truth.getSituation(endNanos - 1).hasServingSide()) {

@@ -98,20 +98,6 @@ final class DetectionChecker {
     }
   }
 
-  /**
-   * Runs when a node's process takes a generation. If a crashed process had the same one, which P3
-   * allows only across sides under the available policy, that generation is live again.
-   */
-  void onGeneration(long nowNanos, int node, int generation) {
-    List<Crash> crashes = crashesByNode.getOrDefault(node, new ArrayList<>());
-    for (Crash crash : crashes) {
-      if (crash.generation == generation) {
-        crash.pending.stream().forEach(observer -> judge(crash, observer, nowNanos, false));
-      }
-    }
-    crashes.removeIf(crash -> crash.generation == generation);
-  }
-
   long getMaxNanos() {
     return maxNanos;
   }
@@ -136,7 +122,7 @@ final class DetectionChecker {
     boolean isCovered =
         truth.getSituation(crash.timeNanos).network().canReach(observer, crash.node)
             && truth.holdsThroughout(
-                startNanos, endNanos, situation -> situation.observers().get(observer));
+                startNanos, endNanos, situation -> situation.responsive().get(observer));
     boolean isLate = elapsedNanos > Limits.DETECTION_NANOS;
     coveredCount += isCovered && (isDetected || isLate) ? 1 : 0;
     if (isCovered && isLate) {

@@ -28,7 +28,7 @@ final class FalseDeathChecker {
   private final ViewHistory views;
   private final Violations violations;
   private final boolean isExclusive;
-  private final long evictionWindowNanos;
+
   private final ArrayDeque<OpenRemoval> openRemovals = new ArrayDeque<>();
   private final Set<List<Integer>> falselyDeadIncarnations = new HashSet<>();
 
@@ -46,8 +46,6 @@ final class FalseDeathChecker {
     this.processes = processes;
     this.views = views;
     this.violations = violations;
-    // Under the available policy, the smaller side gives up its generations while it converges.
-    evictionWindowNanos = isExclusive ? EVICTION_WINDOW_NANOS : Limits.CONVERGENCE_NANOS;
   }
 
   void onMember(long nowNanos, int observer, Records.MemberChange change) {
@@ -70,10 +68,9 @@ final class FalseDeathChecker {
     boolean isTimeKnown = removal.isWitnessed() || !processes.hasAssumedNodes();
     boolean wasHealthy =
         isTimeKnown
-            && !removal.isForced()
             && processes.getGeneration(removal.node()) == removal.generation()
             && truth.holdsThroughout(
-                removal.timeNanos() - evictionWindowNanos,
+                removal.timeNanos() - EVICTION_WINDOW_NANOS,
                 removal.timeNanos() - 1,
                 situation ->
                     situation.healthy().get(removal.node())
@@ -100,7 +97,7 @@ final class FalseDeathChecker {
             removal.node(),
             removal.generation(),
             removal.viewNumber(),
-            evictionWindowNanos / Limits.SECOND);
+            EVICTION_WINDOW_NANOS / Limits.SECOND);
       }
     }
   }

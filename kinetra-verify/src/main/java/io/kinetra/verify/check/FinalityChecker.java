@@ -6,6 +6,8 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.StoredHeader;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,6 +41,7 @@ final class FinalityChecker {
   private final BitSet liveMembers = new BitSet();
 
   private ProcessLife process;
+  private final IntSet usedGenerations = new IntOpenHashSet(2);
   private int earlierGeneration;
   private int ownGeneration;
   private long mergeEndNanos = Limits.LONG_AGO;
@@ -70,10 +73,12 @@ final class FinalityChecker {
     mergeEndNanos = Limits.LONG_AGO;
   }
 
-  /** Reports a restart with an old generation, unless sides with their own numbers have existed. */
+  /**
+   * Reports a repeated generation, and a lower one if the node or its side knew the earlier one.
+   */
   static void checkRestart(
-      ClusterEvent.ReusedGeneration reuse, boolean hasOneLineage, Violations violations) {
-    if (hasOneLineage) {
+      ClusterEvent.ReusedGeneration reuse, boolean isEarlierKnown, Violations violations) {
+    if (reuse.isRepeated() || isEarlierKnown) {
       violations.add(
           "P3",
           reuse.timeNanos(),
@@ -124,11 +129,12 @@ final class FinalityChecker {
     } else if (change.generation() != ownGeneration) {
       mergeEndNanos = Math.min(mergeEndNanos, nowNanos);
       ownGeneration = change.generation();
-      if (ownGeneration <= earlierGeneration) {
+      boolean isRepeated = !usedGenerations.add(ownGeneration);
+      if (isRepeated || ownGeneration <= earlierGeneration) {
         // One nanosecond later, so that the cluster stage has seen the admitting view.
         outbox.add(
             new ClusterEvent.ReusedGeneration(
-                nowNanos + 1, node, ownGeneration, earlierGeneration));
+                nowNanos + 1, node, ownGeneration, earlierGeneration, isRepeated));
       }
     }
   }

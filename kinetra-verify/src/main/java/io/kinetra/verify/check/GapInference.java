@@ -4,6 +4,7 @@ import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.Records;
+import io.kinetra.verify.trace.RunManifest;
 import io.kinetra.verify.trace.Trace;
 import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.verify.trace.TraceWriter;
@@ -24,6 +25,7 @@ final class GapInference {
   private static final String TORN_CAUSE = "a file of the trace is truncated or missing";
 
   private final int nodeCount;
+  private final boolean isReplay;
   private final IntFunction<TraceWriter> writers;
   private final BitSet started = new BitSet();
   private final BitSet marked = new BitSet();
@@ -37,6 +39,7 @@ final class GapInference {
   GapInference(Trace trace, IntFunction<TraceWriter> writers, BitSet assumedNodes) {
     started.or(assumedNodes);
     this.writers = writers;
+    isReplay = trace.getManifest().transport().equals(RunManifest.REPLAY);
     nodeCount = trace.getManifest().nodeCount();
     tornNanos =
         trace.getTornFiles().stream()
@@ -62,7 +65,8 @@ final class GapInference {
       IntStream.range(0, nodeCount).forEach(index -> mark(nowNanos, index, TORN_CAUSE));
     }
     if (node == NodeAddresses.NO_NODE) {
-      if (event.getType() == EventType.PHASE) {
+      // A replay marks its own gaps, and its nodes may enter the trace after the first phase.
+      if (event.getType() == EventType.PHASE && !isReplay) {
         markAbsentNodes(nowNanos);
       }
     } else if (event.getType() == EventType.PROCESS) {

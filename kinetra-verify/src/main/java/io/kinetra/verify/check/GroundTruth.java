@@ -20,6 +20,7 @@ final class GroundTruth {
   private final RunManifest manifest;
   private final ProcessTable processes;
   private final ViewHistory views;
+  private final DiskHistory disks;
   private final Map<Integer, List<Impairment>> conditions = new TreeMap<>();
   private final Instants situationTimes = new Instants();
   private final List<Situation> situations = new ArrayList<>();
@@ -37,7 +38,8 @@ final class GroundTruth {
   private boolean isStale;
   private long nowNanos = Limits.LONG_AGO;
 
-  GroundTruth(RunManifest manifest, ProcessTable processes, ViewHistory views) {
+  GroundTruth(RunManifest manifest, ProcessTable processes, ViewHistory views, DiskHistory disks) {
+    this.disks = disks;
     this.manifest = manifest;
     this.processes = processes;
     this.views = views;
@@ -103,6 +105,10 @@ final class GroundTruth {
       isCongested = true;
       rebuildNetwork();
     }
+  }
+
+  boolean needsOperator() {
+    return disks.needsOperator();
   }
 
   Situation getSituation(long timeNanos) {
@@ -213,7 +219,8 @@ final class GroundTruth {
 
   private void appendSituation() {
     Situation situation =
-        new SituationBuilder(network, processes, views, manifest.isExclusive())
+        new SituationBuilder(
+                network, processes, views, manifest.isExclusive(), disks.needsOperator())
             .build(!conditions.isEmpty());
     Situation last = situations.isEmpty() ? null : situations.get(situations.size() - 1);
     if (last == null) {

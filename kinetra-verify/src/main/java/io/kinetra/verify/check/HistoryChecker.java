@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.scenario.FaultEffect;
 import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.Records;
@@ -104,7 +105,9 @@ final class HistoryChecker {
                 nowNanos, NodeAddresses.NO_NODE, Records.Condition.read(event)));
       } else if (event.getType() == EventType.FAULT) {
         context.getMeasurement().onFault(nowNanos);
-        events.add(new ClusterEvent.Marker(nowNanos, NodeAddresses.NO_NODE));
+        boolean isRecovery =
+            Records.FaultMarker.read(event).faultType().equals(FaultEffect.Recover.TYPE);
+        events.add(new ClusterEvent.Marker(nowNanos, NodeAddresses.NO_NODE, isRecovery));
       } else if (event.getType() == EventType.FAILURE) {
         clusterStage.getViolations().addFailure(event);
       } else if (event.getNode() != NodeAddresses.NO_NODE) {

@@ -2,6 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.verify.trace.ProcessEvent;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 
 /** The present state of each node's process, as the cluster stage knows it. */
 final class ProcessTable {
@@ -105,14 +106,19 @@ final class ProcessTable {
   }
 
   /** Gives each process without events of its own the generation that a view has admitted. */
-  void assumeGenerations(int[] viewGenerations) {
+  void assumeGenerations(int[] viewGenerations, IntConsumer onAdmission) {
     assumed.stream()
         .filter(
             node ->
                 running.get(node)
                     && viewGenerations[node] != 0
                     && viewGenerations[node] != earlierGenerations[node])
-        .forEach(node -> generations[node] = viewGenerations[node]);
+        .filter(node -> generations[node] != viewGenerations[node])
+        .forEach(
+            node -> {
+              generations[node] = viewGenerations[node];
+              onAdmission.accept(node);
+            });
   }
 
   boolean isAssumed(int node) {

@@ -66,10 +66,26 @@ final class ReportBuilder {
     double durationSeconds = Limits.toSeconds(endNanos - startNanos);
     ConvergenceChecker convergence = cluster.getConvergence();
     long violationCount = violations.stream().mapToLong(Violations::getCount).sum();
+    List<Violation> listed = listViolations();
     List<String> reasons =
         inputDefects.isEmpty()
             ? CoverageJudge.listInconclusiveReasons(context, cluster.getTruth(), calls, runEndNanos)
             : inputDefects;
+    long rollbackNanos = cluster.getDisks().getQuorumRollbackNanos();
+    if (!listed.isEmpty()
+        && listed.stream().allMatch(violation -> isExplainedByRollback(violation, rollbackNanos))) {
+      Violation first = listed.get(0);
+      reasons =
+          List.of(
+              "a quorum of a view restarted with stale disks at time_ns="
+                  + rollbackNanos
+                  + ", which the promises exclude; afterwards "
+                  + first.invariant()
+                  + " did not hold: "
+                  + first.message());
+      listed = List.of();
+      violationCount = 0;
+    }
     LoadFigures load = traffic.getLoad();
     Report.Requests requests = load.summarizeRequests(traffic.getRestartRefusalCount());
     return new Report(
@@ -78,7 +94,7 @@ final class ReportBuilder {
         manifest.seed(),
         Verdict.of(violationCount, reasons),
         reasons,
-        listViolations(),
+        listed,
         violationCount,
         digest,
         durationSeconds,
@@ -107,6 +123,12 @@ final class ReportBuilder {
         globalEventCount + traffic.getEventCount(),
         listWarnings(),
         load);
+  }
+
+  /** These promises rest on numbers that only the disks remember. */
+  private static boolean isExplainedByRollback(Violation violation, long rollbackNanos) {
+    return violation.timeNanos() >= rollbackNanos
+        && List.of("P3", "P4", "S1", "S4").contains(violation.invariant());
   }
 
   private Report.Coverage summarizeCoverage(long startNanos, long endNanos) {

@@ -8,7 +8,7 @@ import java.util.BitSet;
  * @param frozen the nodes whose pause has exceeded the bound
  * @param healthy the responsive nodes that reach more than half of the voters
  * @param halfHealthy the responsive nodes that reach at least half of the voters
- * @param observers the responsive nodes for which at most half of the uncut links are degraded
+ * @param responsive the running nodes that are neither frozen nor starved
  * @param core the nodes that P5 obliges to agree and to serve; empty if P5 does not apply
  * @param quorum voters with good links among each other that form a quorum; empty if none is found
  * @param timeoutProbability the bound on the probability that the network times out a call in the
@@ -21,7 +21,7 @@ record Situation(
     BitSet frozen,
     BitSet healthy,
     BitSet halfHealthy,
-    BitSet observers,
+    BitSet responsive,
     BitSet core,
     BitSet quorum,
     double timeoutProbability,

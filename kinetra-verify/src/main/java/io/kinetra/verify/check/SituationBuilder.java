@@ -13,6 +13,7 @@ final class SituationBuilder {
   private final ViewHistory views;
   private final int nodeCount;
   private final boolean isExclusive;
+  private final boolean needsOperator;
   private final int[] viewGenerations;
   private final BitSet frozen;
   private final BitSet responsive = new BitSet();
@@ -25,7 +26,12 @@ final class SituationBuilder {
   private int electorateSize;
 
   SituationBuilder(
-      Network network, ProcessTable processes, ViewHistory views, boolean isExclusive) {
+      Network network,
+      ProcessTable processes,
+      ViewHistory views,
+      boolean isExclusive,
+      boolean needsOperator) {
+    this.needsOperator = needsOperator;
     this.network = network;
     this.processes = processes;
     this.views = views;
@@ -43,16 +49,10 @@ final class SituationBuilder {
   Situation build(boolean hasCondition) {
     int groupCount = network.getGroupCount();
     int[] reachableVoterCounts = new int[groupCount];
-    int[] goodLinkSurpluses = new int[groupCount];
+
     for (int group = 0; group < groupCount; group++) {
       for (int other = 0; other < groupCount; other++) {
-        Network.Quality quality = network.getGroupQuality(group, other);
-        if (quality == Network.Quality.GOOD) {
-          reachableVoterCounts[group] += voterCounts[other];
-          goodLinkSurpluses[group] += responsiveCounts[other];
-        } else if (quality == Network.Quality.DEGRADED) {
-          goodLinkSurpluses[group] -= responsiveCounts[other];
-        }
+        reachableVoterCounts[group] += isGood(group, other) ? voterCounts[other] : 0;
       }
     }
     // A node reaches itself even if the links within its group are impaired.
@@ -66,9 +66,7 @@ final class SituationBuilder {
         frozen,
         select(node -> electorateSize > 0 && 2 * countReached.applyAsInt(node) > electorateSize),
         select(node -> electorateSize > 0 && 2 * countReached.applyAsInt(node) >= electorateSize),
-        select(
-            node ->
-                goodLinkSurpluses[network.getGroup(node)] + (isGroupConnected(node) ? 0 : 1) >= 0),
+        responsive,
         core,
         findQuorum(),
         network.computeTimeoutProbability(core),
@@ -180,8 +178,8 @@ final class SituationBuilder {
   }
 
   private boolean canServe(BitSet side) {
-    if (side.cardinality() == nodeCount) {
-      return true; // Every listed address answers, so a lost quorum must be recovered.
+    if (side.cardinality() == nodeCount && !needsOperator) {
+      return true; // Every node answers with its disk, so a lost quorum must be recovered.
     }
     return holdsView(side);
   }

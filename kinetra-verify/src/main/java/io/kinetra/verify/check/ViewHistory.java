@@ -1,6 +1,5 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.core.model.Quorums;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.RunManifest;
@@ -20,7 +19,6 @@ final class ViewHistory {
   /**
    * The first view without a generation.
    *
-   * @param isForced whether it is a recovery's, and the survivors had no other way to continue
    * @param isWitnessed whether the installer had the view just before it
    */
   record Removal(
@@ -29,7 +27,6 @@ final class ViewHistory {
       int generation,
       int viewNumber,
       int installer,
-      boolean isForced,
       boolean isWitnessed) {}
 
   private record Entry(int number, int[] generations) {}
@@ -63,8 +60,7 @@ final class ViewHistory {
   /** Notes an installation, and returns whether the view is the new latest one. */
   boolean install(long nowNanos, int node, Records.ViewChange change, boolean isOnLargerSide) {
     Entry previous = change.isFirst() ? null : viewsById.get(change.previousId());
-    boolean isForced =
-        isExclusive && change.isFirst() && !viewsById.containsKey(change.id()) && isQuorumLost();
+
     installed[node] = viewsById.getOrDefault(change.id(), empty);
     if (viewsById.containsKey(change.id()) || (previous == null && !change.isFirst())) {
       return false;
@@ -92,7 +88,6 @@ final class ViewHistory {
           node,
           isExclusive || previous == null ? latest : previous,
           view,
-          isForced,
           previous != null && previous.number() + 1 == view.number());
     }
     if (view.number() <= latest.number()) {
@@ -146,30 +141,6 @@ final class ViewHistory {
     return viewsById.size();
   }
 
-  /**
-   * Returns whether every process that had the latest view has been replaced, and the others are no
-   * quorum of the newest view that they know. They can then never learn the latest one.
-   */
-  private boolean isQuorumLost() {
-    Entry known =
-        Arrays.stream(installed).max(Comparator.comparingInt(Entry::number)).orElse(empty);
-    int oldestGeneration =
-        Arrays.stream(known.generations()).filter(generation -> generation != 0).min().orElse(0);
-    int memberCount = 0;
-    int survivorCount = 0;
-    boolean mayIncludeOldest = false;
-    for (int node = 0; node < installed.length; node++) {
-      int generation = known.generations()[node];
-      memberCount += generation == 0 ? 0 : 1;
-      if (generation != 0 && installed[node].generations()[node] == generation) {
-        survivorCount++;
-        mayIncludeOldest |= generation == oldestGeneration;
-      }
-    }
-    return known.number() < latest.number()
-        && !Quorums.isQuorum(survivorCount, mayIncludeOldest, memberCount);
-  }
-
   private int[] applyChange(@Nullable Entry previous, Records.ViewChange change) {
     int[] generations =
         previous == null ? new int[latest.generations().length] : previous.generations().clone();
@@ -189,12 +160,7 @@ final class ViewHistory {
   }
 
   private void noteRemovals(
-      long nowNanos,
-      int installer,
-      Entry before,
-      Entry after,
-      boolean isForced,
-      boolean isWitnessed) {
+      long nowNanos, int installer, Entry before, Entry after, boolean isWitnessed) {
     for (int node = 0;
         after.number() > before.number() && node < before.generations().length;
         node++) {
@@ -204,8 +170,7 @@ final class ViewHistory {
           && getRemovalNanos(node, generation) == Limits.NEVER) {
         removalTimes.put(toKey(node, generation), nowNanos);
         newRemovals.add(
-            new Removal(
-                nowNanos, node, generation, after.number(), installer, isForced, isWitnessed));
+            new Removal(nowNanos, node, generation, after.number(), installer, isWitnessed));
       }
     }
   }

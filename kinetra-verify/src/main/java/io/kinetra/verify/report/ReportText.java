@@ -1,5 +1,6 @@
 package io.kinetra.verify.report;
 
+import io.kinetra.verify.trace.RunManifest;
 import java.util.HexFormat;
 import java.util.Locale;
 
@@ -32,12 +33,20 @@ public final class ReportText {
         report.durationSeconds(),
         report.wallSeconds(),
         report.cpuSeconds());
-    result.addLoad(report);
+    if (isReplay(report)) {
+      result.addRow("requests", "not recorded, nor are latency and failover");
+    } else {
+      result.addLoad(report);
+    }
     result.addFaults(report);
     result.addRow("trace", "%,d events, digest %s", report.eventCount(), report.traceDigest());
     result.addCoverage(report.coverage());
     result.addVerdict(report);
     return result.text.toString();
+  }
+
+  private static boolean isReplay(Report report) {
+    return report.transport().equals(RunManifest.REPLAY);
   }
 
   private void addLoad(Report report) {
@@ -79,9 +88,11 @@ public final class ReportText {
   private void addFaults(Report report) {
     addRow(
         "worst case",
-        "detection %.2f s, failover %.2f s, convergence %.2f s",
+        "detection %.2f s, failover %s, convergence %.2f s",
         report.detectionMaxSeconds(),
-        report.failoverMaxSeconds(),
+        isReplay(report)
+            ? "not recorded"
+            : String.format(Locale.ROOT, "%.2f s", report.failoverMaxSeconds()),
         report.convergenceMaxSeconds());
     Report.Membership membership = report.membership();
     addRow(

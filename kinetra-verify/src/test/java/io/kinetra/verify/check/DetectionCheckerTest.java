@@ -71,13 +71,13 @@ class DetectionCheckerTest {
   }
 
   @Test
-  void leavesAReusedGenerationToP3() {
+  void doesNotExcuseAReusedGeneration() {
     history
         .process(11, 4, ProcessEvent.START)
         .member(12, 4, 4, 1, 0, MemberStatus.ALIVE, MemberCause.VIEW);
     assertThat(history.check(30).violations())
         .extracting(Violation::invariant)
-        .containsExactly("P3");
+        .containsOnly("P2", "P3");
   }
 
   private ScriptedHistory markDeadExceptAtNode3() {

@@ -27,8 +27,10 @@ class FalseDeathCheckerTest {
   }
 
   @Test
-  void acceptsARecoveryWhenOnlyAReplacedProcessKnewTheViewWithAQuorum() {
-    removeTwoNodesAndRestartTheProposer(List.of(0)).recover(20, 0).assertAccepted(22);
+  void rejectsARecoveryWhenOnlyAReplacedProcessKnewTheViewWithAQuorum() {
+    removeTwoNodesAndRestartTheProposer(List.of(0))
+        .recover(20, 0)
+        .assertRejected(22, "S2", "node=1 generation=1 was evicted");
   }
 
   @Test

@@ -90,6 +90,8 @@ public final class EventText {
           "a partition between " + sources + " and " + describeNodes(impairment.destinations());
       case SLOW -> String.format(Locale.ROOT, "%.1f times the CPU cost on %s", magnitude, sources);
       case DRIFT -> "a clock drift of " + (long) magnitude + " ppm on " + sources;
+      case EMPTY_DISK -> "an empty disk on " + sources;
+      case STALE_DISK -> "a stale disk on " + sources;
     };
   }
 

@@ -17,9 +17,11 @@ public record Instruments(
     LoadTally tally,
     LocalChecks checks) {
 
+  /** Creates the instruments, and restricts {@code trace} to {@code sample}. */
   public static Instruments create(
       NodeTrace trace, NameSample sample, boolean isTraceCheckedWhole) {
 
+    trace.setSample(sample);
     return new Instruments(
         trace, sample, isTraceCheckedWhole, new LoadTally(trace), new LocalChecks(trace));
   }

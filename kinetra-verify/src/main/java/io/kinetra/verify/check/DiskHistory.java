@@ -1,0 +1,60 @@
+package io.kinetra.verify.check;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Which nodes have restarted without their latest data, and have not been admitted since. */
+final class DiskHistory {
+  /** The nodes whose disk cannot stand for the member that they were. */
+  private final BitSet lost = new BitSet();
+
+  private final BitSet everEmptied = new BitSet();
+  private final BitSet rolledBack = new BitSet();
+  private final BitSet stale = new BitSet();
+  private boolean hasOperatorActed;
+  private long rollbackNanos = Limits.NEVER;
+
+  /** Notes a start with an empty or a stale disk; {@code viewGenerations} is the latest view. */
+  void onStart(long nowNanos, int node, boolean isEmpty, int[] viewGenerations) {
+    rolledBack.set(node);
+    everEmptied.set(node, isEmpty || everEmptied.get(node));
+    stale.set(node, !isEmpty);
+
+    long memberCount = Arrays.stream(viewGenerations).filter(generation -> generation != 0).count();
+    long staleCount = stale.stream().filter(member -> viewGenerations[member] != 0).count();
+    boolean isQuorumStale = staleCount > 0 && 2 * staleCount >= memberCount;
+    if (isQuorumStale) {
+      rollbackNanos = Math.min(rollbackNanos, nowNanos);
+    }
+    // The old copy of a replaced disk may be that of its predecessor, which is another member.
+    if (everEmptied.get(node) || isQuorumStale) {
+      lost.set(node);
+      hasOperatorActed = false;
+    }
+  }
+
+  /** Notes that the node has a generation, and so has caught up. */
+  void onAdmission(int node) {
+    lost.clear(node);
+    rolledBack.clear(node);
+    stale.clear(node);
+  }
+
+  void onOperator() {
+    hasOperatorActed = true;
+  }
+
+  /** Returns whether a cluster without a quorum may have to wait for an operator. */
+  boolean needsOperator() {
+    return !lost.isEmpty() && !hasOperatorActed;
+  }
+
+  boolean isRolledBack(int node) {
+    return rolledBack.get(node);
+  }
+
+  /** Returns when a quorum of a view first had stale disks at once, which the promises exclude. */
+  long getQuorumRollbackNanos() {
+    return rollbackNanos;
+  }
+}

@@ -1,0 +1,62 @@
+package io.kinetra.verify.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
+import io.kinetra.verify.scenario.DiskState;
+import io.kinetra.verify.scenario.FaultEffect;
+import io.kinetra.verify.scenario.TimelineEvent;
+import io.kinetra.verify.trace.FaultRecorder;
+import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.verify.trace.ProcessEvent;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the checkers require after nodes have restarted without their data. */
+class DiskHistoryTest {
+  private final ScriptedHistory history = new ScriptedHistory();
+
+  @Test
+  void requiresARecoveryWithoutAnOperatorIfOnlyAMinorityIsStale() {
+    restartAll(DiskState.STALE, 2).assertRejected(45, "P5", "has no view");
+  }
+
+  @Test
+  void requiresARecoveryFromAnEmptyDiskOnlyAfterTheOperatorHasActed() {
+    Report waiting = restartAll(DiskState.EMPTY, 1).assertAccepted(60);
+    assertThat(waiting.inconclusiveReasons()).anyMatch(reason -> reason.contains("type recover"));
+    history.add(
+        20,
+        NodeAddresses.NO_NODE,
+        writer ->
+            writer.recordFault(ScriptedHistory.toNanos(20), 0, true, FaultEffect.Recover.TYPE));
+    history.assertRejected(60, "P5", "has no view");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EMPTY, 5, FAIL", "STALE, 2, FAIL", "STALE, 3, INCONCLUSIVE"})
+  void excludesOnlyAQuorumOfStaleDisks(DiskState disk, int nodeCount, Verdict expected) {
+    restartAll(disk, nodeCount).member(12, 0, 0, 1, 0, MemberStatus.ALIVE, MemberCause.VIEW);
+    Report report = history.check(15);
+    assertThat(report.verdict()).isEqualTo(expected);
+    assertThat(report.toText()).contains("node=0 restarted with generation=1");
+  }
+
+  /** Restarts every node, the first {@code damagedCount} of them with {@code disk}. */
+  private ScriptedHistory restartAll(DiskState disk, int damagedCount) {
+    for (int node = 0; node < ScriptedHistory.NODE_COUNT; node++) {
+      TimelineEvent.Restart restart =
+          new TimelineEvent.Restart(0, node, node < damagedCount ? disk : DiskState.INTACT, false);
+      history.process(10, node, ProcessEvent.CRASH).process(11, node, ProcessEvent.START);
+      history.add(
+          11,
+          NodeAddresses.NO_NODE,
+          writer -> FaultRecorder.recordDisk(writer, ScriptedHistory.toNanos(11), restart));
+    }
+    return history;
+  }
+}
