@@ -15,4 +15,20 @@
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><scope>compile</scope></dependency>
     <dependency><groupId>org.junit.platform</groupId><artifactId>junit-platform-launcher</artifactId><scope>test</scope></dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Puts this jar where `./kinetra package` finds it, off the command's class path. -->
+    <profile>
+      <id>launcher</id>
+      <activation><property><name>launcher.directory</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <configuration><outputDirectory>${launcher.directory}/testkit</outputDirectory></configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -22,6 +22,7 @@ describe("while all nodes run", { concurrency: true }, () => {
       assert.match(await runShell(curl.replace("eve", `player-${index}`)), /"outcome":"ok"/);
     }
     assert.match(await runShell(curl), /"reason":"forbidden","message":"the match is full"/);
+    assert.match(await runShell(`curl ${ORIGIN}/metrics`), /coin_race_refusals_total 1/);
     const page = await openPage(`${ORIGIN}/?match=full`);
     await waitForText(page, "#notice", "the match is full");
     await waitForText(page, "#status", "playing");

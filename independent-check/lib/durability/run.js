@@ -52,8 +52,10 @@ export class DurabilityRun {
     this.#writers.start();
     await this.#runPhase("start", async () => {});
     this.#copyDisks("first");
-    for (const point of ["BEFORE_SAVE", "AFTER_SAVE"]) {
-      await this.#runPhase(`freeze ${point}`, () => this.#freezeInHandler(point));
+    for (const actor of ["journal/0", "durable/0"]) {
+      for (const point of ["BEFORE_SAVE", "AFTER_SAVE"]) {
+        await this.#runPhase(`freeze ${actor} ${point}`, () => this.#freezeInHandler(actor, point));
+      }
     }
     await this.#runDeploys();
     await this.#runPhase("database crash", async () => {
@@ -128,9 +130,12 @@ export class DurabilityRun {
     await sleep(2_500);
   }
 
-  /** @param {string} point */
-  async #freezeInHandler(point) {
-    const append = this.#writers.append("journal/0", point);
+  /**
+   * @param {string} actor
+   * @param {string} point
+   */
+  async #freezeInHandler(actor, point) {
+    const append = this.#writers.append(actor, point);
     await sleep(1_000);
     if (!NODES.some((node) => this.#processes.isFrozen(`node-${node}`))) {
       throw new Error(`no node froze at ${point}`);

@@ -4,16 +4,19 @@ import { getNowMs } from "../record.js";
 
 /** @import { Append } from "./checks.js" */
 
-const NAME_COUNT = 18;
+const NAME_COUNT = 9;
 const WRITERS_PER_NAME = 2;
 const PAUSE_MS = 100;
 const ANSWER_TIMEOUT_MS = 30_000;
 
 /** @param {string} prefix */
-const listActors = (prefix) => Array.from({ length: NAME_COUNT }, (_, index) => prefix + index);
+const listActors = (prefix, group = "") =>
+  ["journal", "durable"].flatMap((kind) =>
+    Array.from({ length: NAME_COUNT }, (_, index) => `${prefix}${kind}/${group}${index}`),
+  );
 
-const OLD_ACTORS = listActors("journal/");
-const NEW_ACTORS = listActors("new-journal/");
+const OLD_ACTORS = listActors("");
+const NEW_ACTORS = listActors("new-");
 
 export class Writers {
   /** @type {Append[]} */
@@ -47,7 +50,7 @@ export class Writers {
    */
   async appendInOrder(group) {
     for (let round = 0; round < 3; round++) {
-      for (const actor of listActors(`journal/${group}-`)) {
+      for (const actor of listActors("", group)) {
         await Promise.race([this.append(actor), sleep(200)]);
       }
     }

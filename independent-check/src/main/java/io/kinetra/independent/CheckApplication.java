@@ -2,6 +2,7 @@ package io.kinetra.independent;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.gateway.GatewayApplication;
 import io.kinetra.gateway.Routes;
@@ -9,7 +10,9 @@ import io.kinetra.independent.Counter.Count;
 import io.kinetra.independent.Counter.Increment;
 import io.kinetra.independent.Journal.Receipt;
 import io.kinetra.independent.Journal.Request;
+import io.kinetra.store.DurableKind;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,19 +30,30 @@ public final class CheckApplication implements GatewayApplication {
   private final boolean isSecondVersion = "2".equals(System.getenv("CHECK_VERSION"));
   private final List<ActorKind<Request, Receipt>> journalKinds =
       isSecondVersion
-          ? List.of(
-              createJournalKind("journal", new Versions.Second()),
-              createJournalKind("new-journal", new Versions.Second()))
-          : List.of(createJournalKind("journal", new Versions.First()));
+          ? createJournalKinds(new Versions.Second(), "", "new-")
+          : createJournalKinds(new Versions.First(), "");
 
-  private static <S> ActorKind<Request, Receipt> createJournalKind(
-      String name, Journal.Schema<S> schema) {
-    return ActorKind.of(
-            name,
-            Codecs.forType(Request.class),
-            Codecs.forType(Receipt.class),
-            () -> new Journal<>(schema))
-        .withActivationOnDemand();
+  private static <S> List<ActorKind<Request, Receipt>> createJournalKinds(
+      Journal.Schema<S> schema, String... prefixes) {
+    Codec<Request> requests = Codecs.forType(Request.class);
+    Codec<Receipt> receipts = Codecs.forType(Receipt.class);
+    List<ActorKind<Request, Receipt>> journals = new ArrayList<>();
+    for (String prefix : prefixes) {
+      journals.add(
+          ActorKind.of(prefix + "journal", requests, receipts, () -> new Journal<>(schema))
+              .withActivationOnDemand());
+      journals.add(
+          DurableKind.of(
+                  prefix + "durable",
+                  Codecs.forType(schema.getType()),
+                  schema::createEmpty,
+                  requests,
+                  receipts,
+                  () -> new DurableJournal<>(schema))
+              .toKind()
+              .withParallelExecution());
+    }
+    return journals;
   }
 
   private ActorKind<Increment, Count> createKind(String name, boolean isDurable) {

@@ -1,149 +1,90 @@
 package io.kinetra.example.match;
 
-import io.kinetra.api.Actor;
-import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
-import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
-import io.kinetra.store.Checkpoints;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.kinetra.store.DurableActor;
+import io.kinetra.store.DurableContext;
+import io.kinetra.store.DurableKind;
+import java.time.Duration;
 
 /**
- * One match. It publishes a frame at each tick and saves a checkpoint each second; the last one is
- * the result. It may start on demand because it never starts blank: it first restores its
- * checkpoint.
+ * One match. It publishes a frame at each tick without waiting for the store, saves each second,
+ * and pauses rather than play on unsaved.
  */
-public final class Match implements Actor<Command, Frame> {
-  private static final Codec<Arena> ARENA_CODEC = Codecs.forType(Arena.class);
-  private static final Codec<Frame> FRAME_CODEC = Codecs.forType(Frame.class);
-
+public final class Match implements DurableActor<Arena, Command, Frame> {
   public static final ActorKind<Command, Frame> KIND =
-      ActorKind.of("match", Codecs.forType(Command.class), FRAME_CODEC, Match::new)
-          .withActivationOnDemand();
+      DurableKind.of(
+              "match",
+              Codecs.forType(Arena.class),
+              () -> Arena.INITIAL,
+              Codecs.forType(Command.class),
+              Codecs.forType(Frame.class),
+              Match::new)
+          .toKind()
+          .withParallelExecution();
 
-  private static final long TICK_NANOS = 1_000_000_000L / Arena.TICKS_PER_SECOND;
-  private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
-  private static final int MAX_WAITING_COUNT = 256;
+  private static final Duration TICK_PERIOD =
+      Duration.ofSeconds(1).dividedBy(Arena.TICKS_PER_SECOND);
+  private static final int MAX_UNSAVED_TICK_COUNT = 3 * Arena.TICKS_PER_SECOND;
 
-  /** The commands that arrived before the checkpoint. */
-  private final List<Runnable> waitingCommands = new ArrayList<>();
-
-  private Arena arena = Arena.INITIAL;
-  private int savedTick;
-  private int savedDigest;
-  private long lastCommandNanos;
-  private boolean isRestored;
+  private Arena savedArena = Arena.INITIAL;
   private boolean isSaving;
 
   @Override
-  public void onStart(ActorContext<Command, Frame> context, StartReason reason) {
-    lastCommandNanos = context.getNanoTime();
-    Checkpoints<Arena> checkpoints = new Checkpoints<>(context, ARENA_CODEC);
-    if (isRestored) {
-      startTicking(context, checkpoints);
-      return;
+  public void onStart(DurableContext<Arena, Command, Frame> context, StartReason reason) {
+    savedArena = context.getState();
+    if (reason == StartReason.MIGRATED) {
+      // A move brings unsaved ticks, so no frame may call them final before they are written.
+      context.persist(savedArena);
     }
-    checkpoints.restore(
-        checkpoint -> {
-          arena = checkpoint.orElse(Arena.INITIAL);
-          markSaved(arena);
-          isRestored = true;
-          startTicking(context, checkpoints);
-          waitingCommands.forEach(Runnable::run);
-          waitingCommands.clear();
-        });
+    // Skipped ticks are not made up: the game stands still while its node does.
+    context.scheduleAtFixedRate(TICK_PERIOD, (skippedCount, latenessNanos) -> runTick(context));
   }
 
   @Override
-  public void onMessage(ActorContext<Command, Frame> context, Command command, Reply<Frame> reply) {
-    lastCommandNanos = context.getNanoTime();
-    if (!isRestored) {
-      // Past the limit a command gets no reply, which its caller sees as an unknown outcome.
-      if (waitingCommands.size() < MAX_WAITING_COUNT) {
-        waitingCommands.add(() -> onMessage(context, command, reply));
-      }
-      return;
-    }
+  public void onMessage(
+      DurableContext<Arena, Command, Frame> context, Command command, Reply<Frame> reply) {
+    Arena arena = context.getState();
     if (command instanceof Command.Steer steer) {
-      arena =
+      context.setState(
           arena
               .admit(steer.player())
               .update(
                   steer.player(),
-                  player ->
-                      player.steer(
-                          steer.directionX(),
-                          steer.directionY(),
-                          steer.window() == 0 ? player.window() : steer.window()));
+                  player -> player.steer(steer.directionX(), steer.directionY(), steer.window())));
     } else if (command instanceof Command.Arrive arrive) {
-      arena = arena.admit(arrive.player());
+      context.setState(arena.admit(arrive.player()));
     } else if (command instanceof Command.Leave leave) {
-      arena = arena.update(leave.player(), player -> player.steer(0, 0, player.window()));
+      context.setState(arena.update(leave.player(), player -> player.steer(0, 0, 0)));
     }
-    reply.send(createFrame());
+    reply.send(createFrame(context.getState()));
   }
 
-  @Override
-  public byte @Nullable [] saveState() {
-    return isRestored ? Codecs.toBytes(FRAME_CODEC, createFrame()) : null;
-  }
-
-  @Override
-  public void restoreState(byte[] state) {
-    Frame frame = Codecs.fromBytes(FRAME_CODEC, state);
-    arena = frame.arena();
-    savedTick = frame.savedTick();
-    savedDigest = frame.savedDigest();
-    isRestored = true;
-  }
-
-  private void startTicking(ActorContext<Command, Frame> context, Checkpoints<Arena> checkpoints) {
-    // Skipped ticks are not made up: the game stands still while its node does.
-    context.scheduleAtFixedRate(
-        TICK_NANOS, (skippedCount, latenessNanos) -> runTick(context, checkpoints));
-  }
-
-  private void runTick(ActorContext<Command, Frame> context, Checkpoints<Arena> checkpoints) {
-    boolean isIdle = context.getNanoTime() - lastCommandNanos > IDLE_TIMEOUT_NANOS;
-    boolean isPlaying = !arena.players().isEmpty();
-    if (isPlaying) {
-      arena = createFrame().isPaused() ? arena : arena.advance(context.getRandom());
-      context.publish(createFrame());
+  private void runTick(DurableContext<Arena, Command, Frame> context) {
+    if (!context.getState().players().isEmpty()) {
+      if (!isPaused(context.getState())) {
+        context.setState(context.getState().advance(context.getRandom()));
+      }
+      context.publish(createFrame(context.getState()));
     }
-    if (arena.tick() - savedTick >= (isPlaying ? Arena.TICKS_PER_SECOND : 1)) {
-      saveCheckpoint(checkpoints);
-    } else if (isIdle) {
-      context.stop();
+    Arena arena = context.getState();
+    if (!isSaving && arena.tick() - savedArena.tick() >= Arena.TICKS_PER_SECOND) {
+      isSaving = true;
+      context.saveInBackground(
+          failure -> {
+            isSaving = false;
+            savedArena = failure.isEmpty() ? arena : savedArena;
+          });
     }
   }
 
-  private void saveCheckpoint(Checkpoints<Arena> checkpoints) {
-    if (isSaving) {
-      return;
-    }
-    isSaving = true;
-    Arena checkpoint = arena;
-    checkpoints.save(
-        checkpoint,
-        isDurable -> {
-          isSaving = false;
-          if (isDurable) {
-            markSaved(checkpoint);
-          }
-        });
+  private boolean isPaused(Arena arena) {
+    return arena.tick() - savedArena.tick() >= MAX_UNSAVED_TICK_COUNT;
   }
 
-  private void markSaved(Arena checkpoint) {
-    savedTick = checkpoint.tick();
-    savedDigest = checkpoint.digest();
-  }
-
-  private Frame createFrame() {
-    return new Frame(
-        arena, savedTick, savedDigest, arena.tick() - savedTick >= 3 * Arena.TICKS_PER_SECOND);
+  private Frame createFrame(Arena arena) {
+    return new Frame(arena, savedArena.tick(), savedArena.digest(), isPaused(arena));
   }
 }

@@ -1,6 +1,7 @@
 package io.kinetra.example.match;
 
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Service;
 import io.kinetra.gateway.GatewayApplication;
 import io.kinetra.gateway.Routes;
 import io.kinetra.gateway.auth.AccessRequest;
@@ -12,6 +13,7 @@ import io.kinetra.store.JdbcCheckpointStore;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The match actor, its store, and what browsers may do with it. */
 public final class MatchApplication implements GatewayApplication {
@@ -23,6 +25,7 @@ public final class MatchApplication implements GatewayApplication {
       Arena arena, int savedTick, int savedDigest, boolean isPaused, Optional<Player> you) {}
 
   private final CheckpointStore store;
+  private final LongAdder refusalCount = new LongAdder();
 
   /** Uses the default store; {@code --app} calls this constructor. */
   public MatchApplication() {
@@ -36,7 +39,17 @@ public final class MatchApplication implements GatewayApplication {
   @Override
   public void configure(ApplicationBuilder builder) {
     store.configure(builder);
-    builder.addKind(Match.KIND);
+    builder.setVersion("0.1.0").addKind(Match.KIND);
+    builder.addService(
+        new Service() {
+          @Override
+          public void collectMetrics(MetricSink sink) {
+            sink.addCounter(
+                "coin_race_refusals_total",
+                "Requests refused for lack of a seat.",
+                refusalCount.doubleValue());
+          }
+        });
   }
 
   @Override
@@ -50,7 +63,7 @@ public final class MatchApplication implements GatewayApplication {
                 new Command.Steer(
                     caller.id(), direction.x(), direction.y(), direction.window().orElse(0)))
         .addMethod("show", caller -> new Command.Show())
-        .authorizeWith(MatchApplication::requestSeat)
+        .authorizeWith(this::requestSeat)
         .sendOnConnect(caller -> new Command.Arrive(caller.id()))
         .sendOnDisconnect(caller -> new Command.Leave(caller.id()))
         .renderForCaller(MatchApplication::renderFrame)
@@ -58,13 +71,14 @@ public final class MatchApplication implements GatewayApplication {
     routes.serveStaticFiles(MatchApplication.class, "web");
   }
 
-  private static CompletionStage<Boolean> requestSeat(AccessRequest access) {
+  private CompletionStage<Boolean> requestSeat(AccessRequest access) {
     String player = access.getCaller().id();
     return access
         .ask(Match.KIND.getRef(access.getActorName()), new Command.Arrive(player))
         .thenApply(
             frame -> {
               if (frame.arena().findPlayer(player).isEmpty()) {
+                refusalCount.increment();
                 throw new RefusedException(Reason.FORBIDDEN, "the match is full");
               }
               return true;

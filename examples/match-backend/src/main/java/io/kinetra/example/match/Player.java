@@ -29,11 +29,20 @@ public record Player(
     return new Player(name, x, y, directionX, directionY, score, seat, window, tick);
   }
 
+  /** Sets the direction, unless a later window has taken over; 0 stands for the current one. */
   Player steer(int newDirectionX, int newDirectionY, long newWindow) {
-    return newWindow < window
+    return newWindow != 0 && newWindow < window
         ? this
         : new Player(
-            name, x, y, newDirectionX, newDirectionY, score, seat, newWindow, lastSeenTick);
+            name,
+            x,
+            y,
+            newDirectionX,
+            newDirectionY,
+            score,
+            seat,
+            Math.max(window, newWindow),
+            lastSeenTick);
   }
 
   /** Takes one step, and scores if that reaches the coin. */
