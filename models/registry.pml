@@ -1,13 +1,14 @@
 /*
- * Rebuild and reclaim of one name, over any sequence of views.
+ * Rebuild, reclaim and moves of one name, over any sequence of views. TAKEN_NAMES adds the former
+ * primary's report that the name was free, and MAX_MOVE_COUNT lets hosts offer the actor to others.
  *
  * It assumes what views.pml proves: views are agreed, and no lease of a view below `fencedView`
  * remains. Every other node is taken to be leased, which is the worst case. Each view evicts, admits
  * or restarts one node, or only moves the shard, and may give the shard to any member. Nodes install
  * views at their own pace. Links are FIFO, and end with either generation.
  *
- * Checked: two activations never run at once; fencing tokens rise; and an activation resumes only if
- * no other has started since.
+ * Checked: two activations never run at once; fencing tokens rise; and an activation resumes, or its
+ * state starts a successor, only if no other has started since.
  */
 #ifndef NODE_COUNT
 #define NODE_COUNT 3
@@ -18,11 +19,23 @@
 #ifndef MAX_CLAIM_COUNT
 #define MAX_CLAIM_COUNT 2
 #endif
+#ifndef MAX_MOVE_COUNT
+#define MAX_MOVE_COUNT 0
+#endif
 #define LINK_CAPACITY 6 /* an assertion shows that it never limits a run */
 #define AT(view, node) ((view) * NODE_COUNT + (node))
 #define LINK(from, to) ((from) * NODE_COUNT + (to))
 
-mtype = { NONE, CLAIMING, ACTIVE, PUBLISH, CLAIM, RELEASE, GRANT, DENY, HAND_OFF };
+/* A predecessor's host and generation, and the view of an offer that was never answered, in one byte. */
+#define ORIGIN(host, hostGeneration, offerView) ((host) + 4 * (hostGeneration) + 32 * (offerView))
+#define ORIGIN_HOST(origin) ((origin) % 4)
+#define ORIGIN_GENERATION(origin) ((origin) / 4 % 8)
+#define ORIGIN_VIEW(origin) ((origin) / 32)
+
+mtype = {
+  NONE, CLAIMING, ACTIVE, OFFERED,
+  PUBLISH, CLAIM, RELEASE, GRANT, DENY, HAND_OFF, WAS_FREE, MIGRATE, MIGRATED, TRANSFER
+};
 
 /* The agreed views. A generation of 0 is a vacant slot. */
 byte latestView = 1;
@@ -42,6 +55,8 @@ typedef Node {
   byte token;
   byte claimView;
   byte evictionView;
+  byte predecessorToken; /* 0 unless the claim is a transfer */
+  byte origin; /* of a transfer; for OFFERED, the target and the view of the offer */
 
   /* The primary's directory. */
   byte acquiredView; /* 0 unless it is the primary */
@@ -51,6 +66,8 @@ typedef Node {
   byte entryGeneration; /* 0 if there is no entry */
   byte entryToken;
   byte entryFence;
+  bool wasFree;
+  bool hasEarlyTransfer;
   byte historyStartView;
   byte lastOwnerView
 };
@@ -65,6 +82,7 @@ byte waitingEviction[NODE_COUNT * NODE_COUNT];
 chan links[NODE_COUNT * NODE_COUNT] = [LINK_CAPACITY] of { mtype, byte, byte, byte };
 
 byte claimCount;
+byte moveCount;
 byte issuedCount;
 byte startedToken;
 
@@ -122,17 +140,48 @@ inline clearDirectory() {
   clearEntry();
   SELF.acquiredView = 0; SELF.isSettled = false; SELF.readyFence = 0;
   SELF.historyStartView = 0; SELF.lastOwnerView = 0;
+  SELF.wasFree = false; SELF.hasEarlyTransfer = false;
   for (i : 0 .. NODE_COUNT - 1) { clearClaim(LINK(i, node)) }
 }
 
 inline clearRecord() {
-  SELF.state = NONE; SELF.token = 0; SELF.claimView = 0; SELF.evictionView = 0
+  SELF.state = NONE; SELF.token = 0; SELF.claimView = 0; SELF.evictionView = 0;
+  SELF.predecessorToken = 0; SELF.origin = 0
 }
 
 inline sendClaim() {
   SELF.claimView = SELF.view;
-  send(primary[SELF.view], CLAIM, SELF.token, SELF.evictionView)
+  if
+  :: SELF.predecessorToken == 0 -> send(primary[SELF.view], CLAIM, SELF.token, SELF.evictionView)
+  :: else -> send(primary[SELF.view], TRANSFER, SELF.predecessorToken, SELF.origin)
+  fi
 }
+
+inline claimAsSuccessor(previousToken, previousOrigin) {
+  number = previousToken; extra = previousOrigin;
+  clearRecord();
+  SELF.state = CLAIMING; SELF.predecessorToken = number; SELF.origin = extra;
+  sendClaim()
+}
+
+/* Tells the source of a move its outcome; a source that was its own target frees its old entry. */
+inline answerSource(hasStarted) {
+  next = ORIGIN_HOST(SELF.origin);
+  if
+  :: SELF.predecessorToken != 0 && next == node && !hasStarted ->
+     send(primary[SELF.view], RELEASE, SELF.predecessorToken, 0)
+  :: SELF.predecessorToken != 0 && next != node &&
+       generation[AT(SELF.view, next)] == ORIGIN_GENERATION(SELF.origin) ->
+     send(next, MIGRATED, hasStarted, 0)
+  :: else
+  fi
+}
+
+#ifdef MUTATE_NO_FENCE_FOR_REBUILD
+#define IS_READY (SELF.isSettled)
+#else
+#define IS_READY (SELF.isSettled && fencedView >= SELF.readyFence)
+#endif
 
 inline checkExclusive() {
   flag = 0;
@@ -152,6 +201,17 @@ inline enterView(entered, hasNewPrimary) {
   if
   :: SELF.acquiredView != 0 && primary[entered] != node ->
      send(primary[entered], HAND_OFF, SELF.historyStartView, SELF.lastOwnerView);
+#ifdef TAKEN_NAMES
+     if
+#ifdef MUTATE_FREE_BEFORE_READY
+     :: SELF.entryGeneration == 0 ->
+#else
+     :: SELF.entryGeneration == 0 && (IS_READY || SELF.wasFree) ->
+#endif
+        send(primary[entered], WAS_FREE, 0, 0)
+     :: else
+     fi;
+#endif
      clearDirectory()
   :: SELF.acquiredView == 0 && primary[entered] == node ->
      SELF.acquiredView = entered; SELF.historyStartView = entered
@@ -170,7 +230,8 @@ inline enterView(entered, hasNewPrimary) {
     fi
   }
   if
-  :: hasNewPrimary && SELF.state == ACTIVE -> send(primary[entered], PUBLISH, SELF.token, 0)
+  :: hasNewPrimary && (SELF.state == ACTIVE || SELF.state == OFFERED) ->
+     send(primary[entered], PUBLISH, SELF.token, 0)
 #ifndef MUTATE_GRANT_FROM_FORMER_PRIMARY
   :: hasNewPrimary && SELF.state == CLAIMING -> sendClaim()
 #endif
@@ -233,11 +294,16 @@ end:
   od
 }
 
-#ifdef MUTATE_NO_FENCE_FOR_REBUILD
-#define IS_READY (SELF.isSettled)
-#else
-#define IS_READY (SELF.isSettled && fencedView >= SELF.readyFence)
-#endif
+#define TARGET(distance) ((node + (distance)) % NODE_COUNT)
+#define CAN_OFFER(distance) (IS_LEASED(node) && SELF.state == ACTIVE && moveCount < MAX_MOVE_COUNT \
+  && TARGET(distance) != node && generation[AT(SELF.view, TARGET(distance))] != 0)
+
+inline offer(distance) {
+  moveCount++;
+  SELF.state = OFFERED;
+  SELF.origin = ORIGIN(TARGET(distance), generation[AT(SELF.view, TARGET(distance))], SELF.view);
+  send(TARGET(distance), MIGRATE, SELF.token, 0)
+}
 
 proctype Host(byte node) {
 end:
@@ -254,6 +320,7 @@ end:
           endGeneration();
           if
           :: SELF.state == ACTIVE -> SELF.state = CLAIMING; SELF.evictionView = next
+          :: SELF.state == OFFERED || SELF.predecessorToken != 0 -> clearRecord()
           :: else
           fi
        fi
@@ -275,6 +342,19 @@ end:
        IS_LEASED(node) && SELF.state == ACTIVE ->
        send(primary[SELF.view], RELEASE, SELF.token, 0); clearRecord()
      }
+  #if MAX_MOVE_COUNT > 0
+  :: d_step { CAN_OFFER(1) -> offer(1) }
+  :: d_step { CAN_OFFER(2) -> offer(2) }
+  :: d_step { /* The target was evicted before it answered, and its lease has expired. */
+       IS_LEASED(node) && SELF.state == OFFERED && fencedView >= lastEviction[SELF.view] &&
+         generation[AT(SELF.view, ORIGIN_HOST(SELF.origin))] != ORIGIN_GENERATION(SELF.origin) ->
+#ifdef MUTATE_RESTART_WITHOUT_PROOF
+       claimAsSuccessor(SELF.token, ORIGIN(node, SELF.ownGeneration, 0))
+#else
+       claimAsSuccessor(SELF.token, ORIGIN(node, SELF.ownGeneration, ORIGIN_VIEW(SELF.origin)))
+#endif
+     }
+#endif
   :: d_step { /* Complete the view once everything sent to its primary is acknowledged. */
        IS_LEASED(node) && SELF.completedView < SELF.view &&
          len(links[LINK(node, primary[SELF.view])]) == 0 ->
@@ -327,6 +407,37 @@ end:
 #define IS_ANSWER (SELF.state == CLAIMING && SELF.claimView == extra && peer == primary[SELF.view])
 #endif
 
+inline grant(claimedInView) {
+  issuedCount++;
+  number = SELF.view * 16 + issuedCount; SELF.lastOwnerView = SELF.view;
+  setEntry(peer, number);
+  send(peer, GRANT, number, claimedInView)
+}
+
+#define IS_PREDECESSORS_ENTRY (SELF.entryGeneration != 0 && SELF.entryToken == number)
+#ifdef MUTATE_TRANSFER_FROM_EVICTED
+#define IS_SOURCE_PRESENT true
+#else
+#define IS_SOURCE_PRESENT (generation[AT(SELF.view, ORIGIN_HOST(extra))] == ORIGIN_GENERATION(extra))
+#endif
+#ifdef MUTATE_IGNORE_EARLY_TRANSFER
+#define HAS_NO_EARLY_TRANSFER true
+#else
+#define HAS_NO_EARLY_TRANSFER (!SELF.hasEarlyTransfer)
+#endif
+
+inline decideTransfer() {
+  if
+  :: ORIGIN_VIEW(extra) != 0 && IS_PREDECESSORS_ENTRY && IS_OWNER_SINCE(ORIGIN_VIEW(extra)) &&
+       HAS_NO_EARLY_TRANSFER ->
+     grant(stamp)
+  :: ORIGIN_VIEW(extra) == 0 && IS_PREDECESSORS_ENTRY -> grant(stamp)
+  :: ORIGIN_VIEW(extra) == 0 && SELF.entryToken < number && IS_SOURCE_PRESENT ->
+     SELF.hasEarlyTransfer = true; grant(stamp)
+  :: else -> send(peer, DENY, 0, stamp)
+  fi
+}
+
 inline handleMessage() {
   if
   :: messageType == PUBLISH && IS_OWNER_SINCE(stamp) && number > SELF.entryToken -> setEntry(peer, number)
@@ -337,12 +448,23 @@ inline handleMessage() {
   :: messageType == HAND_OFF && SELF.acquiredView != 0 && stamp >= SELF.historyStartView ->
      SELF.lastOwnerView = (extra > SELF.lastOwnerView -> extra : SELF.lastOwnerView);
      SELF.historyStartView = (number < SELF.historyStartView -> number : SELF.historyStartView)
+  :: messageType == WAS_FREE && SELF.acquiredView == stamp -> SELF.wasFree = true
+  :: messageType == TRANSFER && IS_OWNER_SINCE(stamp) -> decideTransfer()
+  :: messageType == MIGRATE && SELF.state == NONE ->
+     claimAsSuccessor(number, ORIGIN(peer, generation[AT(SELF.view, peer)], 0))
+  :: messageType == MIGRATE && SELF.state != NONE -> send(peer, MIGRATED, false, 0)
+  :: messageType == MIGRATED && SELF.state == OFFERED && number ->
+     send(primary[SELF.view], RELEASE, SELF.token, 0); clearRecord()
+  :: messageType == MIGRATED && SELF.state == OFFERED && !number ->
+     claimAsSuccessor(SELF.token, ORIGIN(node, SELF.ownGeneration, 0))
   :: messageType == GRANT && IS_ANSWER ->
+     assert(SELF.predecessorToken == 0 || SELF.predecessorToken == startedToken);
+     answerSource(true);
      assert((SELF.token == 0 -> number > startedToken : number == startedToken));
      startedToken = number;
      clearRecord(); SELF.state = ACTIVE; SELF.token = number;
      checkExclusive()
-  :: messageType == DENY && IS_ANSWER -> clearRecord()
+  :: messageType == DENY && IS_ANSWER -> answerSource(false); clearRecord()
   :: else
   fi
 }
@@ -369,20 +491,14 @@ end:
        fi
      }
   :: d_step { /* Decide a waiting claim. */
-       waitingView[INBOX] != 0 && (HAS_LIVE_ENTRY || (SELF.entryGeneration == 0 && IS_READY)) ->
+       waitingView[INBOX] != 0 && (HAS_LIVE_ENTRY ||
+         (SELF.entryGeneration == 0 && (IS_READY || (SELF.wasFree && waitingToken[INBOX] == 0)))) ->
        number = waitingToken[INBOX];
        if
        :: HAS_LIVE_ENTRY || (number != 0 && !HAS_PROOF(waitingEviction[INBOX])) ->
           send(peer, DENY, 0, waitingView[INBOX])
-       :: else ->
-          if
-          :: number == 0 ->
-             issuedCount++;
-             number = SELF.view * 16 + issuedCount; SELF.lastOwnerView = SELF.view
-          :: else
-          fi;
-          setEntry(peer, number);
-          send(peer, GRANT, number, waitingView[INBOX])
+       :: !HAS_LIVE_ENTRY && number == 0 -> grant(waitingView[INBOX])
+       :: else -> setEntry(peer, number); send(peer, GRANT, number, waitingView[INBOX])
        fi;
        clearClaim(INBOX)
      }
