@@ -19,6 +19,13 @@ public interface ActorContext<M, R> extends ActorSystem {
    */
   <T extends ActorLocal> T getLocal(Class<T> type, Supplier<T> factory);
 
+  /**
+   * Asks that this actor run on the node of {@code anchor}, or else on its machine, and follow it
+   * when it moves. It needs {@link Actor#saveState}, and takes effect within about a second. The
+   * request ends with this activation, so make it in {@link Actor#onStart} too.
+   */
+  void placeNear(ActorRef<?, ?> anchor);
+
   /** Stops this activation after the current callback and releases its name. */
   void stop();
 

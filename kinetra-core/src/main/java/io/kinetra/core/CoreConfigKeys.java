@@ -6,6 +6,7 @@ import io.kinetra.core.control.membership.MembershipConfig;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.link.LinkConfig;
+import io.kinetra.core.data.placement.PlacementConfig;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +24,7 @@ public final class CoreConfigKeys {
     keys.addAll(LinkConfig.KEYS);
     keys.addAll(DataConfig.KEYS);
     keys.addAll(ExecutorConfig.KEYS);
+    keys.addAll(PlacementConfig.KEYS);
     return List.copyOf(keys);
   }
 }

@@ -130,6 +130,11 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   }
 
   @Override
+  public final void placeNear(ActorRef<?, ?> anchor) {
+    context.placeNear(anchor);
+  }
+
+  @Override
   public final Cancellable holdMigration() {
     return context.holdMigration();
   }

@@ -163,6 +163,11 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   @Override
+  public void placeNear(ActorRef<?, ?> anchor) {
+    emit(new Output.PlaceNear(Objects.requireNonNull(anchor, "anchor")));
+  }
+
+  @Override
   public Cancellable holdMigration() {
     return startHold(0);
   }

@@ -23,6 +23,7 @@ public sealed interface Output
         Output.StopRequest,
         Output.Stopped,
         Output.Declined,
+        Output.PlaceNear,
         Output.RaiseTokenFloor,
         Output.Failure {
 
@@ -62,6 +63,9 @@ public sealed interface Output
 
   /** The actor keeps running after a {@link HandOver}: it is busy, or its state cannot move. */
   record Declined(boolean isBusy) implements Output {}
+
+  /** Asks placement to keep the actor near {@code anchor}. */
+  record PlaceNear(ActorRef<?, ?> anchor) implements Output {}
 
   /** An external store has seen {@code token}. */
   record RaiseTokenFloor(long token) implements Output {}

@@ -67,9 +67,21 @@ public final class CompositeEventSink implements EventSink {
 
   @Override
   public void onMove(
-      long nowNanos, ActorKey key, long fencingToken, Member target, MoveCause cause) {
+      long nowNanos,
+      ActorKey key,
+      long fencingToken,
+      Member target,
+      MoveCause cause,
+      long pauseNanos) {
     for (EventSink sink : sinks) {
-      sink.onMove(nowNanos, key, fencingToken, target, cause);
+      sink.onMove(nowNanos, key, fencingToken, target, cause, pauseNanos);
+    }
+  }
+
+  @Override
+  public void onLoad(long nowNanos, long handlerNanos) {
+    for (EventSink sink : sinks) {
+      sink.onLoad(nowNanos, handlerNanos);
     }
   }
 

@@ -55,9 +55,21 @@ public interface EventSink {
       ActorEvent event,
       @Nullable StopReason stopReason) {}
 
-  /** Reports that {@code target} has started the successor of this node's stopped activation. */
+  /**
+   * Reports that {@code target} has started the successor of this node's stopped activation.
+   *
+   * @param pauseNanos the time since this node began to hold the actor's messages
+   */
   default void onMove(
-      long nowNanos, ActorKey key, long fencingToken, Member target, MoveCause cause) {}
+      long nowNanos,
+      ActorKey key,
+      long fencingToken,
+      Member target,
+      MoveCause cause,
+      long pauseNanos) {}
+
+  /** Reports, about every second, how long all actors of this process have run. */
+  default void onLoad(long nowNanos, long handlerNanos) {}
 
   /** Reports that a move or a drain has lost an actor's state, or replies that callers await. */
   default void onMoveFailure(

@@ -37,7 +37,12 @@ public enum DataMessageType {
   HAND_OFF(24, true),
   MIGRATE(25, true),
   TAKEN_NAMES(26, true),
-  QUARANTINE(27, false);
+  QUARANTINE(27, false),
+  PROPOSAL(28, false),
+  INVITATION(29, false),
+  LOAD_REPORT(30, false),
+  LOAD_REQUEST(31, false),
+  LOAD_TRANSFER(32, false);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[256];
 
@@ -120,6 +125,11 @@ public enum DataMessageType {
       case MIGRATE -> HostingMessages.Migrate.read(reader);
       case TAKEN_NAMES -> RegistryMessages.TakenHashes.read(reader);
       case QUARANTINE -> HostingMessages.Quarantine.read(reader);
+      case PROPOSAL -> PlacementMessages.Proposal.read(reader);
+      case INVITATION -> PlacementMessages.Invitation.read(reader);
+      case LOAD_REPORT -> PlacementMessages.LoadReport.read(reader);
+      case LOAD_REQUEST -> PlacementMessages.LoadRequest.read(reader);
+      case LOAD_TRANSFER -> PlacementMessages.LoadTransfer.read(reader);
     };
   }
 }

@@ -85,7 +85,16 @@ class DataMessageTest {
             new RegistryMessages.TakenHashes(1, 2, IntSet.of(3)),
             true,
             "1a 01 0200000000000000 03000000"),
-        new Golden(new HostingMessages.Quarantine(KEY, 1, 2), false, "1b KEY 01 02"));
+        new Golden(new HostingMessages.Quarantine(KEY, 1, 2), false, "1b KEY 01 02"),
+        new Golden(
+            new PlacementMessages.Proposal(KEY, KEY, true, new PairRates(false, 1, 2, 0, 4)),
+            false,
+            "1c KEY KEY 01 01 00 0000803f 00000040 00000000 00008040"),
+        new Golden(new PlacementMessages.Invitation(KEY, true, false), false, "1d KEY 01 00"),
+        new Golden(
+            new PlacementMessages.LoadReport(new Load(1, 2), 3, true), false, "1e 01 02 03 01"),
+        new Golden(new PlacementMessages.LoadRequest(1, 2), false, "1f 01 02"),
+        new Golden(new PlacementMessages.LoadTransfer(new Load(1, 2)), false, "20 01 02"));
   }
 
   private static byte[] encode(DataMessage message) {

@@ -1,6 +1,7 @@
 package io.kinetra.verify.scenario;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.data.placement.PlacementConfig;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,10 @@ public record Scenario(
     Set<Expectation> expectations) {
 
   public Scenario {
+    MatchSpec match = workload.match();
+    if (match != null && match.placement() == MatchSpec.Mode.NONE) {
+      config = config.with(PlacementConfig.IS_ENABLED, "false");
+    }
     faults = List.copyOf(faults);
     expectations = Collections.unmodifiableSet(new TreeSet<>(expectations));
   }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and validates scenario files. Every failure is a {@code BadInputException}. */
 public final class ScenarioReader {
@@ -29,6 +30,8 @@ public final class ScenarioReader {
   private static final int MAX_ACTOR_COUNT = 100_000_000;
   private static final int MAX_FAN_OUT = 1_000;
   private static final int MAX_ZIPF_EXPONENT = 10;
+  private static final double MIN_TICK_RATE = 0.01;
+  private static final int MAX_TICK_RATE = 1_000;
   private static final Function<String, Double> RATE = createNumberParser(0, 10_000_000);
   private static final List<String> KEYS =
       List.of(
@@ -56,7 +59,8 @@ public final class ScenarioReader {
           "local_share",
           "ramp",
           "durable_share",
-          "traced_share");
+          "traced_share",
+          "match");
 
   private ScenarioReader() {}
 
@@ -175,7 +179,15 @@ public final class ScenarioReader {
             workload.parseOrDefault("local_share", FRACTION, 0.0),
             workload.parseOrDefault("ramp", ValueParsers.TIME, 0L),
             workload.parseOrDefault("durable_share", FRACTION, 0.0),
-            workload.parseOrDefault("traced_share", FRACTION, WorkloadSpec.AUTOMATIC));
+            workload.parseOrDefault("traced_share", FRACTION, WorkloadSpec.AUTOMATIC),
+            readMatch(workload.find("match")));
+    MatchSpec match = spec.match();
+    if (match != null && spec.actorCount() < match.getActorCount()) {
+      throw workload
+          .getOrBlank("actors")
+          .createError(
+              "must be at least " + match.getActorCount() + ", one match and its sessions");
+    }
     if (spec.rampNanos() >= durationNanos) {
       throw workload
           .getRequired("ramp")
@@ -188,6 +200,25 @@ public final class ScenarioReader {
               "must be between 1 and " + MAX_ACTOR_COUNT + " when rate or lookup_rate is above 0");
     }
     return spec;
+  }
+
+  private static @Nullable MatchSpec readMatch(@Nullable YamlValue match) {
+    if (match == null) {
+      return null;
+    }
+    match.checkKeys(List.of("size", "tick_rate", "placement", "fast_share"));
+    double tickRate = match.getRequired("tick_rate").parse(createNumberParser(0, MAX_TICK_RATE));
+    if (tickRate < MIN_TICK_RATE) {
+      throw match.getRequired("tick_rate").createError("must be at least 0.01");
+    }
+    return new MatchSpec(
+        match.getRequired("size").parse(createIntegerParser(1, MAX_FAN_OUT)),
+        tickRate,
+        match.parseOrDefault(
+            "placement",
+            ValueParsers.createEnumParser(MatchSpec.Mode.NONE),
+            MatchSpec.Mode.AUTOMATIC),
+        match.parseOrDefault("fast_share", FRACTION, 0.0));
   }
 
   private static double parseRequestRate(String text) {

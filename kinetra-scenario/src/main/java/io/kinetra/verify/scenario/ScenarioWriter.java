@@ -177,6 +177,7 @@ public final class ScenarioWriter {
 
   private static Mapping formatWorkload(WorkloadSpec workload) {
     double rate = workload.requestRate();
+    MatchSpec match = workload.match();
     return new Mapping()
         .addIf(workload.actorCount() > 0, "actors", workload.actorCount())
         .addIf(workload.lifetimeNanos() > 0, "lifetime", formatTime(workload.lifetimeNanos()))
@@ -194,7 +195,16 @@ public final class ScenarioWriter {
         .addIf(
             workload.tracedShare() != WorkloadSpec.AUTOMATIC,
             "traced_share",
-            formatNumber(workload.tracedShare()));
+            formatNumber(workload.tracedShare()))
+        .addIf(match != null, "match", match == null ? "" : formatMatch(match));
+  }
+
+  private static Mapping formatMatch(MatchSpec match) {
+    return new Mapping()
+        .add("size", match.size())
+        .add("tick_rate", formatNumber(match.tickRate()))
+        .add("placement", match.placement().name().toLowerCase(Locale.ROOT))
+        .addIf(match.fastShare() > 0, "fast_share", formatNumber(match.fastShare()));
   }
 
   private static String formatSelection(Selection selection) {

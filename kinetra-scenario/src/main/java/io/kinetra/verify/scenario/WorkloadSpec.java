@@ -1,5 +1,7 @@
 package io.kinetra.verify.scenario;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The load of a scenario.
  *
@@ -13,6 +15,7 @@ package io.kinetra.verify.scenario;
  * @param rampNanos the time over which all rates rise from 0
  * @param durableShare the share of names whose actors save a checkpoint after each message
  * @param tracedShare the share of names that have an event for each message, or {@link #AUTOMATIC}
+ * @param match the matches that the names form, or null
  */
 public record WorkloadSpec(
     int actorCount,
@@ -25,7 +28,8 @@ public record WorkloadSpec(
     double localShare,
     long rampNanos,
     double durableShare,
-    double tracedShare) {
+    double tracedShare,
+    @Nullable MatchSpec match) {
   /** The request rate that saturates the cluster. */
   public static final double MAX_RATE = Double.POSITIVE_INFINITY;
 
@@ -34,7 +38,7 @@ public record WorkloadSpec(
 
   /** No actors and no traffic. */
   public static final WorkloadSpec NONE =
-      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC);
+      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null);
 
   /** Creates a load without a ramp or checkpoints. */
   public WorkloadSpec(
@@ -57,7 +61,8 @@ public record WorkloadSpec(
         localShare,
         0,
         0,
-        AUTOMATIC);
+        AUTOMATIC,
+        null);
   }
 
   public Ramp getRamp() {
@@ -81,6 +86,7 @@ public record WorkloadSpec(
     private long rampNanos;
     private double durableShare;
     private double tracedShare;
+    private @Nullable MatchSpec match;
 
     private Builder(WorkloadSpec spec) {
       actorCount = spec.actorCount;
@@ -94,6 +100,7 @@ public record WorkloadSpec(
       rampNanos = spec.rampNanos;
       durableShare = spec.durableShare;
       tracedShare = spec.tracedShare;
+      match = spec.match;
     }
 
     public Builder setActorCount(int value) {
@@ -151,6 +158,11 @@ public record WorkloadSpec(
       return this;
     }
 
+    public Builder setMatch(@Nullable MatchSpec value) {
+      match = value;
+      return this;
+    }
+
     public WorkloadSpec build() {
       return new WorkloadSpec(
           actorCount,
@@ -163,7 +175,8 @@ public record WorkloadSpec(
           localShare,
           rampNanos,
           durableShare,
-          tracedShare);
+          tracedShare,
+          match);
     }
   }
 }

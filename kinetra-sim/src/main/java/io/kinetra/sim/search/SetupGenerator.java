@@ -7,6 +7,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.verify.scenario.ClusterSpec;
 import io.kinetra.verify.scenario.Expectation;
+import io.kinetra.verify.scenario.MatchSpec;
 import io.kinetra.verify.scenario.NetworkSpec;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
@@ -19,6 +20,7 @@ final class SetupGenerator {
   /** A setting whose low values make a rare path common without affecting any promise. */
   private record Limit(String key, int min, int max, String unit) {}
 
+  private static final int MAX_MATCH_ACTOR_COUNT = 400;
   private static final int MAX_HOT_NODE_COUNT = 10;
   private static final List<Limit> LIMITS =
       List.of(
@@ -99,16 +101,37 @@ final class SetupGenerator {
         draws.drawChance(isHot ? 60 : 90)
             ? 100
             : draws.drawLogUniform(1_000, isHot ? 3_000 : 20_000);
-    return WorkloadSpec.NONE.toBuilder()
-        .setActorCount(draws.drawLogUniform(nodeCount, (isHot ? 3 : 100) * nodeCount))
-        .setLifetimeNanos(draws.drawChance(50) ? 0 : draws.drawLogUniform(5, 300) * SECOND)
-        .setRequestRate(computeNodeRate(clusterRate, nodeCount))
-        .setLookupRate(
-            computeNodeRate(clusterRate / (isHot ? 10 : draws.drawInteger(1, 4)), nodeCount))
-        .setZipfExponent(draws.drawElement(List.of(0.0, 0.8, 1.2)))
-        .setPayloadBytes(payloadBytes)
-        .setFanOut(draws.drawChance(80) ? 0 : draws.drawInteger(1, 2))
-        .setLocalShare(draws.drawElement(List.of(0.0, 0.3, 1.0)))
+    WorkloadSpec workload =
+        WorkloadSpec.NONE.toBuilder()
+            .setActorCount(draws.drawLogUniform(nodeCount, (isHot ? 3 : 100) * nodeCount))
+            .setLifetimeNanos(draws.drawChance(50) ? 0 : draws.drawLogUniform(5, 300) * SECOND)
+            .setRequestRate(computeNodeRate(clusterRate, nodeCount))
+            .setLookupRate(
+                computeNodeRate(clusterRate / (isHot ? 10 : draws.drawInteger(1, 4)), nodeCount))
+            .setZipfExponent(draws.drawElement(List.of(0.0, 0.8, 1.2)))
+            .setPayloadBytes(payloadBytes)
+            .setFanOut(draws.drawChance(80) ? 0 : draws.drawInteger(1, 2))
+            .setLocalShare(draws.drawElement(List.of(0.0, 0.3, 1.0)))
+            .build();
+    return draws.drawChance(30) ? addMatches(workload, draws) : workload;
+  }
+
+  /**
+   * Matches make actors move without a drain. Short lives keep that going throughout the faults.
+   */
+  private static WorkloadSpec addMatches(WorkloadSpec workload, Draws draws) {
+    int size = Math.min(draws.drawInteger(1, 8), workload.actorCount() - 1);
+    if (size < 1) {
+      return workload;
+    }
+    int actorCount = Math.min(workload.actorCount(), MAX_MATCH_ACTOR_COUNT);
+    MatchSpec.Mode mode =
+        draws.drawElement(List.of(MatchSpec.Mode.EXPLICIT, MatchSpec.Mode.AUTOMATIC));
+    return workload.toBuilder()
+        .setActorCount(actorCount)
+        .setLifetimeNanos(draws.drawLogUniform(4, 40) * SECOND)
+        .setPayloadBytes(WorkloadSpec.NONE.payloadBytes())
+        .setMatch(new MatchSpec(size, actorCount < 100 ? draws.drawInteger(2, 30) : 2, mode, 0))
         .build();
   }
 }

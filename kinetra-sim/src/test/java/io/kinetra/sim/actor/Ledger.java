@@ -17,6 +17,8 @@ import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -43,6 +45,10 @@ final class Ledger implements Application {
           .withActivationOnDemand();
 
   private final List<Consumer<ActorContext<Command, Long>>> scripts = new ArrayList<>();
+
+  /** What the actors with these names do when they start. */
+  final Map<String, Consumer<ActorContext<Command, Long>>> startScripts = new TreeMap<>();
+
   private final List<LedgerActor> actors = new ArrayList<>();
 
   final class LedgerActor implements Actor<Command, Long> {
@@ -56,6 +62,7 @@ final class Ledger implements Application {
       name = context.getSelf().getName();
       actors.add(this);
       callbacks.add("start " + reason);
+      startScripts.getOrDefault(name, unused -> {}).accept(context);
       if (name.equals("fails-to-start")) {
         throw new IllegalStateException("expected by the test");
       }

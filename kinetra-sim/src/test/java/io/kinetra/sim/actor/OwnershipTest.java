@@ -155,7 +155,8 @@ class OwnershipTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void keepsLiveNamesReachableWhileTheirPrimaryIsDead(long seed) {
-    try (SimulatedCluster cluster = ledger.createBuilder(seed, 5).start()) {
+    try (SimulatedCluster cluster =
+        ledger.createBuilder(seed, 5).setConfig("placement.enabled", "false").start()) {
       List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 0, "match-", 200);
       cluster.runFor(Duration.ofMillis(100)).crash(4);
 
@@ -208,7 +209,12 @@ class OwnershipTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void movesOnlyTheJoinersShareOfTheDirectoryAndNoActor(long seed) {
-    try (SimulatedCluster cluster = ledger.createBuilder(seed, 4).setSpareNodeCount(1).start()) {
+    try (SimulatedCluster cluster =
+        ledger
+            .createBuilder(seed, 4)
+            .setConfig("placement.enabled", "false")
+            .setSpareNodeCount(1)
+            .start()) {
       cluster.execute(
           0,
           system ->

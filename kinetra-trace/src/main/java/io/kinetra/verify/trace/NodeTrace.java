@@ -9,7 +9,9 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
@@ -31,6 +33,7 @@ public final class NodeTrace implements EventSink {
   private final NodeAddresses addresses;
   private final LongUnaryOperator toRunTime;
   private NameSample sample = NameSample.ALL;
+  private EventSink placementListener = EventSink.NONE;
 
   /**
    * Creates the adapter.
@@ -48,6 +51,11 @@ public final class NodeTrace implements EventSink {
     this.channel = channel;
     this.addresses = addresses;
     this.toRunTime = toRunTime;
+  }
+
+  /** Passes the moves and the load of this loop to {@code listener} too. */
+  public void setPlacementListener(EventSink listener) {
+    placementListener = listener;
   }
 
   /** Leaves out the route changes of the names outside {@code newSample}. */
@@ -224,6 +232,22 @@ public final class NodeTrace implements EventSink {
         .writeString(kindName)
         .writeBoolean(true);
     writer.commit();
+  }
+
+  @Override
+  public void onMove(
+      long nowNanos,
+      ActorKey key,
+      long fencingToken,
+      Member target,
+      MoveCause cause,
+      long pauseNanos) {
+    placementListener.onMove(nowNanos, key, fencingToken, target, cause, pauseNanos);
+  }
+
+  @Override
+  public void onLoad(long nowNanos, long handlerNanos) {
+    placementListener.onLoad(nowNanos, handlerNanos);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.StopReason;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * S6, for the state of one shard's session actors: unless a fault interferes, an actor that its
@@ -56,10 +57,7 @@ final class MoveChecker {
         || !truth.hasLastingMember(stopNanos - Limits.SECOND, stopNanos + TARGET_NANOS)) {
       return;
     }
-    Activation successor = names.findNewest(origin.nameId);
-    while (successor != null && successor.previous != origin) {
-      successor = successor.previous;
-    }
+    Activation successor = findSuccessor(origin);
 
     if (origin.stopReason == StopReason.MIGRATED && !context.getAssumedNodes().isEmpty()) {
       return; // The successor may run on a machine whose events are not checked.
@@ -80,6 +78,21 @@ final class MoveChecker {
               + " began with "
               + successor.inheritedCount);
     }
+  }
+
+  /**
+   * Returns the first activation since the stop; under {@code available} a duplicate may lie
+   * between.
+   */
+  private @Nullable Activation findSuccessor(Activation origin) {
+    Activation successor = null;
+    for (Activation newer = names.findNewest(origin.nameId);
+        newer != null && newer != origin;
+        newer = newer.previous) {
+      boolean hadEnded = newer.hasEnded() && newer.stateNanos < origin.stateNanos;
+      successor = hadEnded ? successor : newer;
+    }
+    return successor;
   }
 
   private void report(Activation origin, String problem) {

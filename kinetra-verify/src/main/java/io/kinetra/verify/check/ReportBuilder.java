@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.Overlap;
+import io.kinetra.verify.report.PlacementFigures;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
@@ -88,6 +89,7 @@ final class ReportBuilder {
     }
     LoadFigures load = traffic.getLoad();
     Report.Requests requests = load.summarizeRequests(traffic.getRestartRefusalCount());
+    PlacementFigures placement = new PlacementFigures(load);
     return new Report(
         manifest.name(),
         manifest.transport(),
@@ -106,6 +108,10 @@ final class ReportBuilder {
         load.getCount(LoadSample.HANDLED),
         requests,
         load.summarizeMillis(LoadSample.LATENCY),
+        placement.computeRemoteShare(),
+        placement.summarizeLateness(),
+        placement.computeMaxLoadOverMean(),
+        placement.summarize(durationSeconds),
         Limits.toSeconds(cluster.getDetection().getMaxNanos()),
         Limits.toSeconds(findMax(stage -> stage.getFailover().getFailoverNanos())),
         Limits.toSeconds(

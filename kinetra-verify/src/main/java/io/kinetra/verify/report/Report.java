@@ -3,6 +3,7 @@ package io.kinetra.verify.report;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -38,6 +39,10 @@ public record Report(
     long messageCount,
     Requests requests,
     @JsonProperty("latency_ms") Latency latency,
+    @Nullable Double remoteMessageShare,
+    @JsonProperty("tick_lateness_ms") @Nullable Lateness tickLateness,
+    @Nullable Double loadMaxOverMean,
+    Placement placement,
     @JsonProperty("detection_max_s") double detectionMaxSeconds,
     @JsonProperty("failover_max_s") double failoverMaxSeconds,
     @JsonProperty("convergence_max_s") double convergenceMaxSeconds,
@@ -55,6 +60,22 @@ public record Report(
 
   static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  /** Percentiles in milliseconds, which are infinite if too many inputs never arrived. */
+  public record Lateness(
+      @JsonSerialize(using = InfinitySerializer.class) double p50,
+      @JsonSerialize(using = InfinitySerializer.class) double p99,
+      @JsonSerialize(using = InfinitySerializer.class) double p999) {}
+
+  /** Where messages came from and how actors moved. A ratio is null if its divisor is 0. */
+  public record Placement(
+      @Nullable Double matchHandledShare,
+      @Nullable Double sameNodeShare,
+      @Nullable Double loadMinOverMean,
+      Map<String, Long> moves,
+      @JsonProperty("moves_per_s") @Nullable Double movesPerSecond,
+      @Nullable Double movesPerNewActor,
+      @JsonProperty("move_pause_ms") Latency movePause) {}
 
   /** The ends of the requests that were scheduled during the measured interval. */
   public record Requests(long ok, long refused, long unknown, long refusedByRestartingCaller) {}

@@ -83,6 +83,7 @@ public final class ReportMerger {
       warnings.add(
           "S1, S4, S5 and P4 compare the activations of one machine only; check the traces together to compare all");
     }
+    PlacementFigures placement = new PlacementFigures(load);
     return new Report(
         first.name(),
         first.transport(),
@@ -99,6 +100,10 @@ public final class ReportMerger {
         load.getCount(LoadSample.HANDLED),
         requests,
         load.summarizeMillis(LoadSample.LATENCY),
+        placement.computeRemoteShare(),
+        placement.summarizeLateness(),
+        placement.computeMaxLoadOverMean(),
+        placement.summarize(findMax(Report::durationSeconds)),
         findMax(Report::detectionMaxSeconds),
         findMax(Report::failoverMaxSeconds),
         findMax(Report::convergenceMaxSeconds),
@@ -114,16 +119,20 @@ public final class ReportMerger {
             sum(part -> part.lookups().notFound()),
             sum(part -> part.lookups().unavailable())),
         mergeMembership(),
-        new Report.Actors(
-            sum(part -> part.actors().startedCount()),
-            sum(part -> part.actors().suspendedCount()),
-            sum(part -> part.actors().resumedCount()),
-            sum(part -> part.actors().lostTakenCount()),
-            sum(part -> part.actors().lostUntakenCount())),
+        mergeActors(),
         mergeCoverage(),
         sum(Report::eventCount),
         warnings,
         load);
+  }
+
+  private Report.Actors mergeActors() {
+    return new Report.Actors(
+        sum(part -> part.actors().startedCount()),
+        sum(part -> part.actors().suspendedCount()),
+        sum(part -> part.actors().resumedCount()),
+        sum(part -> part.actors().lostTakenCount()),
+        sum(part -> part.actors().lostUntakenCount()));
   }
 
   private Report.Membership mergeMembership() {

@@ -3,6 +3,7 @@ package io.kinetra.verify.report;
 import io.kinetra.verify.trace.RunManifest;
 import java.util.HexFormat;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a report for a terminal. */
 public final class ReportText {
@@ -76,6 +77,7 @@ public final class ReportText {
           requests.ok() / report.durationSeconds(),
           report.repliesPerCpuSecond());
     }
+    addPlacementRows(report);
     Report.Lookups lookups = report.lookups();
     addRow(
         "lookups",
@@ -168,6 +170,40 @@ public final class ReportText {
   }
 
   @SuppressWarnings("AnnotateFormatMethod")
+  private void addPlacementRows(Report report) {
+    Report.Placement placement = report.placement();
+    Report.Lateness lateness = report.tickLateness();
+    if (lateness != null) {
+      addRow(
+          "matches",
+          "%.3f%% handled, late by p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms",
+          100 * orZero(placement.matchHandledShare()),
+          lateness.p50(),
+          lateness.p99(),
+          lateness.p999());
+    }
+    if (lateness != null || orZero(placement.movesPerSecond()) > 0) {
+      addRow(
+          "placement",
+          "%.1f%% of messages cross machines, %.1f%% stay on their node; load %.2f to %.2f of the mean",
+          100 * orZero(report.remoteMessageShare()),
+          100 * orZero(placement.sameNodeShare()),
+          orZero(placement.loadMinOverMean()),
+          orZero(report.loadMaxOverMean()));
+      addRow(
+          "moves",
+          "%,.1f/s %s, %.2f per new actor; pause p99 %.3f ms",
+          orZero(placement.movesPerSecond()),
+          placement.moves(),
+          orZero(placement.movesPerNewActor()),
+          placement.movePause().p99());
+    }
+  }
+
+  private static double orZero(@Nullable Double ratio) {
+    return ratio == null ? 0 : ratio;
+  }
+
   private void addRow(String label, String format, Object... values) {
     text.append(String.format(Locale.ROOT, "%-11s ", label));
     text.append(escape(String.format(Locale.ROOT, format, values))).append('\n');

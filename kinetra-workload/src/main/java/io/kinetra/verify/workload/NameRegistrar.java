@@ -51,6 +51,13 @@ final class NameRegistrar {
     }
   }
 
+  /** Returns whether a creation with this outcome has left its name with an owner. */
+  static boolean hasOwner(Outcome<Owner> outcome) {
+    return outcome instanceof Outcome.Ok
+        || (outcome instanceof Outcome.Refused<Owner> refused
+            && refused.reason() == Refusal.ALREADY_EXISTS);
+  }
+
   private void registerNextSlot(ActorSystem system, Runnable onDone) {
     if (nextSlot < names.getSlotCount()) {
       registerWithRetry(system, nextSlot, onDone);
@@ -63,11 +70,7 @@ final class NameRegistrar {
         system,
         nameId,
         outcome -> {
-          boolean hasOwner =
-              outcome instanceof Outcome.Ok
-                  || (outcome instanceof Outcome.Refused<Owner> refused
-                      && refused.reason() == Refusal.ALREADY_EXISTS);
-          if (!hasOwner) {
+          if (!hasOwner(outcome)) {
             system.schedule(RETRY_DELAY_NANOS, () -> registerWithRetry(system, nameId, onDone));
           } else if (--unregisteredCount == 0) {
             onDone.run();

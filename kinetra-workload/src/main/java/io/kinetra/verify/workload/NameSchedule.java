@@ -1,6 +1,7 @@
 package io.kinetra.verify.workload;
 
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.verify.scenario.MatchSpec;
 import io.kinetra.verify.scenario.Ramp;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
@@ -19,10 +20,15 @@ final class NameSchedule {
   private final int slotCount;
   private final long lifetimeNanos;
   private final Ramp ramp;
+
+  /** The number of consecutive slots whose names end together. */
+  private final int groupSize;
+
   private long periodIndex;
   private long periodStartNanos;
 
-  NameSchedule(long scenarioSeed, int slotCount, long lifetimeNanos, Ramp ramp) {
+  NameSchedule(long scenarioSeed, int slotCount, long lifetimeNanos, Ramp ramp, int groupSize) {
+    this.groupSize = groupSize;
     this.ramp = ramp;
     this.seed = SeededRandom.deriveSeed(scenarioSeed, STREAM_LABEL);
     this.slotCount = slotCount;
@@ -31,8 +37,13 @@ final class NameSchedule {
 
   static NameSchedule of(Scenario scenario) {
     WorkloadSpec spec = scenario.workload();
+    MatchSpec match = spec.match();
     return new NameSchedule(
-        scenario.seed(), spec.actorCount(), spec.lifetimeNanos(), spec.getRamp());
+        scenario.seed(),
+        spec.actorCount(),
+        spec.lifetimeNanos(),
+        spec.getRamp(),
+        match == null ? 1 : match.getActorCount());
   }
 
   boolean hasChurn() {
@@ -68,6 +79,7 @@ final class NameSchedule {
   }
 
   private long getEndOffsetNanos(long nameId) {
-    return Math.multiplyHigh(SeededRandom.mix(seed + nameId) >>> 1, 2 * lifetimeNanos);
+    long firstId = groupSize == 1 ? nameId : nameId - nameId % slotCount % groupSize;
+    return Math.multiplyHigh(SeededRandom.mix(seed + firstId) >>> 1, 2 * lifetimeNanos);
   }
 }

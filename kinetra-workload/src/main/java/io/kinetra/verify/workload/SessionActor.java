@@ -10,15 +10,17 @@ import io.kinetra.verify.trace.NodeTrace;
 import io.kinetra.verify.trace.Sequences;
 import io.kinetra.verify.trace.StateChange;
 import io.kinetra.verify.trace.WorkloadNames;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies and counts its messages, and releases its name when the name's lifetime has ended. */
-final class SessionActor implements Actor<SessionMessage, SessionReply> {
+final class SessionActor implements Actor<WorkloadMessage, SessionReply> {
   private final Sessions sessions;
   private long nameId = WorkloadNames.NO_ID;
   private long fencingToken;
   private long counter;
   private @Nullable CheckpointWriter checkpoints;
+  private @Nullable MatchRole role;
 
   /** The messages that earlier activations handled before they migrated. */
   private long inheritedCount;
@@ -28,9 +30,10 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
   }
 
   @Override
-  public void onStart(ActorContext<SessionMessage, SessionReply> context, StartReason reason) {
+  public void onStart(ActorContext<WorkloadMessage, SessionReply> context, StartReason reason) {
     long restoredNameId = nameId;
     nameId = WorkloadNames.parse(context.getSelf().getName());
+    role = role == null ? createRole() : role;
     fencingToken = context.getFencingToken();
     NodeTrace trace = sessions.getInstruments().trace();
     if (reason == StartReason.MIGRATED) {
@@ -41,6 +44,12 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
         report(nowNanos, "S6", "migrated with the state of nameId=" + restoredNameId);
       }
     }
+    if (reason != StartReason.MIGRATED) {
+      sessions.getMeter().countNewActor(context.getNanoTime());
+    }
+    if (role != null) {
+      role.start(context);
+    }
     if (sessions.isDurable(nameId)) {
       checkpoints = new CheckpointWriter(context, trace);
       checkpoints.restore();
@@ -50,11 +59,26 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
 
   @Override
   public void onMessage(
-      ActorContext<SessionMessage, SessionReply> context,
-      SessionMessage message,
+      ActorContext<WorkloadMessage, SessionReply> context,
+      WorkloadMessage message,
       Reply<SessionReply> reply) {
     long nowNanos = context.getNanoTime();
     verify(nowNanos, message, context.getFencingToken());
+    sessions.getMeter().countMessage(nowNanos, message.sender());
+    if (message instanceof TickMessage tick) {
+      sessions.countHandled(nowNanos);
+      Objects.requireNonNull(role).handle(context, tick);
+    } else {
+      handleRequest(context, (SessionMessage) message, reply);
+    }
+  }
+
+  private void handleRequest(
+      ActorContext<WorkloadMessage, SessionReply> context,
+      SessionMessage message,
+      Reply<SessionReply> reply) {
+    long nowNanos = context.getNanoTime();
+    verifyOrder(nowNanos, message);
     counter++;
     if (message.isTraced()) {
       sessions
@@ -77,10 +101,12 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
 
   @Override
   public byte[] saveState() {
-    return new WireWriter(2 * Long.BYTES)
-        .writeLong(nameId)
-        .writeLong(inheritedCount + counter)
-        .toByteArray();
+    WireWriter writer =
+        new WireWriter(4 * Long.BYTES).writeLong(nameId).writeLong(inheritedCount + counter);
+    if (role != null) {
+      role.save(writer);
+    }
+    return writer.toByteArray();
   }
 
   @Override
@@ -88,13 +114,22 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
     WireReader reader = new WireReader().wrap(state);
     nameId = reader.readLong();
     inheritedCount = reader.readLong();
+    role = createRole();
+    if (role != null) {
+      role.restore(reader);
+    }
   }
 
-  private void verify(long nowNanos, SessionMessage message, long presentToken) {
+  private @Nullable MatchRole createRole() {
+    Matches matches = sessions.getMatches();
+    return matches == null ? null : matches.createRole(nameId);
+  }
+
+  private void verify(long nowNanos, WorkloadMessage message, long presentToken) {
     if (message.nameId() != nameId) {
       report(nowNanos, "S3", "received a message for nameId=" + message.nameId());
     }
-    if (!sessions.isIntact(message.padding())) {
+    if (!sessions.isIntact(message)) {
       report(nowNanos, "S3", "received a damaged message from node=" + message.sender());
     }
     if (presentToken != fencingToken || presentToken <= 0) {
@@ -103,6 +138,9 @@ final class SessionActor implements Actor<SessionMessage, SessionReply> {
           "S1",
           "started with fencing_token=" + fencingToken + " and has " + presentToken);
     }
+  }
+
+  private void verifyOrder(long nowNanos, SessionMessage message) {
     Instruments instruments = sessions.getInstruments();
     if (!message.isTraced() || !instruments.isTraceCheckedWhole()) {
       // The processes of one node are separate senders.

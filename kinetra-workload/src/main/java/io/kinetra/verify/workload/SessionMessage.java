@@ -1,8 +1,5 @@
 package io.kinetra.verify.workload;
 
-import io.kinetra.api.Codec;
-import io.kinetra.api.Codecs;
-import io.kinetra.core.random.SeededRandom;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
 
@@ -16,13 +13,13 @@ import io.kinetra.verify.scenario.WorkloadSpec;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record SessionMessage(
-    int sender, long sequence, long nameId, int fanOut, boolean isTraced, byte[] padding) {
-  static final Codec<SessionMessage> CODEC = Codecs.forType(SessionMessage.class);
+    int sender, long sequence, long nameId, int fanOut, boolean isTraced, byte[] padding)
+    implements WorkloadMessage {
 
   /** The size of the other components varies with their values; it is measured with this one. */
   private static final long TYPICAL_SEQUENCE = 100_000;
 
-  /** Returns the padding of every message of a scenario. It has no run of equal bytes. */
+  /** Returns the padding of every message of a scenario. */
   static byte[] createPadding(Scenario scenario) {
     WorkloadSpec spec = scenario.workload();
     SessionMessage typical =
@@ -33,11 +30,6 @@ record SessionMessage(
             0,
             false,
             new byte[0]);
-    byte[] padding =
-        new byte[Math.max(0, spec.payloadBytes() - Codecs.toBytes(CODEC, typical).length)];
-    for (int i = 0; i < padding.length; i++) {
-      padding[i] = (byte) SeededRandom.mix(i);
-    }
-    return padding;
+    return Padding.create(scenario, typical);
   }
 }

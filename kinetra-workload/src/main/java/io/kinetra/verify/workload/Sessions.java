@@ -6,6 +6,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.verify.scenario.MatchSpec;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
 import io.kinetra.verify.trace.LoadSample;
@@ -38,9 +39,11 @@ final class Sessions {
   private final LoadTally.Counter handledCounter;
   private final LoadTally.Distribution latencies;
   private final NameSchedule names;
+  private final PlacementMeter meter;
+  private final @Nullable Matches matches;
   private final SlotSampler sampler;
   private final SeededRandom fanOutRandom;
-  private final ActorKind<SessionMessage, SessionReply> kind;
+  private final ActorKind<WorkloadMessage, SessionReply> kind;
   private final List<Runnable> tasksAwaitingStart = new ArrayList<>();
 
   /** Traced messages have numbers without gaps, and so the others have their own. */
@@ -73,15 +76,18 @@ final class Sessions {
     this.nextTracedSequence = Sequences.getFirst(processIndex);
     this.nextUntracedSequence = nextTracedSequence;
     this.kind =
-        ActorKind.<SessionMessage, SessionReply>of(
+        ActorKind.<WorkloadMessage, SessionReply>of(
                 WorkloadNames.KIND_NAME,
-                SessionMessage.CODEC,
+                WorkloadMessage.CODEC,
                 SessionReply.CODEC,
                 () -> new SessionActor(this))
             .withActivationOnDemand();
+    meter = new PlacementMeter(scenario, node, instruments.tally());
+    MatchSpec match = spec.match();
+    matches = match == null ? null : new Matches(scenario, match, node, this);
   }
 
-  ActorKind<SessionMessage, SessionReply> getKind() {
+  ActorKind<WorkloadMessage, SessionReply> getKind() {
     return kind;
   }
 
@@ -93,13 +99,32 @@ final class Sessions {
     return instruments;
   }
 
+  PlacementMeter getMeter() {
+    return meter;
+  }
+
+  @Nullable Matches getMatches() {
+    return matches;
+  }
+
+  /** Returns the node's time at scenario time 0, once that is known. */
+  long getOriginNanos() {
+    return originNanos;
+  }
+
+  boolean hasStarted() {
+    return originNanos != NOT_STARTED;
+  }
+
   boolean isDurable(long nameId) {
     // The complement keeps the choice independent of that of the placement.
     return nameId != WorkloadNames.NO_ID && names.getFraction(~nameId) < durableShare;
   }
 
-  boolean isIntact(byte[] receivedPadding) {
-    return Arrays.equals(receivedPadding, padding);
+  boolean isIntact(WorkloadMessage message) {
+    return Arrays.equals(
+        message.padding(),
+        matches != null && message instanceof TickMessage ? matches.getPadding() : padding);
   }
 
   void countHandled(long nowNanos) {
@@ -111,12 +136,12 @@ final class Sessions {
     return pendingCount;
   }
 
-  ActorRef<SessionMessage, SessionReply> getRef(long nameId) {
+  ActorRef<WorkloadMessage, SessionReply> getRef(long nameId) {
     return kind.getRef(WorkloadNames.format(nameId));
   }
 
   /** Returns the target that {@link #sendRequest} would draw from {@code random}. */
-  ActorRef<SessionMessage, SessionReply> drawRef(SeededRandom random, long nowNanos) {
+  ActorRef<WorkloadMessage, SessionReply> drawRef(SeededRandom random, long nowNanos) {
     return getRef(drawNameId(random, nowNanos));
   }
 
@@ -135,7 +160,7 @@ final class Sessions {
       @Nullable Consumer<Outcome<?>> onEnd) {
     long startNanos = system.getNanoTime();
     long nameId = drawNameId(random, startNanos);
-    ActorRef<SessionMessage, SessionReply> target = getRef(nameId);
+    ActorRef<WorkloadMessage, SessionReply> target = getRef(nameId);
     SessionMessage message = createMessage(target, nameId, fanOut);
     pendingCount++;
     system.ask(
@@ -167,7 +192,7 @@ final class Sessions {
   void sendOneWay(ActorSystem system) {
     long nowNanos = system.getNanoTime();
     long nameId = drawNameId(fanOutRandom, nowNanos);
-    ActorRef<SessionMessage, SessionReply> target = getRef(nameId);
+    ActorRef<WorkloadMessage, SessionReply> target = getRef(nameId);
     SessionMessage message = createMessage(target, nameId, 0);
     boolean isAccepted = system.tell(target, message);
     if (message.isTraced()) {
@@ -184,10 +209,14 @@ final class Sessions {
     if (releaseNanos >= durationNanos) {
       return;
     }
-    Runnable task =
+    runWhenStarted(
         () ->
             context.schedule(
-                Math.max(0, originNanos + releaseNanos - context.getNanoTime()), context::stop);
+                Math.max(0, originNanos + releaseNanos - context.getNanoTime()), context::stop));
+  }
+
+  /** Runs {@code task} as soon as the node's time at scenario time 0 is known. */
+  void runWhenStarted(Runnable task) {
     if (originNanos == NOT_STARTED) {
       tasksAwaitingStart.add(task);
     } else {

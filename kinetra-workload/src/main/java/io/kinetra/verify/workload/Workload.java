@@ -18,13 +18,18 @@ import org.jspecify.annotations.Nullable;
 public final class Workload implements Application {
   private static final long STREAM_LABEL = 0x6C6F6164L;
 
+  private static final long SCHEDULE_DELAY_NANOS = 100_000_000;
+
   private enum Stream {
     REQUESTS,
     LOOKUPS,
-    FAN_OUT
+    FAN_OUT,
+    SUPERVISION
   }
 
   private final Scenario scenario;
+  private final int node;
+  private final boolean isFirstProcess;
   private final long processSeed;
   private final LoadTally tally;
   private final Sessions sessions;
@@ -46,6 +51,8 @@ public final class Workload implements Application {
       Scenario scenario, int node, int processIndex, Instruments instruments, SlotSampler sampler) {
     this.tally = instruments.tally();
     this.scenario = scenario;
+    this.node = node;
+    this.isFirstProcess = processIndex == 0;
     this.processSeed =
         SeededRandom.deriveSeed(
             SeededRandom.deriveSeed(scenario.seed(), STREAM_LABEL),
@@ -53,6 +60,7 @@ public final class Workload implements Application {
     this.sessions =
         new Sessions(
             scenario, node, processIndex, instruments, sampler, createRandom(Stream.FAN_OUT));
+    instruments.trace().setPlacementListener(sessions.getMeter());
     this.registrar =
         new NameRegistrar(
             sessions, node, scenario.cluster().nodeCount(), scenario.workload().localShare());
@@ -78,6 +86,8 @@ public final class Workload implements Application {
     long endNanos = originNanos + scenario.durationNanos();
     tally.start(system, originNanos);
     sessions.start(originNanos);
+    sessions.getMeter().start(system, originNanos);
+    startMatches(system, originNanos);
     registrar.startChurn(system, originNanos, scenario.durationNanos());
     SeededRandom requestRandom = createRandom(Stream.REQUESTS);
     if (spec.requestRate() == WorkloadSpec.MAX_RATE) {
@@ -135,6 +145,20 @@ public final class Workload implements Application {
   /** Writes the last counts to the trace. Another thread may call it once the node has stopped. */
   public void flush(long nowNanos) {
     tally.flush(nowNanos);
+  }
+
+  private void startMatches(ActorSystem system, long originNanos) {
+    Matches matches = sessions.getMatches();
+    if (matches != null) {
+      int nodeCount = scenario.cluster().nodeCount();
+      new MatchSupervisor(system, matches, createRandom(Stream.SUPERVISION)).start(node, nodeCount);
+      if (isFirstProcess) {
+        // The checkers ignore what is counted before the load has begun.
+        system.schedule(
+            Math.max(0, originNanos - system.getNanoTime()) + SCHEDULE_DELAY_NANOS,
+            () -> matches.countScheduledInputs(nodeCount));
+      }
+    }
   }
 
   private SeededRandom createRandom(Stream stream) {

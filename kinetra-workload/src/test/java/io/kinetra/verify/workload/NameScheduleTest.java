@@ -10,7 +10,8 @@ class NameScheduleTest {
   private static final int SLOT_COUNT = 10_000;
   private static final long LIFETIME_NANOS = 60_000_000_000L;
 
-  private final NameSchedule names = new NameSchedule(7, SLOT_COUNT, LIFETIME_NANOS, new Ramp(0));
+  private final NameSchedule names =
+      new NameSchedule(7, SLOT_COUNT, LIFETIME_NANOS, new Ramp(0), 1);
 
   @Test
   void replacesEachNameExactlyAtItsEnd() {
@@ -33,7 +34,7 @@ class NameScheduleTest {
 
   @Test
   void keepsNamesWithoutALifetime() {
-    assertThat(new NameSchedule(7, SLOT_COUNT, 0, new Ramp(0)).getNameId(5, 10 * LIFETIME_NANOS))
+    assertThat(new NameSchedule(7, SLOT_COUNT, 0, new Ramp(0), 1).getNameId(5, 10 * LIFETIME_NANOS))
         .isEqualTo(5);
   }
 }

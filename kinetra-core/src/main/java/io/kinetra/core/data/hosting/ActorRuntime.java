@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects the parts that host the actors of one node. It runs actors only while it is leased. */
 public final class ActorRuntime {
   private static final long RANDOM_STREAM_LABEL = 0xAC7025;
+  private static final long PLACEMENT_STREAM_LABEL = 0x706C6163L;
 
   private final ClusterContext cluster;
   private final LoopTime time;
@@ -101,18 +102,21 @@ public final class ActorRuntime {
     activations =
         new Activations(
             cluster, time, events, registrar, responder, mailboxes, subscriptions, releases);
-    kinds =
-        new HostedKinds(
-            catalog.getKinds().stream().map(kind -> new HostedKind(kind, callbacks)).toList(),
-            cluster,
-            registrar,
-            mailboxes,
-            admission,
-            effects,
-            scheduler.getSerialExecutor());
+    kinds = createKinds(catalog, callbacks);
     moves =
         new Moves(
-            config, cluster, time, sender, events, kinds, router, directory, registrar, output);
+            config,
+            cluster,
+            time,
+            sender,
+            events,
+            kinds,
+            router,
+            directory,
+            registrar,
+            output,
+            new SeededRandom(
+                SeededRandom.deriveSeed(identity.randomSeed(), PLACEMENT_STREAM_LABEL)));
     deliveries =
         new Deliveries(
             cluster,
@@ -139,8 +143,20 @@ public final class ActorRuntime {
             effects,
             watches,
             subscriptions,
+            moves.policy,
             new TokenFloor(output));
     router.setLocalReceiver(deliveries);
+  }
+
+  private HostedKinds createKinds(ApplicationCatalog catalog, Callbacks callbacks) {
+    return new HostedKinds(
+        catalog.getKinds().stream().map(kind -> new HostedKind(kind, callbacks)).toList(),
+        cluster,
+        registrar,
+        mailboxes,
+        admission,
+        effects,
+        scheduler.getSerialExecutor());
   }
 
   private static ExecutorEnvironment createEnvironment(
@@ -176,6 +192,8 @@ public final class ActorRuntime {
       case DENY -> registrar.handleDeny(slot, (RegistryMessages.Deny) message);
       case MIGRATE -> moves.arrivals.handleMigrate(slot, (HostingMessages.Migrate) message);
       case MIGRATED -> moves.departures.handleMigrated(slot, (HostingMessages.Migrated) message);
+      case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
+          moves.policy.handleMessage(slot, message);
       case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->
           throw new IllegalArgumentException("type=" + message.type() + " is not a host's message");
@@ -235,7 +253,7 @@ public final class ActorRuntime {
     if (cluster.getState().isMember()) {
       activations.setGeneration(cluster.getState().generation());
       registrar.handleView(previous, hasLostShards);
-      moves.departures.handleView();
+      moves.handleView(previous);
       quarantine.handleView(previous);
     } else {
       registrar.handleGenerationEnd();

@@ -6,8 +6,8 @@ import io.kinetra.core.actor.ActivationRecord;
 import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.MoveResult;
+import io.kinetra.core.data.placement.PlacedActor;
 import io.kinetra.core.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Transitions: NEW to RUNNING when registered and leased; RUNNING to SUSPENDED when the lease
  * lapses; SUSPENDED to RUNNING when registered and leased; any of these to ENDED.
  */
-public final class HostedActor extends MovableActor implements ActivationRecord {
+public final class HostedActor extends PlacedActor implements ActivationRecord {
   /** Receives the calls of the registry and of moves. */
   interface Listener {
     void onGranted(HostedActor actor);
@@ -75,7 +75,12 @@ public final class HostedActor extends MovableActor implements ActivationRecord 
     return phase == RUNNING;
   }
 
-  /** Returns the handler time per second of clock time, as a mean over the last few seconds. */
+  @Override
+  public double getMessageRate(long nowNanos) {
+    return 1e9 * recentMessageCount * getDecay(nowNanos) / getHistoryNanos(nowNanos);
+  }
+
+  @Override
   public double getCoreShare(long nowNanos) {
     return recentHandlerNanos * getDecay(nowNanos) / getHistoryNanos(nowNanos);
   }
@@ -85,7 +90,7 @@ public final class HostedActor extends MovableActor implements ActivationRecord 
         getKindName(),
         getKey().getName(),
         getCoreShare(nowNanos),
-        1e9 * recentMessageCount * getDecay(nowNanos) / getHistoryNanos(nowNanos),
+        getMessageRate(nowNanos),
         mailbox == null ? 0 : mailbox.getCount());
   }
 
@@ -94,7 +99,8 @@ public final class HostedActor extends MovableActor implements ActivationRecord 
     return getKindName() + "/" + getKey().getName();
   }
 
-  boolean isEnded() {
+  @Override
+  public boolean isEnded() {
     return phase == ENDED;
   }
 

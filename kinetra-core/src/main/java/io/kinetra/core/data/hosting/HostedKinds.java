@@ -46,6 +46,14 @@ final class HostedKinds implements ActorHost {
     return kindsById.values().stream().map(HostedKind::getStatus).toList();
   }
 
+  long getHandledCount() {
+    return kindsById.values().stream().mapToLong(kind -> kind.handledCount).sum();
+  }
+
+  long getHandlerNanos() {
+    return kindsById.values().stream().mapToLong(kind -> kind.handlerNanos).sum();
+  }
+
   @Nullable HostedActor find(ActorKey key) {
     return registrar.find(key);
   }

@@ -6,21 +6,26 @@ import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Arrivals;
 import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
+import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.random.SeededRandom;
 
 /** Connects and drives the parts that move actors to and from this node. */
-final class Moves {
+final class Moves implements PlacementPolicy.Counters {
   final HostSelector hosts;
   final Arrivals arrivals;
   final Departures departures;
+  final PlacementPolicy policy;
+  private final HostedKinds kinds;
   private final Drain drain;
 
   Moves(
@@ -33,7 +38,9 @@ final class Moves {
       Router router,
       Directory directory,
       Registrar<HostedActor> registrar,
-      DataOutput output) {
+      DataOutput output,
+      SeededRandom random) {
+    this.kinds = kinds;
     Responder responder = router.getResponder();
     hosts = new HostSelector(cluster);
     arrivals = new Arrivals(cluster, sender, kinds, directory, registrar, responder);
@@ -41,6 +48,19 @@ final class Moves {
         new Departures(
             cluster, time, sender, events, kinds, router, responder, directory, registrar, hosts,
             arrivals);
+    policy =
+        new PlacementPolicy(
+            config,
+            cluster,
+            time,
+            sender,
+            events,
+            router,
+            registrar,
+            hosts,
+            departures,
+            this,
+            random);
     drain =
         new Drain(
             cluster,
@@ -51,8 +71,29 @@ final class Moves {
             registrar,
             hosts,
             departures,
+            policy,
             output,
             config.get(DataConfig.REQUEST_TIMEOUT));
+  }
+
+  @Override
+  public long getHandledCount() {
+    return kinds.getHandledCount();
+  }
+
+  @Override
+  public long getHandlerNanos() {
+    return kinds.getHandlerNanos();
+  }
+
+  @Override
+  public long getMoveCount() {
+    return departures.getMoveCount() + arrivals.getMoveCount();
+  }
+
+  void handleView(ShardTable previous) {
+    departures.handleView();
+    policy.handleView(previous);
   }
 
   void handleGenerationEnd() {
@@ -61,11 +102,14 @@ final class Moves {
   }
 
   void poll() {
+    policy.poll();
     drain.poll();
     departures.poll();
   }
 
   long getNextDeadlineNanos() {
-    return Math.min(drain.getNextDeadlineNanos(), departures.getNextDeadlineNanos());
+    return Math.min(
+        policy.getNextDeadlineNanos(),
+        Math.min(drain.getNextDeadlineNanos(), departures.getNextDeadlineNanos()));
   }
 }

@@ -11,6 +11,7 @@ import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.routing.Request;
 import io.kinetra.core.data.routing.Responder;
@@ -68,6 +69,7 @@ final class OutputDispatcher {
   private final Effects effects;
   private final Watches watches;
   private final Subscriptions subscriptions;
+  private final PlacementPolicy placement;
   private final TokenFloor tokenFloor;
 
   OutputDispatcher(
@@ -83,7 +85,9 @@ final class OutputDispatcher {
       Effects effects,
       Watches watches,
       Subscriptions subscriptions,
+      PlacementPolicy placement,
       TokenFloor tokenFloor) {
+    this.placement = placement;
     this.tokenFloor = tokenFloor;
     this.cluster = cluster;
     this.time = time;
@@ -106,8 +110,12 @@ final class OutputDispatcher {
   boolean release(@Nullable HostedActor source, Output output) {
     boolean canSend = source == null || source.isRunning();
     if (output instanceof Output.Tell tell) {
-      return canSend
-          && router.sendOneWay(tell.target(), tell.payload(), noteOutput(source, tell.target()));
+      boolean isSent =
+          canSend
+              && router.sendOneWay(
+                  tell.target(), tell.payload(), noteOutput(source, tell.target()));
+      observe(source, tell.target());
+      return isSent;
     }
     if (output instanceof Output.Answer answer) {
       Delivery request = (Delivery) answer.request();
@@ -164,6 +172,8 @@ final class OutputDispatcher {
       activations.end(source, stopped.reason(), stopped.state(), stopped.cause());
     } else if (output instanceof Output.Declined declined) {
       activations.handleDeclined(source, declined.isBusy());
+    } else if (output instanceof Output.PlaceNear near) {
+      placement.setAnchor(source, near.anchor());
     } else if (output instanceof Output.StopRequest) {
       mailboxes.addFirst(source, new Input.Stop(StopReason.FINISHED, null));
     }
@@ -192,6 +202,9 @@ final class OutputDispatcher {
           new CallRequest(type, source, call),
           call.takePayload(),
           noteOutput(source, call.getTarget()));
+      if (type == DataMessageType.ASK) {
+        observe(source, call.getTarget());
+      }
     }
   }
 
@@ -207,6 +220,12 @@ final class OutputDispatcher {
             isDropped
                 ? new Outcome.Unknown<>("the caller's mailboxes had no room for the result")
                 : outcome));
+  }
+
+  private void observe(@Nullable HostedActor source, ActorRef<?, ?> target) {
+    if (source != null) {
+      placement.observeMessage(source, target.key());
+    }
   }
 
   /** Notes that {@code source} sends to {@code target}, and returns its name. */

@@ -136,6 +136,7 @@ public final class Arrivals {
   private final Registrar<? extends MovableActor> registrar;
   private final Responder responder;
   private final BufferBudget budget;
+  private long moveCount;
 
   public Arrivals(
       ClusterContext cluster,
@@ -153,12 +154,18 @@ public final class Arrivals {
     budget = new BufferBudget(cluster, sender);
   }
 
+  /** Returns the number of actors that have moved here since the process started. */
+  public long getMoveCount() {
+    return moveCount;
+  }
+
   /** Handles the state that the member in {@code slot} offers. */
   public void handleMigrate(int slot, HostingMessages.Migrate message) {
     ActorKey key = message.key();
     int generation = cluster.getView().getGeneration(slot);
     Consumer<Answer> listener =
         answer -> {
+          moveCount += answer == Answer.STARTED ? 1 : 0;
           if (cluster.getView().getGeneration(slot) == generation) {
             sender.send(slot, new HostingMessages.Migrated(answer, key));
           }

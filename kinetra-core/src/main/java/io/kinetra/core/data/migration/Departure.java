@@ -44,6 +44,9 @@ final class Departure implements Transit {
   int targetSlot;
   int targetGeneration;
 
+  /** When the actor's messages began to be buffered. */
+  long stopNanos;
+
   /** The view in which the state was sent to {@link #targetSlot}. */
   int offerViewNumber;
 

@@ -41,6 +41,9 @@ public final class Departures {
   private static final int MAX_TARGET_COUNT = 8;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
+  /** A barrier can involve every peer, so outside a drain the moves of this long share one. */
+  private static final long BARRIER_INTERVAL_NANOS = 250_000_000;
+
   private final ClusterContext cluster;
   private final LoopTime time;
   private final DataSender sender;
@@ -71,6 +74,7 @@ public final class Departures {
   private long pacedNanos = Long.MIN_VALUE;
 
   private int drainingNeighborCount;
+  private long nextBarrierNanos = Long.MIN_VALUE;
   private long moveCount;
 
   public Departures(
@@ -133,7 +137,12 @@ public final class Departures {
   }
 
   public long getNextDeadlineNanos() {
-    return getPendingCount() == 0 ? Long.MAX_VALUE : time.getNowNanos() + POLL_INTERVAL_NANOS;
+    if (getPendingCount() == 0) {
+      return Long.MAX_VALUE;
+    }
+    long pollNanos = time.getNowNanos() + POLL_INTERVAL_NANOS;
+    boolean isWaitingForBarrier = active.isEmpty() && coveredCount == 0 && !cluster.isDraining();
+    return isWaitingForBarrier ? Math.max(pollNanos, nextBarrierNanos) : pollNanos;
   }
 
   public void poll() {
@@ -208,7 +217,10 @@ public final class Departures {
 
   /** One barrier serves all attempts that began before it, and their actors run meanwhile. */
   private void pollBarrier() {
-    if (barrier == null && coveredCount < preparing.size()) {
+    if (barrier == null
+        && coveredCount < preparing.size()
+        && (cluster.isDraining() || time.getNowNanos() >= nextBarrierNanos)) {
+      nextBarrierNanos = time.getNowNanos() + BARRIER_INTERVAL_NANOS;
       barrier = router.startBarrier(false);
       coveredCount = preparing.size();
     }
@@ -232,6 +244,7 @@ public final class Departures {
       finish(departure, MoveResult.POSTPONED);
     } else {
       departure.phase = Phase.STOPPING;
+      departure.stopNanos = time.getNowNanos();
       actor.requestHandOver(departure.request);
       return true;
     }
@@ -349,7 +362,8 @@ public final class Departures {
           actor.getKey(),
           actor.getFencingToken(),
           cluster.getView().getMember(target),
-          departure.cause);
+          departure.cause,
+          time.getNowNanos() - departure.stopNanos);
     } else if (departure.state != null) {
       reportLoss(departure, "it failed to start on " + cluster.getHostName(target));
     }

@@ -16,6 +16,7 @@ import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.ControlCommand;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,15 @@ import org.jspecify.annotations.Nullable;
  * tells all peers to stop sending.
  */
 public final class Drain {
+  /** An actor, and the member that it should move to if possible, or -1. */
+  public record Candidate(MovableActor actor, int targetSlot) {}
+
+  /** Chooses the order and the targets of the moves. */
+  public interface Planner {
+    /** Lists all actors of this node. */
+    List<Candidate> listCandidates();
+  }
+
   private static final int MAX_PENDING_COUNT = 1_024;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
   private static final long LISTING_INTERVAL_NANOS = 20_000_000;
@@ -58,9 +68,10 @@ public final class Drain {
   private final Registrar<? extends MovableActor> registrar;
   private final HostSelector hosts;
   private final Departures departures;
+  private final Planner planner;
   private final DataOutput output;
   private final long maxWaitNanos;
-  private final ArrayDeque<MovableActor> candidates = new ArrayDeque<>();
+  private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
   private final Object2ObjectOpenHashMap<ActorKey, Attempts> attemptsByName =
       new Object2ObjectOpenHashMap<>(0);
   private long nextListingNanos = Long.MIN_VALUE;
@@ -78,6 +89,7 @@ public final class Drain {
       Registrar<? extends MovableActor> registrar,
       HostSelector hosts,
       Departures departures,
+      Planner planner,
       DataOutput output,
       long requestTimeoutNanos) {
     this.cluster = cluster;
@@ -88,6 +100,7 @@ public final class Drain {
     this.registrar = registrar;
     this.hosts = hosts;
     this.departures = departures;
+    this.planner = planner;
     this.output = output;
     maxWaitNanos = requestTimeoutNanos / 5 * 2;
   }
@@ -106,12 +119,12 @@ public final class Drain {
     }
     if (candidates.isEmpty() && time.getNowNanos() >= nextListingNanos) {
       nextListingNanos = time.getNowNanos() + LISTING_INTERVAL_NANOS;
-      candidates.addAll(registrar.listAll());
+      candidates.addAll(planner.listCandidates());
     }
     while (!candidates.isEmpty() && departures.getPendingCount() < MAX_PENDING_COUNT) {
-      MovableActor actor = candidates.remove();
-      if (actor.isRunning() && !actor.isInTransit()) {
-        startMoveIfDue(actor);
+      Candidate candidate = candidates.remove();
+      if (candidate.actor().isRunning() && !candidate.actor().isInTransit()) {
+        startMoveIfDue(candidate.actor(), candidate.targetSlot());
       }
     }
   }
@@ -128,7 +141,7 @@ public final class Drain {
     return cluster.isDraining() && cluster.isLeased() && !hasAskedToLeave;
   }
 
-  private void startMoveIfDue(MovableActor actor) {
+  private void startMoveIfDue(MovableActor actor, int targetSlot) {
     long nowNanos = time.getNowNanos();
     ActorKey key = actor.getKey();
     Attempts earlier = attemptsByName.get(key);
@@ -146,7 +159,7 @@ public final class Drain {
         Math.min(maxWaitNanos, FIRST_WAIT_NANOS << Math.min(attempts.count, MAX_WAIT_SHIFT));
     departures.startMove(
         actor,
-        -1,
+        targetSlot,
         MoveCause.DRAIN,
         new HandOverRequest(selectMode(key, isOverdue && attempts.wasRejected), urgency, waitNanos),
         result -> {

@@ -17,6 +17,7 @@ import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +111,27 @@ public final class Router {
     return slots
         .intStream()
         .noneMatch(slot -> cluster.getView().isOccupied(slot) && cluster.isUnresponsive(slot));
+  }
+
+  /** Returns the member to which the last message for {@code key} went, or -1. */
+  public int findLastSlot(ActorKey key) {
+    return routes.findLastSlot(key);
+  }
+
+  /** Passes on the slot of the member that runs {@code target}, if a lookup finds one. */
+  public void findHost(ActorRef<?, ?> target, IntConsumer callback) {
+    sendRequest(
+        new Request(DataMessageType.LOOKUP, target, defaultTimeoutNanos) {
+          @Override
+          protected void onReply(int hostSlot, int hostRefutation, long token, byte[] payload) {
+            callback.accept(hostSlot);
+          }
+
+          @Override
+          protected void onRejection(Outcome<?> outcome) {}
+        },
+        NO_PAYLOAD,
+        null);
   }
 
   /** Returns whether the member in {@code slot} has told this node to stop sending. */

@@ -1,0 +1,109 @@
+package io.kinetra.core.data.placement;
+
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.View;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.Load;
+import io.kinetra.core.wire.PlacementMessages.LoadReport;
+import io.kinetra.core.wire.PlacementMessages.LoadRequest;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of the {@link LoadBalancer}, and its peers: the members with this node's kinds and
+ * application version.
+ */
+final class LoadExchange implements LoadBalancer.Peers {
+  private final ClusterContext cluster;
+
+  private final DataSender sender;
+  private final SeededRandom random;
+
+  /** Null until it is needed in the current view. The slots before {@link #drawnCount} are used. */
+  private @Nullable IntArrayList slots;
+
+  private int drawnCount;
+
+  LoadExchange(ClusterContext cluster, DataSender sender, SeededRandom random) {
+    this.cluster = cluster;
+
+    this.sender = sender;
+    this.random = random;
+  }
+
+  void handleView() {
+    slots = null;
+    drawnCount = 0;
+  }
+
+  boolean isPeer(int slot) {
+    View view = cluster.getView();
+    if (slot == cluster.getSelfSlot() || !view.isOccupied(slot) || view.isDraining(slot)) {
+      return false;
+    }
+    MemberProfile own = view.getProfile(cluster.getSelfSlot());
+    MemberProfile other = view.getProfile(slot);
+    return !own.getKinds().isEmpty()
+        && own.getKinds().equals(other.getKinds())
+        && own.getApplicationVersion().equals(other.getApplicationVersion());
+  }
+
+  @Override
+  public int getCount() {
+    return getSlots().size();
+  }
+
+  /**
+   * Draws without replacement. A node that needs load also asks the backups of its shards, which
+   * took their actors while it was away.
+   */
+  @Override
+  public int drawSlot(boolean isUnderloaded) {
+    int slot = isUnderloaded && random.nextInt(4) == 0 ? drawBackup() : -1;
+    IntArrayList all = getSlots();
+    if (!isPeer(slot) && !all.isEmpty()) {
+      drawnCount %= all.size();
+      int index = drawnCount + random.nextInt(all.size() - drawnCount);
+      slot = all.set(index, all.getInt(drawnCount));
+      all.set(drawnCount++, slot);
+    }
+    return isPeer(slot) && !cluster.isUnresponsive(slot) ? slot : -1;
+  }
+
+  @Override
+  public void sendReport(int slot, Load load, long meanCost, boolean expectsReport) {
+    sender.send(slot, new LoadReport(load, meanCost, expectsReport));
+  }
+
+  @Override
+  public void sendRequest(int slot, long maxCost, long minDonorCost) {
+    sender.send(slot, new LoadRequest(maxCost, minDonorCost));
+  }
+
+  private int drawBackup() {
+    ShardTable shards = cluster.getShards();
+    int first = random.nextInt(ShardTable.SHARD_COUNT);
+    for (int i = 0; i < ShardTable.SHARD_COUNT; i++) {
+      int shard = (first + i) % ShardTable.SHARD_COUNT;
+      if (shards.getPrimary(shard) == cluster.getSelfSlot()) {
+        return shards.findBackup(shard);
+      }
+    }
+    return -1;
+  }
+
+  private IntArrayList getSlots() {
+    if (slots == null) {
+      slots = new IntArrayList();
+      for (int slot = 0; slot < cluster.getView().getSlotCount(); slot++) {
+        if (isPeer(slot)) {
+          slots.add(slot);
+        }
+      }
+    }
+    return slots;
+  }
+}

@@ -1,0 +1,77 @@
+package io.kinetra.core.data.placement;
+
+import io.kinetra.core.wire.Load;
+
+/**
+ * Turns a node's counters into one smoothed cost, in nanoseconds of work per second.
+ *
+ * <p>The cost is the handler time, plus a fixed amount for each message, which stands for the
+ * runtime's work, and one for each actor, which stands for its memory. The first 2% of a core of
+ * handler time do not count: at that level, scheduling noise and cold caches outweigh the handlers.
+ */
+final class LoadMeter {
+  static final long COST_PER_ACTOR = 2_000;
+  private static final long NANOS_PER_MESSAGE = 2_000;
+  private static final double IGNORED_HANDLER_NANOS_PER_SECOND = 20_000_000;
+  private static final double SMOOTHING_NANOS = 4e9;
+
+  private long lastNanos;
+  private long lastHandledCount;
+  private long lastHandlerNanos;
+  private double messageRate;
+  private double handlerRate;
+  private int actorCount;
+
+  /** What moves have added to the load, as far as the smoothed rates do not show it yet. */
+  private double correction;
+
+  /** The actors that are about to arrive, or if negative to leave. */
+  private double expectedCount;
+
+  LoadMeter(long nowNanos) {
+    lastNanos = nowNanos;
+  }
+
+  /** Takes the node's cumulative counters. */
+  void update(long nowNanos, long handledCount, long handlerNanos, int currentActorCount) {
+    double elapsedNanos = Math.max(1, nowNanos - lastNanos);
+    double weight = elapsedNanos / (elapsedNanos + SMOOTHING_NANOS);
+    messageRate += weight * ((handledCount - lastHandledCount) * 1e9 / elapsedNanos - messageRate);
+    handlerRate += weight * ((handlerNanos - lastHandlerNanos) * 1e9 / elapsedNanos - handlerRate);
+    correction -= weight * correction;
+    double remainingCount = expectedCount - (currentActorCount - actorCount);
+    expectedCount =
+        (1 - weight)
+            * Math.max(
+                Math.min(0, expectedCount), Math.min(Math.max(0, expectedCount), remainingCount));
+    actorCount = currentActorCount;
+    lastNanos = nowNanos;
+    lastHandledCount = handledCount;
+    lastHandlerNanos = handlerNanos;
+  }
+
+  /** Applies a move at once, which is negative for actors that leave. */
+  void add(Load moved) {
+    correction += moved.cost() - COST_PER_ACTOR * moved.actorCount();
+    expectedCount += moved.actorCount();
+  }
+
+  Load getLoad() {
+    double activity = computeActivityCost(messageRate, handlerRate) + correction;
+    int count = (int) Math.max(0, Math.round(actorCount + expectedCount));
+    return new Load(Math.max(0, (long) activity) + COST_PER_ACTOR * count, count);
+  }
+
+  /** Returns what an actor with these rates per second contributes to this node's cost. */
+  long computeActorCost(double actorMessageRate, double actorHandlerRate) {
+    return (long) computeActivityCost(actorMessageRate, actorHandlerRate) + COST_PER_ACTOR;
+  }
+
+  private double computeActivityCost(double messages, double handlerNanos) {
+    double countedShare =
+        1
+            - IGNORED_HANDLER_NANOS_PER_SECOND
+                / Math.max(IGNORED_HANDLER_NANOS_PER_SECOND, handlerRate);
+    return messages * NANOS_PER_MESSAGE + handlerNanos * countedShare;
+  }
+}

@@ -1,0 +1,110 @@
+package io.kinetra.core.data.placement;
+
+import io.kinetra.core.actor.HandOverRequest;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.migration.Departures;
+import io.kinetra.core.data.migration.HostSelector;
+import io.kinetra.core.data.migration.MoveResult;
+import io.kinetra.core.event.MoveCause;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+
+/** Starts the moves that the rules choose, if they are safe now and within the budget. */
+final class Mover {
+  /** An actor that is not idle within 10 ms stays, which bounds the delay of its messages. */
+  private static final HandOverRequest REQUEST =
+      new HandOverRequest(HandOverRequest.Mode.MOVE, HandOverRequest.Urgency.NORMAL, 10_000_000);
+
+  private static final long BUSY_REST_NANOS = 2_000_000_000;
+  private static final long IMMOVABLE_REST_NANOS = 60_000_000_000L;
+
+  /** After this many actors in a row without a state, their whole kind rests. */
+  private static final int MAX_IMMOVABLE_COUNT = 16;
+
+  private static final int MAX_PENDING_COUNT = 4_096;
+
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final Departures departures;
+  private final HostSelector hosts;
+  private final PairTracker tracker;
+  private final MoveBudget budget;
+  private final Int2IntOpenHashMap immovableCountsByKind = new Int2IntOpenHashMap(0);
+  private final Int2LongOpenHashMap restEndsByKind = new Int2LongOpenHashMap(0);
+
+  Mover(
+      ClusterContext cluster,
+      LoopTime time,
+      Departures departures,
+      HostSelector hosts,
+      PairTracker tracker,
+      MoveBudget budget) {
+    this.cluster = cluster;
+    this.time = time;
+    this.departures = departures;
+    this.hosts = hosts;
+    this.tracker = tracker;
+    this.budget = budget;
+    restEndsByKind.defaultReturnValue(Long.MIN_VALUE);
+  }
+
+  /** Returns whether the view has settled, its failovers are over and this node serves. */
+  boolean isClusterStable() {
+    ClusterState state = cluster.getState();
+    return cluster.isLeased()
+        && !cluster.isDraining()
+        && state.settledViewNumber() >= cluster.getView().getNumber()
+        && state.fenceNanos() <= time.getNowNanos();
+  }
+
+  boolean canStartMoves() {
+    return budget.isAvailable()
+        && departures.getPendingCount() < MAX_PENDING_COUNT
+        && isClusterStable();
+  }
+
+  /** Returns whether {@code actor} may move to {@code slot}; states never cross versions. */
+  boolean canMove(PlacedActor actor, int slot) {
+    View view = cluster.getView();
+    long nowNanos = time.getNowNanos();
+    int kindId = actor.getKey().getKindId();
+    return actor.isRunning()
+        && !actor.isInTransit()
+        && (actor.traffic == null || actor.traffic.restUntilNanos <= nowNanos)
+        && isKindMovable(actor)
+        && slot != cluster.getSelfSlot()
+        && hosts.canHost(slot, kindId)
+        && !cluster.isUnresponsive(slot)
+        && view.getProfile(slot)
+            .getApplicationVersion()
+            .equals(view.getProfile(cluster.getSelfSlot()).getApplicationVersion());
+  }
+
+  boolean isKindMovable(PlacedActor actor) {
+    return restEndsByKind.get(actor.getKey().getKindId()) <= time.getNowNanos();
+  }
+
+  /** Starts a move that {@link #canMove} has allowed. */
+  void startMove(PlacedActor actor, int slot, MoveCause cause) {
+    budget.spend();
+    departures.startMove(actor, slot, cause, REQUEST, result -> handleResult(actor, result));
+  }
+
+  private void handleResult(PlacedActor actor, MoveResult result) {
+    long nowNanos = time.getNowNanos();
+    int kindId = actor.getKey().getKindId();
+    if (result == MoveResult.MOVED) {
+      immovableCountsByKind.remove(kindId);
+    } else if (result == MoveResult.IMMOVABLE) {
+      if (immovableCountsByKind.addTo(kindId, 1) >= MAX_IMMOVABLE_COUNT) {
+        restEndsByKind.put(kindId, nowNanos + IMMOVABLE_REST_NANOS);
+      }
+      tracker.track(actor, nowNanos).restUntilNanos = nowNanos + IMMOVABLE_REST_NANOS;
+    } else if (result == MoveResult.BUSY) {
+      tracker.track(actor, nowNanos).restUntilNanos = nowNanos + BUSY_REST_NANOS;
+    }
+  }
+}

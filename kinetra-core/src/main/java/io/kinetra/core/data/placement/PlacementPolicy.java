@@ -1,0 +1,209 @@
+package io.kinetra.core.data.placement;
+
+import io.kinetra.api.ActorRef;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.migration.Departures;
+import io.kinetra.core.data.migration.Drain;
+import io.kinetra.core.data.migration.HostSelector;
+import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.routing.Router;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.Load;
+import io.kinetra.core.wire.PlacementMessages.Invitation;
+import io.kinetra.core.wire.PlacementMessages.LoadReport;
+import io.kinetra.core.wire.PlacementMessages.LoadRequest;
+import io.kinetra.core.wire.PlacementMessages.LoadTransfer;
+import io.kinetra.core.wire.PlacementMessages.Proposal;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One node's part of the placement policy: it observes actors, and runs the rules in rounds. */
+public final class PlacementPolicy implements Drain.Planner {
+  /** The cumulative counters of the node's actors. */
+  public interface Counters {
+    long getHandledCount();
+
+    long getHandlerNanos();
+
+    /** Returns the number of actors that have moved to or from this node. */
+    long getMoveCount();
+  }
+
+  private static final long ROUND_NANOS = 250_000_000;
+
+  /**
+   * A node with nothing to do runs a round only when it is awake anyway, and at most this often.
+   */
+  private static final long IDLE_ROUND_NANOS = 900_000_000;
+
+  /** Both sides of a pair may propose, and the first proposal may only start a measurement. */
+  private static final int PROPOSALS_PER_MOVE = 4;
+
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
+  private final EventSink events;
+  private final Registrar<? extends PlacedActor> registrar;
+  private final HostSelector hosts;
+  private final Counters counters;
+  private final boolean isEnabled;
+  private final boolean isTrackingPairs;
+  private final PairTracker tracker;
+  private final MoveBudget moveBudget;
+  private final MoveBudget proposalBudget;
+  private final Mover mover;
+  private final LoadMeter meter;
+  private final LoadExchange exchange;
+  private final LoadBalancer balancer;
+  private final Colocation colocation;
+  private final Donor donor;
+  private long lastRoundNanos;
+  private long lastMoveCount;
+
+  public PlacementPolicy(
+      Config config,
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
+      EventSink events,
+      Router router,
+      Registrar<? extends PlacedActor> registrar,
+      HostSelector hosts,
+      Departures departures,
+      Counters counters,
+      SeededRandom random) {
+    this.cluster = cluster;
+    this.time = time;
+    this.events = events;
+    this.sender = sender;
+    this.registrar = registrar;
+    this.hosts = hosts;
+    this.counters = counters;
+    lastRoundNanos = time.getNowNanos();
+    isEnabled = config.get(PlacementConfig.IS_ENABLED);
+    int maxPairCount = config.get(PlacementConfig.MAX_PAIR_COUNT);
+    int moveRate = config.get(PlacementConfig.MOVE_RATE);
+    isTrackingPairs = isEnabled && maxPairCount > 0;
+    tracker = new PairTracker(random, maxPairCount, lastRoundNanos);
+    moveBudget = new MoveBudget(moveRate, lastRoundNanos);
+    proposalBudget = new MoveBudget(PROPOSALS_PER_MOVE * moveRate, lastRoundNanos);
+    mover = new Mover(cluster, time, departures, hosts, tracker, moveBudget);
+    meter = new LoadMeter(lastRoundNanos);
+    exchange = new LoadExchange(cluster, sender, random);
+    balancer = new LoadBalancer(meter, exchange);
+    colocation =
+        new Colocation(
+            cluster,
+            time,
+            sender,
+            router,
+            registrar,
+            tracker,
+            mover,
+            proposalBudget,
+            balancer::hasRoom);
+    donor = new Donor(cluster, time, registrar, meter, mover, colocation::isHeldByMachine);
+  }
+
+  /** Observes a message or request that {@code sender} has just sent to {@code target}. */
+  public void observeMessage(PlacedActor sender, ActorKey target) {
+    if (tracker.isSampleDue() && isTrackingPairs && sender.isRunning()) {
+      colocation.addSample(sender, target);
+    }
+  }
+
+  /** Keeps {@code actor} on the node of {@code anchor} from now on. */
+  public void setAnchor(PlacedActor actor, ActorRef<?, ?> anchor) {
+    if (isEnabled && actor.isRunning()) {
+      colocation.setAnchor(actor, anchor);
+    }
+  }
+
+  /** Handles a proposal, an invitation or a message about load. */
+  public void handleMessage(int slot, DataMessage message) {
+    if (!isEnabled) {
+      return;
+    }
+    long nowNanos = time.getNowNanos();
+    if (message instanceof Proposal proposal) {
+      colocation.handleProposal(slot, proposal);
+    } else if (message instanceof Invitation invitation) {
+      colocation.handleInvitation(slot, invitation);
+    } else if (message instanceof LoadRequest request) {
+      long surplus = meter.getLoad().cost() - request.minDonorCost();
+      Load moved = donor.donate(slot, Math.min(request.maxCost(), surplus));
+      balancer.handleDonation(nowNanos, slot, moved);
+      sender.send(slot, new LoadTransfer(moved));
+    } else if (message instanceof LoadTransfer transfer) {
+      balancer.handleTransfer(nowNanos, slot, transfer.moved());
+    } else if (message instanceof LoadReport report
+        && exchange.isPeer(slot)
+        && mover.isClusterStable()) {
+      balancer.handleReport(
+          nowNanos, slot, report.load(), report.meanCost(), report.expectsReport());
+    }
+  }
+
+  public void handleView(ShardTable previous) {
+    exchange.handleView();
+    balancer.retainPeers(
+        slot -> cluster.getShards().hasSameMember(slot, previous) && exchange.isPeer(slot));
+    if (previous.getView().getMemberCount() == 0) {
+      balancer.handleAdmission();
+    }
+  }
+
+  public long getNextDeadlineNanos() {
+    return isBusy() ? lastRoundNanos + ROUND_NANOS : Long.MAX_VALUE;
+  }
+
+  public void poll() {
+    long nowNanos = time.getNowNanos();
+    if (nowNanos - lastRoundNanos < ROUND_NANOS
+        || (nowNanos - lastRoundNanos < IDLE_ROUND_NANOS && !isBusy())) {
+      return;
+    }
+    lastRoundNanos = nowNanos;
+    int actorCount = registrar.getCount();
+    events.onLoad(nowNanos, counters.getHandlerNanos());
+    if (!isEnabled) {
+      return;
+    }
+    meter.update(nowNanos, counters.getHandledCount(), counters.getHandlerNanos(), actorCount);
+    tracker.maintain(nowNanos, actorCount);
+    moveBudget.refill(nowNanos, actorCount);
+    proposalBudget.refill(nowNanos, actorCount);
+    donor.releaseExpiredGroups();
+    if (counters.getMoveCount() != lastMoveCount) {
+      lastMoveCount = counters.getMoveCount();
+      balancer.noteMoves(nowNanos);
+    }
+    if (mover.isClusterStable()) {
+      balancer.runRound(nowNanos);
+      colocation.checkAnchors();
+    }
+  }
+
+  /** Sends each group to one member, so that a drain keeps its locality. */
+  @Override
+  public List<Drain.Candidate> listCandidates() {
+    List<Drain.Candidate> candidates = new ArrayList<>();
+    for (List<PlacedActor> group : Groups.find(registrar.listAll(), time.getNowNanos())) {
+      int slot = hosts.selectHost(group.get(0).getKey(), host -> !cluster.isUnresponsive(host));
+      group.forEach(actor -> candidates.add(new Drain.Candidate(actor, slot)));
+    }
+    return candidates;
+  }
+
+  private boolean isBusy() {
+    return !tracker.getTracked().isEmpty()
+        || (balancer.isActive(time.getNowNanos()) && cluster.isLeased());
+  }
+}

@@ -1,0 +1,36 @@
+package io.kinetra.core.wire;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+
+/**
+ * One actor's side of the question whether it or its peer on another node should move. Rates are in
+ * messages per second.
+ *
+ * @param pairRate what it sends to the peer
+ * @param otherRemoteRate what it exchanges with other actors on the peer's node
+ * @param localRate what it exchanges with actors on its own node
+ * @param totalRate what it exchanges with anybody
+ */
+public record PairRates(
+    boolean canMove, float pairRate, float otherRemoteRate, float localRate, float totalRate) {
+  static PairRates read(WireReader reader) {
+    return new PairRates(
+        reader.readBoolean(),
+        readRate(reader),
+        readRate(reader),
+        readRate(reader),
+        readRate(reader));
+  }
+
+  void write(WireWriter writer) {
+    writer.writeBoolean(canMove);
+    for (float rate : new float[] {pairRate, otherRemoteRate, localRate, totalRate}) {
+      writer.writeInt(Float.floatToIntBits(rate));
+    }
+  }
+
+  private static float readRate(WireReader reader) {
+    return Float.intBitsToFloat(reader.readInt());
+  }
+}

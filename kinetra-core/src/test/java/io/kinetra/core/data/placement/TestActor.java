@@ -1,0 +1,50 @@
+package io.kinetra.core.data.placement;
+
+import io.kinetra.api.Owner;
+import io.kinetra.core.actor.HandOverRequest;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.wire.Envelope;
+
+/** A running actor that handles no message. */
+final class TestActor extends PlacedActor {
+  TestActor(String name) {
+    super(ActorKey.of("test", name));
+  }
+
+  @Override
+  public double getMessageRate(long nowNanos) {
+    return 0;
+  }
+
+  @Override
+  public double getCoreShare(long nowNanos) {
+    return 0;
+  }
+
+  @Override
+  public String getKindName() {
+    return "test";
+  }
+
+  @Override
+  public boolean isEnded() {
+    return false;
+  }
+
+  @Override
+  public boolean isRunning() {
+    return true;
+  }
+
+  @Override
+  protected void requestHandOver(HandOverRequest request) {}
+
+  @Override
+  protected void deliverBuffered(int slot, Envelope envelope) {}
+
+  @Override
+  protected void onGranted() {}
+
+  @Override
+  protected void onDenied(Owner winner) {}
+}
