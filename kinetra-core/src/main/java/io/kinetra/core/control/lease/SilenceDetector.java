@@ -152,7 +152,7 @@ public final class SilenceDetector {
     for (int i = 0; i < ROUNDS_PER_TIMEOUT && remaining != 0; i++) {
       int index = Long.numberOfTrailingZeros(remaining);
       remaining &= remaining - 1;
-      if (Long.numberOfTrailingZeros(remaining) - index > ROUNDS_PER_TIMEOUT / 2 + 1) {
+      if (Long.numberOfTrailingZeros(remaining) - index > ROUNDS_PER_TIMEOUT / 2) {
         return 0;
       }
     }
