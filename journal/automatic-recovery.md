@@ -68,3 +68,12 @@ refuses it for ever; seed 264 of `RandomFaultTest` found that.
 
 A fixed random range would exhaust the numbers after 58,000 isolations under `available`, a week of one flapping node. The range is therefore a
 fraction of what is left. Generations on two sides can still coincide, once in about 4,000 pairs of admissions of one address with a lost disk.
+
+## Random schedules
+
+`recoversFromItsDisksWithoutAnOperator` ran 30,000 seeds for each policy, with one disk that returns in any past state.
+
+- Two nodes that waited for admission kept recovering a side of their own. They had asked a random seed whether anyone held a lease, and ignored the
+  notices that their join requests drew from the serving side. Those count now.
+- One seed of `exclusive` broke the assumption itself: the cluster shrank to one node, whose disk was later rolled back, and the third node was
+  unreachable. Requiring every seed for views of two as well would catch it, but would send the commonest small case, one of three nodes gone for good, to the operator.

@@ -26,3 +26,15 @@ The first plan only left out the fence. `restart.pml` shows what that misses (`M
 the old process's delayed datagrams after the successor has started. The entries of a restarted host therefore stay until the view has settled, and until the
 fence of any member that was evicted for lagging. Lowering a full fence when the view settles would have done the same with new state in snapshots and
 in both loops.
+
+## Results
+
+Failover at 40,000 requests/s per node, with 6 simulated nodes, and 4 real processes on a loaded machine:
+
+| | A member | The leader too |
+|---|---|---|
+| 0.1.0, simulated | | 4.43 s |
+| No fence, simulated | 0.61 s | 1.64 s |
+| The proof also replaces the leader at once, real processes | | 0.82 s |
+
+A restarted leader's requests were first forwarded to its own address until the members' acks were overdue.

@@ -19,6 +19,7 @@ import io.kinetra.harness.hosts.SingleHost;
 import io.kinetra.node.process.JvmLauncher;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
+import io.kinetra.verify.scenario.FaultEffect;
 import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioWriter;
@@ -63,6 +64,9 @@ public final class SocketRun {
   /** Plans the run; throws {@link BadInputException} if the run is impossible. */
   public SocketRun(Scenario scenario, SocketSettings settings, RunListener listener)
       throws IOException {
+    if (scenario.faults().stream().anyMatch(fault -> fault.effect() instanceof FaultEffect.Wire)) {
+      throw new BadInputException("faults of type wire run only in the simulator");
+    }
     this.scenario = scenario;
     this.timeline = FaultTimeline.resolve(scenario);
     this.settings = settings;

@@ -193,6 +193,27 @@ public sealed interface FaultEffect {
     }
   }
 
+  /**
+   * Deploys a build that supports wire versions up to {@code version} for the nodes' later starts,
+   * or, with {@code isActivation}, gives them the command to activate it.
+   */
+  record Wire(Selection nodes, int version, boolean isActivation) implements OnNodes {
+    @Override
+    public Wire withNodes(Selection newNodes) {
+      return new Wire(newNodes, version, isActivation);
+    }
+
+    @Override
+    public String getType() {
+      return "wire";
+    }
+
+    @Override
+    public boolean isCondition() {
+      return false;
+    }
+  }
+
   /** Steps the wall clock. */
   record ClockStep(Selection nodes, long stepNanos) implements OnNodes {
     @Override

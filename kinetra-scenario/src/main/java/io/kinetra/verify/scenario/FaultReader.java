@@ -7,6 +7,7 @@ import static io.kinetra.verify.scenario.ValueParsers.TIME;
 import static io.kinetra.verify.scenario.ValueParsers.createNumberParser;
 
 import io.kinetra.config.YamlValue;
+import io.kinetra.core.control.ControlConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ final class FaultReader {
     CRASH("nodes restart_after disk"),
     LEAVE("nodes restart_after"),
     RECOVER("nodes token_floor"),
+    WIRE("nodes max_version activate"),
     CLOCK("nodes wall_step drift_ppm");
 
     private final String keys;
@@ -94,7 +96,7 @@ final class FaultReader {
     if (fault.effect().isCondition() && fault.everyNanos() > 0) {
       throw value
           .getRequired("every")
-          .createError("is accepted only with pause, crash, leave and a clock's wall_step");
+          .createError("is accepted only with pause, crash, leave, wire and a clock's wall_step");
     }
     if (!fault.effect().isCondition()
         && fault.everyNanos() == 0
@@ -142,6 +144,7 @@ final class FaultReader {
               value.parseOrDefault(
                   "token_floor", text -> ValueParsers.parseInteger(text, 0, MAX_TOKEN_FLOOR), 0L));
       case CLOCK -> readClock(value);
+      case WIRE -> readWire(value);
     };
   }
 
@@ -176,6 +179,19 @@ final class FaultReader {
             value
                 .getRequired("drift_ppm")
                 .parse(ValueParsers.createIntegerParser(-MAX_DRIFT_PPM, MAX_DRIFT_PPM)));
+  }
+
+  private FaultEffect readWire(YamlValue value) {
+    boolean isActivation = value.find("activate") != null;
+    if (isActivation == (value.find("max_version") != null)) {
+      throw value.createError("a wire action needs exactly one of max_version and activate");
+    }
+    return new FaultEffect.Wire(
+        readNodes(value),
+        value
+            .getRequired(isActivation ? "activate" : "max_version")
+            .parse(ControlConfig.MAX_WIRE_VERSION.parser()),
+        isActivation);
   }
 
   private Selection readNodes(YamlValue value) {

@@ -140,6 +140,8 @@ public final class ScenarioWriter {
       addRestartDelay(mapping, leave.restartAfterNanos());
     } else if (effect instanceof FaultEffect.Recover recover) {
       mapping.addIf(recover.tokenFloor() > 0, "token_floor", recover.tokenFloor());
+    } else if (effect instanceof FaultEffect.Wire wire) {
+      mapping.add(wire.isActivation() ? "activate" : "max_version", wire.version());
     } else if (effect instanceof FaultEffect.ClockStep step) {
       mapping.add("wall_step", formatTime(step.stepNanos()));
     } else if (effect instanceof FaultEffect.ClockDrift drift) {

@@ -38,6 +38,10 @@ public sealed interface TimelineEvent {
   /** Sets the sum of the active drifts, which outlasts a restart. */
   record SetClockDrift(long timeNanos, int node, int driftPpm) implements OnNode {}
 
+  /** A step of {@link FaultEffect.Wire}. */
+  record SetWireVersion(long timeNanos, int node, int version, boolean isActivation)
+      implements OnNode {}
+
   /** Adds {@code stepNanos} to the wall clock, which outlasts a restart. */
   record StepWallClock(long timeNanos, int node, long stepNanos, boolean isExternal)
       implements OnNode {}

@@ -99,6 +99,13 @@ final class TimelineResolver {
     } else if (effect instanceof FaultEffect.Recover recover) {
       recoveryNanos = FaultEffect.Recover.LENGTH_NANOS;
       planRecovery(nowNanos, nodes.stream().toArray(), recover.tokenFloor());
+    } else if (effect instanceof FaultEffect.Wire wire) {
+      nodes.stream()
+          .forEach(
+              node ->
+                  steps.emit(
+                      new TimelineEvent.SetWireVersion(
+                          nowNanos, node, wire.version(), wire.isActivation())));
     } else if (effect instanceof FaultEffect.ClockStep step) {
       nodes.stream()
           .forEach(

@@ -1,5 +1,7 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.lifecycle.Blocker;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
@@ -39,6 +41,9 @@ public final class SimulatedNode {
   private long eventCounter;
   private long endedCpuNanos;
   private int startCount;
+
+  /** The newest wire version of the build that later processes run, or 0 for the configured one. */
+  private int maxWireVersion;
 
   SimulatedNode(Fabric fabric, Machine machine, int index) {
     this.fabric = fabric;
@@ -98,6 +103,10 @@ public final class SimulatedNode {
       start(restart.disk());
     } else if (step instanceof TimelineEvent.Recover recover && process != null) {
       recover(process, recover);
+    } else if (step instanceof TimelineEvent.SetWireVersion wire && !wire.isActivation()) {
+      maxWireVersion = wire.version();
+    } else if (step instanceof TimelineEvent.SetWireVersion wire && process != null) {
+      process.sendCommand(new ControlCommand.RaiseWireVersion(wire.version()));
     } else if (step instanceof TimelineEvent.SetCpuFactor slow) {
       setCpuFactor(Math.min(MAX_CPU_FACTOR, slow.factor()));
     } else if (step instanceof TimelineEvent.SetClockDrift drift) {
@@ -126,8 +135,9 @@ public final class SimulatedNode {
     process =
         new SimulatedProcess(fabric, this, new ProcessClock(getNowNanos(), originNanos, driftPpm));
     try {
+      byte[] hint = disk.restore(diskState);
       process.start(
-          identity, fabric.getScenario().config(), disk.restore(diskState), fabric.getSoftware());
+          identity.withLockId(disk.getLockId()), createConfig(), hint, fabric.getSoftware());
     } catch (RuntimeException e) {
       failProcess(e);
     }
@@ -185,6 +195,13 @@ public final class SimulatedNode {
     } else if (reason == Blocker.Reason.NO_CLUSTER && step.isFirst()) {
       running.sendCommand(new ControlCommand.Initialize(step.tokenFloor()));
     }
+  }
+
+  private Config createConfig() {
+    Config config = fabric.getScenario().config();
+    return maxWireVersion == 0
+        ? config
+        : config.with(ControlConfig.MAX_WIRE_VERSION, Integer.toString(maxWireVersion));
   }
 
   private void pause() {

@@ -2,6 +2,7 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.ControlMessage;
+import io.kinetra.core.control.JoinMessages.ViewNotice;
 import io.kinetra.core.control.RecoveryMessages.DiscoveryReply;
 import io.kinetra.core.control.RecoveryMessages.DiscoveryRequest;
 import io.kinetra.core.control.RecoveryMessages.Purpose;
@@ -36,6 +37,13 @@ final class Bootstrap {
 
   void recover(long nowNanos, int floorViewNumber) {
     coordinator.recover(nowNanos, floorViewNumber);
+  }
+
+  /** Handles a notice of this process's cluster. */
+  void handleNotice(long nowNanos, ViewNotice notice) {
+    if (notice.hasQuorum()) {
+      election.recordServingMember(nowNanos);
+    }
   }
 
   boolean isSealed(long nowNanos) {

@@ -89,7 +89,7 @@ final class CoordinatorElection {
     }
     activeWireVersion = Math.max(activeWireVersion, reply.sender().wireVersion());
     if (reply.isLeased()) {
-      leaseHeardNanos = nowNanos;
+      recordServingMember(nowNanos);
       return;
     }
     handlePeer(nowNanos, source, reply.sender());
@@ -103,6 +103,11 @@ final class CoordinatorElection {
       mayFollowReferral = false;
       announce(reply.coordinator());
     }
+  }
+
+  /** Records that a member has a quorum, so that nothing needs a recovery. */
+  void recordServingMember(long nowNanos) {
+    leaseHeardNanos = nowNanos;
   }
 
   /** Forgets everything; the next {@link #poll} starts over. */

@@ -209,6 +209,7 @@ final class InboundRouter {
   private void routeToJoiner(
       long nowNanos, NodeAddress source, ControlMessage message, Joiner joiner) {
     if (message instanceof ViewNotice notice) {
+      bootstrap.handleNotice(nowNanos, notice);
       joiner.handleNotice(nowNanos, source, notice);
     } else if (message instanceof Welcome welcome) {
       joiner.handleWelcome(nowNanos, source, welcome);

@@ -5,6 +5,7 @@ import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.lifecycle.ControlCluster.NetworkRule;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import java.util.List;
@@ -175,6 +176,31 @@ class AutomaticRecoveryTest {
           .isFalse();
     }
     assertThat(stateCount).isGreaterThan(20);
+  }
+
+  /**
+   * Even disks that were rolled back together found nothing while the real cluster answers them.
+   */
+  @Test
+  void recoversNothingWhileAMemberWithAQuorumAnswersJoinRequests() {
+    ControlCluster cluster = new ControlCluster(1, 9, Config.DEFAULT);
+    IntStream.range(0, 3).forEach(index -> cluster.start(index, NO_HINT));
+    cluster.get(0).submit(new ControlCommand.Initialize());
+    cluster.runFor(2 * SECOND);
+    List<byte[]> backups = cluster.listRunning().stream().map(process -> process.hint).toList();
+    IntStream.range(3, 9).forEach(index -> cluster.start(index, NO_HINT));
+    cluster.waitUntilConverged(5 * SECOND);
+    cluster.listRunning(index -> index < 3).forEach(ControlProcess::crash);
+    cluster.waitUntilConverged(10 * SECOND);
+
+    cluster.rules.add(
+        (from, to, datagram) ->
+            ControlCluster.describeType(datagram).equals("prepare") ? NetworkRule.DROP : 0);
+    IntStream.range(0, 3).forEach(index -> cluster.start(index, backups.get(index)));
+    cluster.runFor(30 * SECOND);
+
+    assertThat(cluster.listRunning(index -> index < 3))
+        .noneMatch(process -> process.getState().isMember());
   }
 
   @Test
