@@ -1,4 +1,4 @@
-// Five `kinetra node` processes with default timers, their bundlers, and the faults applied to them.
+// Five `kinetra node` processes with default timers, and the faults applied to them.
 import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -20,20 +20,16 @@ export class Cluster {
   /** @type {Fault["kind"] | undefined} */
   activeFaultKind;
   #processes;
-  #bundleCounts = new Int32Array(
-    new SharedArrayBuffer(NODES.length * Int32Array.BYTES_PER_ELEMENT),
-  );
 
   /**
    * @param {string} directory
-   * @param {number} basePort the first of 26 ports
+   * @param {number} basePort the first of 25 ports
    * @param {Schedule} schedule
    */
   constructor(directory, basePort, schedule) {
     this.directory = directory;
     this.basePort = basePort;
     this.schedule = schedule;
-    this.bundlerPort = schedule.hasBundlers ? basePort + PORTS_PER_NODE * NODES.length : undefined;
     const endpoints = schedule.hosts.map((host, node) => ({
       host,
       bound: basePort + PORTS_PER_NODE * node,
@@ -42,14 +38,13 @@ export class Cluster {
     this.addresses = endpoints.map(({ host, advertised }) => `${host}:${advertised}`);
     this.gateways = endpoints.map(({ bound }) => `127.0.0.1:${bound + 2}`);
     this.network = new Worker(new URL("network.js", import.meta.url), {
-      workerData: { endpoints, bundlerPort: this.bundlerPort, bundleCounts: this.#bundleCounts },
+      workerData: { endpoints },
     });
     this.#processes = new Processes(directory);
   }
 
   async start() {
     await this.#runKeyCommand("generate");
-    this.#listBundlerHosts(NODES).forEach((host) => this.#startBundler(host));
     NODES.forEach((node) => this.#startNode(node));
     await this.#waitUntilLive();
     await this.#runClusterCommand("init");
@@ -81,12 +76,7 @@ export class Cluster {
     this.faults.push(fault);
     await this.#waitUntilReady();
     fault.readyMs = getNowMs();
-    await sleep(step.recoveryMs / 2);
-    this.#bundleCounts.fill(0);
-    await sleep(step.recoveryMs / 2);
-    if (this.bundlerPort && step.recoveryMs > 0) {
-      fault.bundleCounts = [...this.#bundleCounts];
-    }
+    await sleep(step.recoveryMs);
   }
 
   /**
@@ -97,19 +87,10 @@ export class Cluster {
    */
   async #applyFault({ kind, nodes, durationMs, disk }) {
     const nodeNames = nodes.map((node) => `node-${node}`);
-    const hosts = this.#listBundlerHosts(nodes);
-    const bundlerNames = hosts.map((host) => `bundler-${host}`);
     switch (kind) {
       case "short-pause":
       case "long-pause":
         await this.#processes.pause(nodeNames, durationMs);
-        break;
-      case "bundler-freeze":
-        await this.#processes.pause(bundlerNames, durationMs);
-        break;
-      case "bundler-kill":
-        await this.#processes.stop(bundlerNames, "SIGKILL", durationMs);
-        hosts.forEach((host) => this.#startBundler(host));
         break;
       case "key-rotation":
         for (const subcommand of ["add", "promote", "retire"]) {
@@ -137,12 +118,6 @@ export class Cluster {
     return undefined;
   }
 
-  /** @param {number[]} nodes */
-  #listBundlerHosts(nodes) {
-    const hosts = this.schedule.hosts.filter((_, node) => nodes.includes(node));
-    return this.bundlerPort ? [...new Set(hosts)] : [];
-  }
-
   /** @param {string} subcommand */
   async #runKeyCommand(subcommand) {
     await this.#processes.run("key", subcommand, KEY_FILE);
@@ -153,12 +128,6 @@ export class Cluster {
     const seeds = NODES.map((node) => `127.0.0.1:${this.basePort + PORTS_PER_NODE * node}`);
     const options = ["--seeds", seeds.join(), "--key-file", KEY_FILE];
     await this.#processes.run("cluster", subcommand, ...options);
-  }
-
-  /** @param {string} host */
-  #startBundler(host) {
-    const options = ["--bind", `${host}:${this.bundlerPort}`, "--key-file", KEY_FILE];
-    this.#processes.start(`bundler-${host}`, ["bundler", ...options]);
   }
 
   /**
@@ -177,14 +146,13 @@ export class Cluster {
       bind: `127.0.0.1:${this.basePort + PORTS_PER_NODE * node}`,
       advertise: this.addresses[node],
       seeds: this.addresses.join(),
-      machine: this.bundlerPort ? this.schedule.hosts[node] : `machine-${node}`,
+      machine: this.schedule.sharesMachines ? this.schedule.hosts[node] : `machine-${node}`,
       key_file: KEY_FILE,
       data_directory: dataDirectory,
       app: APPLICATION_JAR,
       "gateway.bind": this.gateways[node],
       "config.gateway.player_request_rate": 10_000,
       "config.ownership.policy": this.schedule.policy ?? "exclusive",
-      "config.node.bundler_port": this.bundlerPort ?? 0,
     };
     this.#processes.startNode(`node-${node}`, settings);
   }

@@ -10,8 +10,6 @@ import { parentPort, workerData } from "node:worker_threads";
  *
  * @typedef {object} NetworkSettings
  * @property {{host: string, bound: number, advertised: number}[]} endpoints of each node
- * @property {number} [bundlerPort]
- * @property {Int32Array} bundleCounts the datagrams that each node received from its own bundler
  */
 
 const LOSS_RATE = 0.05;
@@ -21,7 +19,7 @@ const GARBAGE_RATE = 0.2;
 const MAX_GARBAGE_LENGTH = 4_000;
 
 /** @type {NetworkSettings} */
-const { endpoints, bundlerPort, bundleCounts } = workerData;
+const { endpoints } = workerData;
 /** @type {Pick<Fault, "kind" | "nodes"> | undefined} */
 let fault;
 parentPort?.on("message", (message) => (fault = message));
@@ -66,9 +64,8 @@ function createGarbage(datagram) {
  * @param {Socket} socket
  * @param {Buffer} datagram
  * @param {number} port the destination's bound port
- * @param {string} host the destination's advertised host
  */
-function forwardDatagram(socket, datagram, port, host) {
+function forwardDatagram(socket, datagram, port) {
   const sendCopy = () => socket.send(datagram, port, "127.0.0.1");
   if (fault?.kind === "loss") {
     setTimeout(sendCopy, randomInt(MAX_DELAY_MS));
@@ -80,9 +77,6 @@ function forwardDatagram(socket, datagram, port, host) {
   sendCopy();
   if (fault?.kind === "garbage" && Math.random() < GARBAGE_RATE) {
     socket.send(createGarbage(datagram), port, "127.0.0.1");
-    if (bundlerPort) {
-      socket.send(createGarbage(datagram), bundlerPort, host);
-    }
   }
 }
 
@@ -90,12 +84,9 @@ for (const channelOffset of [0, 1]) {
   endpoints.forEach(({ host, bound, advertised }, destination) => {
     const socket = createSocket({ type: "udp4", recvBufferSize: 4 << 20 });
     socket.on("message", (datagram, sender) => {
-      if (sender.port === bundlerPort && sender.address === host) {
-        Atomics.add(bundleCounts, destination, 1);
-      }
       const source = endpoints.findIndex((other) => other.bound + channelOffset === sender.port);
       if (!isDropped(source, destination)) {
-        forwardDatagram(socket, datagram, bound + channelOffset, host);
+        forwardDatagram(socket, datagram, bound + channelOffset);
       }
     });
     socket.bind(advertised + channelOffset, host);

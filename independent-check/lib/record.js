@@ -36,14 +36,12 @@ import { join } from "node:path";
  *
  * @typedef {object} Fault
  * @property {"kill" | "short-pause" | "long-pause" | "split" | "one-way-split" | "drain"
- *   | "majority-loss" | "loss" | "broken-link" | "garbage" | "key-rotation" | "bundler-kill"
- *   | "bundler-freeze"} kind
+ *   | "majority-loss" | "loss" | "broken-link" | "garbage" | "key-rotation"} kind
  * @property {number[]} nodes
  * @property {number} startMs
  * @property {number} endMs when the nodes were resumed, reconnected or started again
  * @property {number} [readyMs] when all nodes were ready again
  * @property {number | null} [exitStatus] of a drained process
- * @property {number[]} [bundleCounts] datagrams from each node's bundler, after the fault
  *
  * @typedef {object} Status one answer to `GET /v1/admin/status`
  * @property {number} round shared by the queries that were sent together

@@ -10,7 +10,7 @@
  * @property {number} recoveryMs the time without faults after all nodes are ready again
  * @property {"empty" | "old"} [disk] what a killed node finds in its data directory
  *
- * @typedef {{hosts: string[], hasBundlers: boolean, policy?: "available", steps: Step[]}} Schedule
+ * @typedef {{hosts: string[], sharesMachines?: boolean, policy?: "available", steps: Step[]}} Schedule
  */
 
 export const NODES = [0, 1, 2, 3, 4];
@@ -35,7 +35,6 @@ const ROLLING_RESTART = NODES.map((node) => createStep("drain", [node], 0, 0));
 export const SCHEDULES = {
   processes: {
     hosts: ONE_HOST,
-    hasBundlers: false,
     steps: [
       createStep("kill", [1], 10_000, 2_000),
       createStep("kill", [2], 0, 5_000),
@@ -48,7 +47,6 @@ export const SCHEDULES = {
   },
   network: {
     hosts: ONE_HOST,
-    hasBundlers: false,
     steps: [
       ...ROLLING_RESTART,
       createStep("garbage", NODES, 2_000, 1_000),
@@ -60,25 +58,20 @@ export const SCHEDULES = {
       createStep("majority-loss", NODES, 0, 10_000),
     ],
   },
-  bundlers: {
+  machines: {
     hosts: ["127.0.0.2", "127.0.0.2", "127.0.0.3", "127.0.0.3", "127.0.0.4"],
-    hasBundlers: true,
+    sharesMachines: true,
     steps: [
       createStep("garbage", NODES, 2_000, 1_000),
-      createStep("bundler-kill", [0, 1], 3_000, 3_000),
-      createStep("bundler-freeze", [2, 3], 300, 1_000),
-      createStep("bundler-freeze", [2, 3], 5_000, 2_000),
-      createStep("bundler-freeze", NODES, 3_000, 2_000),
       createStep("key-rotation", NODES, 3_000, 1_000),
       ...ROLLING_RESTART,
-      createStep("bundler-freeze", [4], 1_000, 4_000),
+      createStep("short-pause", [0], 2_000, 3_000),
       createStep("long-pause", [2], 12_000, 2_000),
       createStep("kill", [0, 1], 8_000, 10_000),
     ],
   },
   available: {
     hosts: ONE_HOST,
-    hasBundlers: false,
     policy: "available",
     steps: [
       createStep("split", [3, 4], 20_000, 5_000),

@@ -70,14 +70,3 @@ export const TOLERANCE_CHECKS = {
     }
   },
 };
-
-/** @type {Record<string, Check>} */
-export const BUNDLER_CHECKS = {
-  *"bundlers-return"({ faults }) {
-    for (const fault of faults) {
-      if (fault.bundleCounts) {
-        yield [fault.bundleCounts.every((count) => count > 0), fault];
-      }
-    }
-  },
-};

@@ -2,7 +2,7 @@ import { AVAILABLE_CHECKS } from "./available.js";
 import { History } from "./history.js";
 import { MEMBERSHIP_CHECKS } from "./membership.js";
 import { ACTOR_CHECKS } from "./actors.js";
-import { BUNDLER_CHECKS, TOLERANCE_CHECKS } from "./tolerance.js";
+import { TOLERANCE_CHECKS } from "./tolerance.js";
 
 /**
  * @import { Check } from "./history.js"
@@ -41,7 +41,6 @@ function selectChecks({ faults, policy }) {
   return {
     ...commonChecks,
     ...(kinds.has("garbage") && TOLERANCE_CHECKS),
-    ...(kinds.has("bundler-kill") && BUNDLER_CHECKS),
   };
 }
 

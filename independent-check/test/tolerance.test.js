@@ -1,4 +1,4 @@
-import { BUNDLER_CHECKS, TOLERANCE_CHECKS } from "../lib/tolerance.js";
+import { TOLERANCE_CHECKS } from "../lib/tolerance.js";
 import { testChecks } from "./support.js";
 
 /** @import { Fault, Request, RunRecord, Status } from "../lib/record.js" */
@@ -11,7 +11,6 @@ function createRecord() {
     nodes: [0],
     startMs: 1_000,
     endMs: 2_000,
-    bundleCounts: [3, 4],
   };
   /** @type {RunRecord} */
   const record = {
@@ -90,7 +89,6 @@ const CORRUPTIONS = [
   ["tells-delivered", "a message lost in a drain", (f) => f.addRequest(3_100, "tell", "ok")],
   ["garbage-counted", "an unchanged count", (f) => (f.lastStatus.unauthenticatedCount = 2)],
   ["bad-requests-refused", "another reason", (f) => (f.badRequest.reason = "internal_error")],
-  ["bundlers-return", "a node without bundles", (f) => (f.garbage.bundleCounts = [3, 0])],
 ];
 
-testChecks({ ...TOLERANCE_CHECKS, ...BUNDLER_CHECKS }, createRecord, CORRUPTIONS);
+testChecks(TOLERANCE_CHECKS, createRecord, CORRUPTIONS);
