@@ -49,3 +49,15 @@ lookup per actor.
 
 A batch is formed in the data loop's effect queue, from the calls that wait while two batches are running. The drivers
 see one effect call, so the simulator runs the same code. There is no timer: an idle node writes at once.
+
+Saves per second of three nodes on one PostgreSQL 15 (`SaveBenchmark`, three alternating runs; the host disturbed the
+second pair):
+
+| Actors | Release 0.1.0 | Batched |
+|---|---|---|
+| 6,000 | 15,700, 6,570, 14,900 | 262,000, 317,000, 342,000 |
+| 3 | 5,080, 2,880, 4,900 | 3,490, 1,430, 3,340 |
+
+So a lone save takes 0.9 ms instead of 0.6 ms. The guess that the server plans the array statement anew for each call
+was wrong: it made 22 plans in 49,000 calls. A direct call to the store takes 40 to 50 µs longer than before; the rest lies
+between the actor and the effect thread, and was not traced.
