@@ -113,4 +113,11 @@ public final class CompositeEventSink implements EventSink {
       sink.onDatagramRejected(nowNanos, source, reason);
     }
   }
+
+  @Override
+  public void onPathLimit(long nowNanos, NodeAddress peer, int maxLength) {
+    for (EventSink sink : sinks) {
+      sink.onPathLimit(nowNanos, peer, maxLength);
+    }
+  }
 }

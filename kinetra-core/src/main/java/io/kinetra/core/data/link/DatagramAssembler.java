@@ -25,6 +25,10 @@ final class DatagramAssembler {
   private int segmentCount;
   private int freeLength;
 
+ /** By how much the first segment may exceed {@link #freeLength}, if it was made for a longer datagram. */
+ private int excessLength;
+
+
   DatagramAssembler(LinkTable table, OutgoingStreams outgoing, PathRouter router) {
     this.table = table;
     this.outgoing = outgoing;
@@ -94,10 +98,11 @@ final class DatagramAssembler {
       index++;
     }
     table.counters.retransmittedDatagramCount++;
-    if (link.isStalled) {
-      link.detour = null;
-    }
+    if (link.isStalled && link.condition != null) { link.condition.relaySlot = PathCondition.NO_RELAY; }
     sendDatagram(nowNanos, link, AckMode.PROBE);
+    if (queue.probeCount > 1 && link.condition == null && Records.MAX_BODY_LENGTH - freeLength > Records.BASE_BODY_LENGTH) {
+      link.condition = new PathCondition(); // Its length may be why this datagram is lost.
+    }
   }
 
   private void sendData(long nowNanos, Link link, boolean canReportGap) {
@@ -112,8 +117,9 @@ final class DatagramAssembler {
       link.path.expireEstimate(StreamHeader.toTicks(nowNanos), table.averagePath);
     }
     boolean isRetransmission = addLostSegments(queue);
+    int segmentLength = freeLength - Records.SEGMENT_HEADER_LENGTH;
     if (outgoing.canSendNewSegment(link, queue)
-        && queue.tryCutSegment(freeLength - Records.SEGMENT_HEADER_LENGTH)) {
+        && (queue.tryCutSegment(segmentLength) || (excessLength > 0 && queue.tryCutSegment(segmentLength + excessLength)))) {
       tryAddSegment(queue, queue.getSegmentCount() - 1);
     }
     AckMode ackMode =
@@ -149,9 +155,7 @@ final class DatagramAssembler {
 
   private boolean tryAddSegment(SendQueue queue, int index) {
     int length = Records.SEGMENT_HEADER_LENGTH + queue.getSegmentLength(index);
-    if (length > freeLength) {
-      return false;
-    }
+    if (length > freeLength + excessLength) { return false; } excessLength = 0;
     freeLength -= length;
     segmentIndexes[segmentCount++] = index;
     return true;
@@ -172,7 +176,7 @@ final class DatagramAssembler {
       }
     }
     segmentCount = 0;
-    freeLength = Records.MAX_BODY_LENGTH - header.getLength();
+    freeLength = link.getMaxBodyLength() - header.getLength(); excessLength = Records.MAX_BODY_LENGTH - link.getMaxBodyLength();
   }
 
   private void sendDatagram(long nowNanos, Link link, AckMode ackMode) {
@@ -183,7 +187,7 @@ final class DatagramAssembler {
     header.timestamp = StreamHeader.toTicks(nowNanos);
     header.echo = header.timestamp + link.echoOffsetTicks;
     WireWriter writer = router.beginStream(link);
-    int fullLength = writer.getLength() + Records.MAX_BODY_LENGTH;
+    int fullLength = writer.getLength() + link.getMaxBodyLength();
     header.write(writer);
     SendQueue queue = link.queue;
     for (int i = 0; queue != null && i < segmentCount; i++) {
@@ -192,7 +196,7 @@ final class DatagramAssembler {
     }
     if (segmentCount == 0) {
       table.counters.ackOnlyDatagramCount++;
-    } else if (fullLength - writer.getLength() <= PADDING.length && hasSendableSegment(link)) {
+    } else if (freeLength > 0 && freeLength <= PADDING.length - 2 * segmentCount && hasSendableSegment(link)) {
       writer.writeRawBytes(PADDING, 0, fullLength - writer.getLength());
     }
     link.ackDeadlineNanos = Link.NEVER;

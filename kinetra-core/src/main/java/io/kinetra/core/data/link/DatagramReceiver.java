@@ -1,5 +1,6 @@
 package io.kinetra.core.data.link;
 
+import java.util.Arrays;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.RejectReason;
@@ -28,6 +29,9 @@ final class DatagramReceiver {
   private final Object2IntLinkedOpenHashMap<NodeAddress> earlySenders =
       new Object2IntLinkedOpenHashMap<>(0);
 
+  private int datagramLength;
+  private boolean isReassembled;
+
   DatagramReceiver(
       LinkTable table, IncomingStreams incoming, OutgoingStreams outgoing, PathRouter router) {
     this.table = table;
@@ -42,7 +46,7 @@ final class DatagramReceiver {
     if (length > Transport.MAX_DATAGRAM_LENGTH) {
       return RejectReason.MALFORMED;
     }
-    reader.wrap(buffer, offset, length);
+    reader.wrap(buffer, offset, length); datagramLength = length; isReassembled = false;
     try {
       return receiveFrom(nowNanos, source, NO_RELAY);
     } catch (MalformedMessageException e) {
@@ -73,12 +77,15 @@ final class DatagramReceiver {
     if (reason != null) {
       return reason;
     }
-    DatagramKind kind = reader.readChoice(DatagramKind.ALL);
+    DatagramKind kind = DatagramKind.read(reader);
     if (!table.getState().isLeased(nowNanos)) {
       if (kind == DatagramKind.STREAM) {
         scheduleAckForNextLease(nowNanos, slot);
       }
       return RejectReason.NOT_LEASED;
+    }
+    if (kind == DatagramKind.HALF && relaySlot == NO_RELAY && !isReassembled) {
+      return handleHalf(nowNanos, sender, table.getOrCreateLink(slot));
     }
     if (kind == DatagramKind.STREAM) {
       handleStream(nowNanos, table.getOrCreateLink(slot), relaySlot);
@@ -114,6 +121,24 @@ final class DatagramReceiver {
         : null;
   }
 
+  /** Keeps one half for each link, and handles the whole datagram when the other one arrives. */
+  private @Nullable RejectReason handleHalf(long nowNanos, NodeAddress sender, Link link) {
+    Link.Half half = new Link.Half(reader.readVarLong(), reader.readRawBytes(reader.getRemaining()));
+    Link.Half other = link.pendingHalf;
+    if (other == null || (other.tag() ^ half.tag()) != 1) {
+      link.pendingHalf = half;
+      return null;
+    }
+    link.pendingHalf = null;
+    byte[] first = (half.tag() < other.tag() ? half : other).bytes();
+    byte[] second = (half.tag() < other.tag() ? other : half).bytes();
+    byte[] whole = Arrays.copyOf(first, first.length + second.length);
+    System.arraycopy(second, 0, whole, first.length, second.length);
+    reader.wrap(whole);
+    isReassembled = true;
+    return receiveFrom(nowNanos, sender, NO_RELAY);
+  }
+
   /** Ends the sender's backoff as soon as this node is leased again. */
   private void scheduleAckForNextLease(long nowNanos, int slot) {
     Link link = table.getOrCreateLink(slot);
@@ -142,15 +167,16 @@ final class DatagramReceiver {
       case FORWARD -> {
         return forward(sender);
       }
-      case PATH_PROBE -> router.sendPadded(slot, DatagramKind.PATH_CONFIRM);
-      default -> table.getOrCreateLink(slot).detour = null;
+      case PATH_PROBE -> router.confirmPath(slot, datagramLength);
+      case PATH_CONFIRM -> PathRouter.handleConfirmation(table.getOrCreateLink(slot), datagramLength);
+      default -> { return RejectReason.MALFORMED; }
     }
     return null;
   }
 
   private @Nullable RejectReason forward(NodeAddress origin) {
     int destinationSlot = table.getState().view().findSlot(NodeAddress.read(reader));
-    if (reader.getRemaining() > Transport.MAX_DATAGRAM_LENGTH - DatagramKind.MAX_RELAY_OVERHEAD
+    if (reader.getRemaining() > Transport.MAX_DATAGRAM_LENGTH
         || destinationSlot == table.getState().selfSlot()) {
       return RejectReason.MALFORMED;
     }

@@ -191,7 +191,7 @@ final class IncomingStreams {
     link.partialMessage = new Link.PartialMessage(table.pool.acquire(length), length);
     partialMessageBytes += length;
     addFragment(
-        link, buffer, recordOffset + Records.START_HEADER_LENGTH, Records.START_DATA_LENGTH);
+        link, buffer, recordOffset + Records.START_HEADER_LENGTH, Records.getPayloadLength(buffer, recordOffset) - Integer.BYTES);
   }
 
   private void addFragment(Link link, byte[] buffer, int offset, int length) {

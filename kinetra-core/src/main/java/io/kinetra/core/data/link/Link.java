@@ -33,7 +33,8 @@ final class Link {
   /** Whether unsent records wait for the window while the peer is answering. */
   boolean isWindowLimited;
 
-  @Nullable RouteChange detour;
+  /** Null while the direct path carries everything. */
+  @Nullable PathCondition condition;
 
   // The incoming stream.
   int nextReceiveSequence;
@@ -60,6 +61,8 @@ final class Link {
 
   @Nullable PartialMessage partialMessage;
 
+  @Nullable Half pendingHalf;
+
   Link(int slot, PathEstimator path, RetryBudget budget) {
     this.budget = budget;
     this.slot = slot;
@@ -83,11 +86,17 @@ final class Link {
     return peerEndSequence - nextReceiveSequence > 0;
   }
 
-  /** The path through a third member that a link uses in place of the direct one. */
-  static final class RouteChange {
-    int relaySlot;
-    long nextPathProbeNanos;
+  /** Returns the room for a stream header and segments in one datagram. */
+  int getMaxBodyLength() {
+    return condition == null ? Records.MAX_BODY_LENGTH : Records.BASE_BODY_LENGTH;
   }
+
+  boolean hasRelay() {
+    return condition != null && condition.hasRelay();
+  }
+
+  /** The half of a split datagram that arrived first; {@code tag} is its varint. */
+  record Half(long tag, byte[] bytes) {}
 
   /** A fragmented message of which the first {@code receivedLength} bytes have arrived. */
   static final class PartialMessage {

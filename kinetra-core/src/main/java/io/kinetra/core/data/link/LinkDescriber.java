@@ -28,7 +28,7 @@ public final class LinkDescriber {
    */
   public void describeMessages(WireReader reader) {
     int receiverGeneration = reader.readVarInt();
-    DatagramKind kind = reader.readChoice(DatagramKind.ALL);
+    DatagramKind kind = DatagramKind.read(reader);
     Map<String, Object> fields = addMessage();
     fields.put("type", "link_" + kind.name().toLowerCase(Locale.ROOT));
     fields.put("receiver_generation", receiverGeneration);

@@ -48,7 +48,7 @@ public final class LinkLayer implements Loop {
     this.events = events;
     SeededRandom random =
         new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
-    PathRouter router = new PathRouter(table, transport, random, this.config.isRelayEnabled());
+    PathRouter router = new PathRouter(table, transport, events, random, this.config.isRelayEnabled());
     loopback = new Loopback(listener);
     outgoing = new OutgoingStreams(table, this.config, listener);
     incoming = new IncomingStreams(table, this.config, listener);

@@ -45,7 +45,7 @@ public final class LinkPrefetcher {
       return false;
     }
     reader.readVarInt();
-    if (reader.readChoice(DatagramKind.ALL) != DatagramKind.STREAM) {
+    if (DatagramKind.read(reader) != DatagramKind.STREAM) {
       return false;
     }
     streamHeader.read(reader);

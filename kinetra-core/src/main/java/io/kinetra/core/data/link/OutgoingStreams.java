@@ -40,7 +40,7 @@ final class OutgoingStreams {
       link.queue = queue;
       queuedSlots.set(link.slot);
     }
-    table.counters.queuedBytes += queue.append(buffer, offset, length);
+    table.counters.queuedBytes += queue.append(buffer, offset, length, Records.getMaxPayloadLength(link.getMaxBodyLength()));
     table.scheduleFlush(link);
   }
 
@@ -198,7 +198,7 @@ final class OutgoingStreams {
     table.counters.queuedBytes -= ackedBytes;
     link.budget.addAckedSegments(ackedCount);
     if (link.isStalled) {
-      link.budget.addRecovery(nowNanos, /* isDirect= */ link.detour == null);
+      link.budget.addRecovery(nowNanos, /* isDirect= */ !link.hasRelay());
     }
     table.setProbePending(link, false);
     table.scheduleFirstWaitingLink(link.budget);

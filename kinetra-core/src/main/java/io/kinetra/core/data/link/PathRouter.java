@@ -1,5 +1,6 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.event.EventSink;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.ClusterState;
@@ -14,11 +15,15 @@ import io.kinetra.core.transport.Transport;
  *
  * <p>A stalled link sends each probe both directly and through a relay: the one that last delivered
  * for any link, and then each member in turn. Both ends adopt a relay that delivers, and each
- * returns to the direct path when that carries a full-size datagram in both directions. Relays keep
+ * returns to the direct path when that carries a test in both directions. Relays keep
  * no state, and the ends apply every admission check to each other.
+ *
+ * <p>A link whose long datagrams time out sends shorter ones, and tests the longer length from time to time. What was already cut for that length travels in two halves.
  */
 final class PathRouter {
   private static final long PATH_PROBE_INTERVAL_NANOS = 1_000_000_000L;
+  private static final int MAX_PROBE_BACKOFF_SHIFT = 6;
+ private static final int REPORTED_PROBE_COUNT = 4;
   private static final int MAX_RELAY_CANDIDATE_COUNT = 32;
 
   /**
@@ -27,16 +32,18 @@ final class PathRouter {
   private static final int RELAY_STRIDE = 1_000_003;
 
   private final LinkTable table;
-  private final Transport transport;
+  private final Transport transport; private final EventSink events;
   private final SeededRandom random;
   private final boolean isRelayEnabled;
   private final WireWriter streamWriter = new WireWriter(Transport.MAX_DATAGRAM_LENGTH);
   private final WireWriter routingWriter = new WireWriter(0);
+  private final WireWriter halfWriter = new WireWriter(0);
+ private long halfCount;
   private int lastAdoptedRelaySlot = -1;
 
-  PathRouter(LinkTable table, Transport transport, SeededRandom random, boolean isRelayEnabled) {
+  PathRouter(LinkTable table, Transport transport, EventSink events, SeededRandom random, boolean isRelayEnabled) {
     this.table = table;
-    this.transport = transport;
+    this.transport = transport; this.events = events;
     this.random = random;
     this.isRelayEnabled = isRelayEnabled;
   }
@@ -55,28 +62,60 @@ final class PathRouter {
   }
 
   void sendStream(long nowNanos, Link link) {
-    Link.RouteChange detour = link.detour;
-    if (detour == null || !table.getState().view().isOccupied(detour.relaySlot)) {
+    PathCondition condition = link.condition;
+    if (condition == null) {
       transmit(link.slot, streamWriter);
       return;
     }
-    sendStreamThrough(detour.relaySlot, link);
-    if (detour.nextPathProbeNanos == 0) {
+    if (table.getState().view().isOccupied(condition.relaySlot)) {
+      sendStreamThrough(condition.relaySlot, link);
+    } else {
+      condition.relaySlot = PathCondition.NO_RELAY;
+      transmitInBaseLength(link.slot, streamWriter);
+    }
+    if (condition.nextProbeNanos == 0) {
       // After a heal, thousands of links adopt a relay at once.
-      detour.nextPathProbeNanos = nowNanos + 1 + random.nextLong(PATH_PROBE_INTERVAL_NANOS);
-    } else if (nowNanos >= detour.nextPathProbeNanos) {
-      detour.nextPathProbeNanos = nowNanos + PATH_PROBE_INTERVAL_NANOS;
-      sendPadded(link.slot, DatagramKind.PATH_PROBE);
+      condition.nextProbeNanos = nowNanos + 1 + random.nextLong(PATH_PROBE_INTERVAL_NANOS);
+    } else if (nowNanos >= condition.nextProbeNanos && !link.isStalled) {
+      sendPathProbe(nowNanos, link, condition);
+    }
+  }
+
+  private void sendPathProbe(long nowNanos, Link link, PathCondition condition) {
+    if (condition.hasRelay()) {
+      condition.nextProbeNanos = nowNanos + PATH_PROBE_INTERVAL_NANOS;
+      sendPadded(link.slot, DatagramKind.PATH_PROBE, Transport.BASE_DATAGRAM_LENGTH);
+      return;
+    }
+    if (++condition.longProbeCount == REPORTED_PROBE_COUNT) {
+      events.onPathLimit(nowNanos, table.getState().view().getAddress(link.slot), Transport.BASE_DATAGRAM_LENGTH);
+    }
+    int shift = Math.min(condition.longProbeCount - 1, MAX_PROBE_BACKOFF_SHIFT);
+    condition.nextProbeNanos = nowNanos + (PATH_PROBE_INTERVAL_NANOS << shift);
+    sendPadded(link.slot, DatagramKind.PATH_PROBE, Transport.MAX_DATAGRAM_LENGTH);
+  }
+
+  /** Answers a test of {@code length} bytes from {@code slot}. */
+  void confirmPath(int slot, int length) {
+    sendPadded(slot, DatagramKind.PATH_CONFIRM, length);
+  }
+
+  /** Notes that the direct path of {@code link} carries {@code length} bytes in both directions. */
+  static void handleConfirmation(Link link, int length) {
+    if (length == Transport.MAX_DATAGRAM_LENGTH) {
+      link.condition = null;
+    } else if (link.condition != null) {
+      link.condition.relaySlot = PathCondition.NO_RELAY;
     }
   }
 
   /** Makes {@code link} send through the member in {@code relaySlot}. */
   void adoptRelay(Link link, int relaySlot) {
     lastAdoptedRelaySlot = relaySlot;
-    if (link.detour == null) {
-      link.detour = new Link.RouteChange();
+    if (link.condition == null || !link.condition.hasRelay()) {
+      link.condition = new PathCondition();
     }
-    link.detour.relaySlot = relaySlot;
+    link.condition.relaySlot = relaySlot;
   }
 
   /**
@@ -86,13 +125,12 @@ final class PathRouter {
     origin.write(writeEnvelope(routingWriter, destinationSlot, DatagramKind.FORWARDED));
     routingWriter.writeRawBytes(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
     table.counters.forwardedDatagramCount++;
-    transmit(destinationSlot, routingWriter);
+    transmitInBaseLength(destinationSlot, routingWriter);
   }
 
-  /** Sends a datagram of the maximum length, since a path may lose only large ones. */
-  void sendPadded(int slot, DatagramKind kind) {
+  private void sendPadded(int slot, DatagramKind kind, int length) {
     writeEnvelope(routingWriter, slot, kind);
-    while (routingWriter.getLength() < Transport.MAX_DATAGRAM_LENGTH) {
+    while (routingWriter.getLength() < length) {
       routingWriter.writeByte(0);
     }
     transmit(slot, routingWriter);
@@ -102,7 +140,7 @@ final class PathRouter {
     writeEnvelope(routingWriter, relaySlot, DatagramKind.FORWARD);
     table.getState().view().getAddress(link.slot).write(routingWriter);
     routingWriter.writeRawBytes(streamWriter.getBuffer(), 0, streamWriter.getLength());
-    transmit(relaySlot, routingWriter);
+    transmitInBaseLength(relaySlot, routingWriter);
   }
 
   /** Returns the slot of a member that is directly reachable as far as known, or -1. */
@@ -139,7 +177,7 @@ final class PathRouter {
       return !table.getState().isDead(slot, 0);
     }
     return !link.isStalled
-        && link.detour == null
+        && !link.hasRelay()
         && !table.getState().isDead(slot, link.peerRefutation);
   }
 
@@ -148,7 +186,21 @@ final class PathRouter {
     DatagramHeader.write(writer.clear(), state.clusterId(), state.generation(), state.refutation());
     return writer
         .writeVarLong(state.view().getGeneration(slot))
-        .writeByte(DatagramKind.ALL.indexOf(kind));
+        .writeByte(kind.code);
+  }
+
+  private void transmitInBaseLength(int slot, WireWriter writer) {
+    int length = writer.getLength();
+    if (length <= Transport.BASE_DATAGRAM_LENGTH) {
+      transmit(slot, writer);
+      return;
+    }
+    for (int index = 0; index < 2; index++) {
+      int start = length * index / 2;
+      writeEnvelope(halfWriter, slot, DatagramKind.HALF).writeVarLong(halfCount++);
+      halfWriter.writeRawBytes(writer.getBuffer(), start, length * (index + 1) / 2 - start);
+      transmit(slot, halfWriter);
+    }
   }
 
   private void transmit(int slot, WireWriter writer) {

@@ -10,7 +10,7 @@ import io.kinetra.core.transport.Transport;
  * <p>A segment is its length (varint), its sequence number (int32) and whole records; a length of 0
  * starts padding that fills the datagram. A record is a uint16 that holds its payload length times
  * four plus its type, then the payload. A message that exceeds one record starts with a {@link
- * #START} record, which fills a segment.
+ * #START} record, which is the first of its segment.
  */
 final class Records {
   /** A complete message. */
@@ -26,16 +26,14 @@ final class Records {
   static final int START_HEADER_LENGTH = HEADER_LENGTH + Integer.BYTES;
   static final int SEGMENT_HEADER_LENGTH = Integer.BYTES + 2;
 
-  /** The room for a stream header and segments in a datagram that a relay can still wrap. */
-  static final int MAX_BODY_LENGTH =
-      Transport.MAX_DATAGRAM_LENGTH
-          - DatagramKind.MAX_RELAY_OVERHEAD
-          - DatagramKind.MAX_ENVELOPE_LENGTH;
+  /** The room for a stream header and segments in the longest datagram. */
+  static final int MAX_BODY_LENGTH = Transport.MAX_DATAGRAM_LENGTH - DatagramKind.MAX_ENVELOPE_LENGTH;
 
-  static final int MAX_SEGMENT_LENGTH =
-      MAX_BODY_LENGTH - StreamHeader.FIXED_LENGTH - SEGMENT_HEADER_LENGTH;
-  static final int MAX_PAYLOAD_LENGTH = MAX_SEGMENT_LENGTH - HEADER_LENGTH;
-  static final int START_DATA_LENGTH = MAX_SEGMENT_LENGTH - START_HEADER_LENGTH;
+  /** The same in a datagram that every path carries, also after a relay has wrapped it. */
+  static final int BASE_BODY_LENGTH =
+      Transport.BASE_DATAGRAM_LENGTH - DatagramKind.MAX_RELAY_OVERHEAD - DatagramKind.MAX_ENVELOPE_LENGTH;
+
+  static final int MAX_SEGMENT_LENGTH = getMaxPayloadLength(MAX_BODY_LENGTH) + HEADER_LENGTH;
 
   private Records() {}
 
@@ -63,35 +61,40 @@ final class Records {
     return length;
   }
 
+  /** Returns the longest payload of a record that fits a datagram's {@code bodyLength}. */
+  static int getMaxPayloadLength(int bodyLength) {
+    return bodyLength - StreamHeader.FIXED_LENGTH - SEGMENT_HEADER_LENGTH - HEADER_LENGTH;
+  }
+
   /** Returns the length of the records that {@link #write} produces for a message. */
-  static int getEncodedLength(int messageLength) {
-    if (messageLength <= MAX_PAYLOAD_LENGTH) {
+  static int getEncodedLength(int messageLength, int maxPayloadLength) {
+    if (messageLength <= maxPayloadLength) {
       return HEADER_LENGTH + messageLength;
     }
-    int fragmentCount = (messageLength - START_DATA_LENGTH - 1) / MAX_PAYLOAD_LENGTH + 1;
-    return START_HEADER_LENGTH + fragmentCount * HEADER_LENGTH + messageLength;
+    int recordCount = (Integer.BYTES + messageLength - 1) / maxPayloadLength + 1;
+    return recordCount * HEADER_LENGTH + Integer.BYTES + messageLength;
   }
 
   /** Encodes a message at {@code targetOffset}. */
-  static void write(byte[] source, int offset, int length, byte[] target, int targetOffset) {
-    if (length <= MAX_PAYLOAD_LENGTH) {
-      System.arraycopy(
-          source, offset, target, writeHeader(WHOLE, length, target, targetOffset), length);
+  static void write(
+      byte[] source, int offset, int length, int maxPayloadLength, byte[] target, int targetOffset) {
+    if (length <= maxPayloadLength) {
+      System.arraycopy(source, offset, target, writeHeader(WHOLE, length, target, targetOffset), length);
       return;
     }
-    int position = writeHeader(START, MAX_PAYLOAD_LENGTH, target, targetOffset);
+    int position = writeHeader(START, maxPayloadLength, target, targetOffset);
     for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
       target[position++] = (byte) (length >>> shift);
     }
-    System.arraycopy(source, offset, target, position, START_DATA_LENGTH);
-    position += START_DATA_LENGTH;
-    for (int writtenLength = START_DATA_LENGTH;
-        writtenLength < length;
-        writtenLength += MAX_PAYLOAD_LENGTH) {
-      int fragmentLength = Math.min(MAX_PAYLOAD_LENGTH, length - writtenLength);
+    int writtenLength = maxPayloadLength - Integer.BYTES;
+    System.arraycopy(source, offset, target, position, writtenLength);
+    position += writtenLength;
+    while (writtenLength < length) {
+      int fragmentLength = Math.min(maxPayloadLength, length - writtenLength);
       position = writeHeader(FRAGMENT, fragmentLength, target, position);
       System.arraycopy(source, offset + writtenLength, target, position, fragmentLength);
       position += fragmentLength;
+      writtenLength += fragmentLength;
     }
   }
 
@@ -99,7 +102,7 @@ final class Records {
   static void validate(byte[] buffer, int offset, int length) {
     int end = offset + length;
     int position = offset;
-    while (end - position >= HEADER_LENGTH && isValidHeader(buffer, position, end)) {
+    while (end - position >= HEADER_LENGTH && isValidHeader(buffer, position, offset, end)) {
       position += HEADER_LENGTH + getPayloadLength(buffer, position);
     }
     if (position != end || length == 0 || length > MAX_SEGMENT_LENGTH) {
@@ -107,17 +110,17 @@ final class Records {
     }
   }
 
-  private static boolean isValidHeader(byte[] buffer, int offset, int end) {
-    int type = getType(buffer, offset);
+  private static boolean isValidHeader(byte[] buffer, int position, int start, int end) {
+    int type = getType(buffer, position);
     if (type != START) {
       return type <= FRAGMENT;
     }
-    if (end - offset != MAX_SEGMENT_LENGTH
-        || getPayloadLength(buffer, offset) != MAX_PAYLOAD_LENGTH) {
+    int payloadLength = getPayloadLength(buffer, position);
+    if (position != start || payloadLength < Integer.BYTES || end - position < START_HEADER_LENGTH) {
       return false;
     }
-    int messageLength = getAnnouncedLength(buffer, offset);
-    return messageLength > MAX_PAYLOAD_LENGTH && messageLength <= LinkLayer.MAX_MESSAGE_LENGTH;
+    int messageLength = getAnnouncedLength(buffer, position);
+    return messageLength > payloadLength && messageLength <= LinkLayer.MAX_MESSAGE_LENGTH;
   }
 
   private static int writeHeader(int type, int payloadLength, byte[] target, int offset) {

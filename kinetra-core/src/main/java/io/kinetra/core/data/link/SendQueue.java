@@ -67,7 +67,7 @@ final class SendQueue {
   private int firstSegmentOffset;
   private int segmentCount;
   private int lostCount;
-  private int bufferedBytes;
+  private int bufferedBytes; private boolean hasFragments;
 
   SendQueue(BufferPool pool) {
     this.pool = pool;
@@ -112,26 +112,19 @@ final class SendQueue {
   }
 
   /** Appends a message and returns its encoded length. */
-  int append(byte[] source, int offset, int length) {
-    int encodedLength = Records.getEncodedLength(length);
+  int append(byte[] source, int offset, int length, int maxPayloadLength) {
+    int encodedLength = Records.getEncodedLength(length, maxPayloadLength);
     if (buffer.length - tailOffset < encodedLength) {
       relocate(encodedLength);
     }
-    Records.write(source, offset, length, buffer, tailOffset);
+    Records.write(source, offset, length, maxPayloadLength, buffer, tailOffset); hasFragments |= length > maxPayloadLength;
     tailOffset += encodedLength;
     return encodedLength;
   }
 
   /** Turns unsent records of up to {@code maxLength} bytes into a segment, if any fits. */
   boolean tryCutSegment(int maxLength) {
-    int end = tailOffset;
-    if (end - unsentOffset > maxLength) {
-      int nextEnd = unsentOffset;
-      do {
-        end = nextEnd;
-        nextEnd += Records.HEADER_LENGTH + Records.getPayloadLength(buffer, end);
-      } while (nextEnd - unsentOffset <= maxLength);
-    }
+    int end = getUnsentBytes() <= maxLength && !hasFragments ? tailOffset : findSegmentEnd(maxLength);
     if (end == unsentOffset) {
       return false;
     }
@@ -213,13 +206,25 @@ final class SendQueue {
     unsentOffset = 0;
     tailOffset = 0;
     segmentCount = 0;
-    lostCount = 0;
+    lostCount = 0; hasFragments = false;
     bufferedBytes = 0;
     probeCount = 0;
     urgentSegmentCount = 0;
     isFenced = false;
     isAckHurried = false;
     pressure = null;
+  }
+
+  private int findSegmentEnd(int maxLength) {
+    int end = unsentOffset;
+    while (end < tailOffset && (end == unsentOffset || Records.getType(buffer, end) != Records.START)) {
+      int nextEnd = end + Records.HEADER_LENGTH + Records.getPayloadLength(buffer, end);
+      if (nextEnd - unsentOffset > maxLength) {
+        break;
+      }
+      end = nextEnd;
+    }
+    return end;
   }
 
   private void setState(int entryOffset, int state) {

@@ -117,7 +117,7 @@ final class LinkNetwork {
     BiConsumer<Integer, byte[]> handler = (sender, message) -> messages.add(message);
     Consumer<byte[]> previewHandler = message -> {};
     byte[] lastDatagram = new byte[0];
-    int lastSenderRefutation;
+    int lastSenderRefutation; int pathLimitCount;
     View view;
     int refutation;
     long leaseExpiryNanos = Long.MAX_VALUE;
@@ -227,8 +227,9 @@ final class LinkNetwork {
       previewHandler.accept(message.readRawBytes(message.getRemaining()));
     }
 
-    @Override
-    public void onStalled(int peerSlot) {
+    @Override public void onPathLimit(long timeNanos, NodeAddress peer, int maxLength) { pathLimitCount++; }
+
+ @Override public void onStalled(int peerSlot) {
       stallTimes.add(nowNanos);
     }
 

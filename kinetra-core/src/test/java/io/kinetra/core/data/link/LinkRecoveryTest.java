@@ -1,5 +1,7 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.transport.Transport;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.kinetra.core.data.link.LinkNetwork.MILLISECOND;
 import static io.kinetra.core.data.link.LinkNetwork.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,6 +91,36 @@ class LinkRecoveryTest {
 
     assertThat(RequestWorkload.run(network, 50, 2 * SECOND).getUnansweredCount()).isZero();
     assertThat(countForwardedDatagrams(network)).isEqualTo(forwardedCount);
+  }
+
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {2, 4})
+  void adaptsToAPathThatLosesLongDatagramsAndReturnsToTheFullLength(int nodeCount) {
+    LinkNetwork network = new LinkNetwork(1, nodeCount);
+    int[] longestLength = {0};
+    network.dropRule = (from, to, length) -> length > Transport.BASE_DATAGRAM_LENGTH;
+    byte[] message = new byte[50_000];
+    network.random.nextBytes(message);
+
+    for (int count = 1; count <= 200; count++) {
+      network.getNode(0).sendMessage(1, message);
+      network.runFor(100 * MILLISECOND);
+      assertThat(network.getNode(1).messages).hasSize(count).last().isEqualTo(message);
+    }
+    assertThat(network.getNode(0).stallTimes).isEmpty();
+    assertThat(network.getNode(0).pathLimitCount).isOne();
+
+    network.dropRule =
+        (from, to, length) -> {
+          longestLength[0] = length;
+          return false;
+        };
+    network.runFor(64 * SECOND);
+    network.getNode(0).sendMessage(1, new byte[1]);
+    network.runFor(SECOND);
+    network.getNode(0).sendMessage(1, new byte[1_300]);
+    network.runFor(1);
+    assertThat(longestLength[0]).isGreaterThan(1_300);
   }
 
   @Test
