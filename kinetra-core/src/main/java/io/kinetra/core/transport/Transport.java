@@ -18,4 +18,9 @@ public interface Transport {
    * is never delivered with altered content or a false source.
    */
   void send(NodeAddress destination, byte[] buffer, int offset, int length);
+
+  /** Returns whether datagrams to {@code peer} pass through memory that both nodes share. */
+  default boolean isSharingMemory(NodeAddress peer) {
+    return false;
+  }
 }

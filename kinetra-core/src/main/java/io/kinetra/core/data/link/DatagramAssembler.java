@@ -64,7 +64,12 @@ final class DatagramAssembler {
     long ackDeadlineNanos = Math.min(link.ackDeadlineNanos, link.gapReportDeadlineNanos);
     long probeDeadlineNanos =
         Math.min(outgoing.getProbeDeadlineNanos(link), getGrantNanos(nowNanos, link));
-    table.setDeadline(nowNanos, link, Math.min(ackDeadlineNanos, probeDeadlineNanos));
+    table.setDeadline(link, Math.min(Math.min(ackDeadlineNanos, probeDeadlineNanos), getHoldEndNanos(link)));
+  }
+
+  private long getHoldEndNanos(Link link) {
+    SendQueue queue = link.queue;
+    return queue != null && queue.getUnsentBytes() > 0 && outgoing.isHeld(link, queue) ? queue.holdEndNanos : Link.NEVER;
   }
 
   private static long getGrantNanos(long nowNanos, Link link) {
@@ -73,7 +78,7 @@ final class DatagramAssembler {
 
   private boolean hasSendableSegment(Link link) {
     SendQueue queue = link.queue;
-    return queue != null && (queue.hasLostSegment() || outgoing.canSendNewSegment(link, queue));
+    return queue != null && (queue.hasLostSegment() || (outgoing.canSendNewSegment(link, queue) && !outgoing.isHeld(link, queue)));
   }
 
   private void sendProbe(long nowNanos, Link link, SendQueue queue) {
@@ -120,7 +125,7 @@ final class DatagramAssembler {
     int segmentLength = freeLength - Records.SEGMENT_HEADER_LENGTH;
     if (outgoing.canSendNewSegment(link, queue)
         && (queue.tryCutSegment(segmentLength) || (excessLength > 0 && queue.tryCutSegment(segmentLength + excessLength)))) {
-      tryAddSegment(queue, queue.getSegmentCount() - 1);
+      tryAddSegment(queue, queue.getSegmentCount() - 1); outgoing.extendHold(queue);
     }
     AckMode ackMode =
         segmentCount == 0 ? AckMode.LAZY : chooseAckMode(link, queue, isRetransmission);

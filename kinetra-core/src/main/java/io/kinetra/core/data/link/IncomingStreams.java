@@ -14,18 +14,16 @@ final class IncomingStreams {
   /** The estimated memory of a buffered segment beyond its bytes. */
   private static final int SEGMENT_OVERHEAD_BYTES = 32;
 
-  /** A segment with fewer messages than this has too few cache misses to overlap. */
-  static final int MIN_PREVIEW_COUNT = 4;
 
   private final LinkTable table;
   private final LinkConfig config;
-  private final LinkListener listener;
+  private final LinkListener listener; private final MachineRouter router;
   private final WireReader segmentReader = new WireReader();
   private final WireReader messageReader = new WireReader();
   private long bufferedBytes;
   private long partialMessageBytes;
 
-  IncomingStreams(LinkTable table, LinkConfig config, LinkListener listener) {
+  IncomingStreams(LinkTable table, LinkConfig config, LinkListener listener, MachineRouter router) { this.router = router;
     this.table = table;
     this.config = config;
     this.listener = listener;
@@ -74,7 +72,7 @@ final class IncomingStreams {
     }
     if (hasSegments) {
       link.ackDeadlineNanos =
-          Math.min(link.ackDeadlineNanos, nowNanos + getAckDelayNanos(header.ackMode));
+          Math.min(link.ackDeadlineNanos, nowNanos + getAckDelayNanos(link, header.ackMode));
       link.isUrgentAckPending |=
           header.ackMode != AckMode.LAZY && link.nextReceiveSequence != previousSequence;
     }
@@ -97,9 +95,12 @@ final class IncomingStreams {
     discardPartialMessage(link);
   }
 
-  private long getAckDelayNanos(AckMode ackMode) {
+  private long getAckDelayNanos(Link link, AckMode ackMode) {
     if (ackMode == AckMode.LAZY) {
       return config.lazyAckDelayNanos();
+    }
+    if (ackMode == AckMode.IMMEDIATE && link.trunk != null) {
+      return config.routerFlushDelayNanos(); // Frames in the other direction will carry it.
     }
     return ackMode == AckMode.DELAYED ? config.ackDelayNanos() : 0;
   }
@@ -148,16 +149,14 @@ final class IncomingStreams {
         && !hasReassemblyCapacity(Records.getAnnouncedLength(buffer, offset))) {
       return false;
     }
-    if (Records.getPayloadLength(buffer, offset) < length / MIN_PREVIEW_COUNT) {
-      previewMessages(buffer, offset, length);
-    }
     int position = offset;
     while (position < offset + length) {
       int payloadOffset = position + Records.HEADER_LENGTH;
       int payloadLength = Records.getPayloadLength(buffer, position);
       switch (Records.getType(buffer, position)) {
         case Records.WHOLE -> deliverMessage(link, buffer, payloadOffset, payloadLength);
-        case Records.START -> startMessage(link, buffer, position);
+        case Records.FRAME -> deliverFrame(link, buffer, payloadOffset, payloadLength);
+case Records.START -> startMessage(link, buffer, position);
         default -> addFragment(link, buffer, payloadOffset, payloadLength);
       }
       position = payloadOffset + payloadLength;
@@ -166,18 +165,6 @@ final class IncomingStreams {
     return true;
   }
 
-  private void previewMessages(byte[] buffer, int offset, int length) {
-    int position = offset;
-    while (position < offset + length) {
-      int payloadOffset = position + Records.HEADER_LENGTH;
-      int payloadLength = Records.getPayloadLength(buffer, position);
-      if (Records.getType(buffer, position) == Records.WHOLE) {
-        listener.previewMessage(messageReader.wrap(buffer, payloadOffset, payloadLength));
-      }
-      position = payloadOffset + payloadLength;
-    }
-    listener.prefetchPreviewed();
-  }
 
   /** One message is always admitted, so that a limit below its length cannot block it for ever. */
   private boolean hasReassemblyCapacity(int messageLength) {
@@ -213,6 +200,14 @@ final class IncomingStreams {
       partialMessageBytes -= link.partialMessage.length;
       table.pool.release(link.partialMessage.buffer);
       link.partialMessage = null;
+    }
+  }
+
+  private void deliverFrame(Link link, byte[] buffer, int offset, int length) {
+    try {
+      router.handleFrame(link, messageReader.wrap(buffer, offset, length));
+    } catch (MalformedMessageException e) {
+      table.counters.droppedFrameCount++; // No conforming sender produces this; the stream continues.
     }
   }
 

@@ -16,7 +16,10 @@ final class Link {
   /** The peer's refutation number in its last accepted datagram. */
   int peerRefutation;
 
-  boolean isDropped;
+  /** Present once the link has carried frames between two routers. */
+ @Nullable Trunk trunk;
+
+ boolean isDropped;
   boolean isFlushScheduled;
   boolean hasNearTimer;
   long farTimerNanos = NEVER;
@@ -25,6 +28,10 @@ final class Link {
   @Nullable SendQueue queue;
   int firstUnackedSequence;
   long ackedBytes;
+
+ /** The position after this node's last message to the peer; routers' frames do not move it. */
+ long messageEndPosition;
+
   boolean isStalled;
 
   /** Whether a probe is due and waits for the {@link #budget}. */
@@ -76,6 +83,14 @@ final class Link {
 
   int getQueuedBytes() {
     return queue == null ? 0 : queue.getQueuedBytes();
+  }
+
+  /** Returns the number of bytes that were ever queued. */
+  long getEndPosition() { return ackedBytes + getQueuedBytes(); }
+
+  Trunk getOrCreateTrunk() {
+    if (trunk == null) { trunk = new Trunk(); }
+    return trunk;
   }
 
   int getEndSequence() {

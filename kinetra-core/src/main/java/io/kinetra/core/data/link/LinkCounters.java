@@ -12,7 +12,7 @@ final class LinkCounters {
   long retransmittedDatagramCount;
   long ackOnlyDatagramCount;
   long forwardedDatagramCount;
-  long rejectedDatagramCount;
+  long rejectedDatagramCount; long routedMessageCount; long routedTimeoutCount; long forwardedFrameCount; long droppedFrameCount; long stallChangeCount;
 
   LinkStatus toStatus() {
     return new LinkStatus(
@@ -26,6 +26,6 @@ final class LinkCounters {
         retransmittedDatagramCount,
         ackOnlyDatagramCount,
         forwardedDatagramCount,
-        rejectedDatagramCount);
+        rejectedDatagramCount, routedMessageCount, routedTimeoutCount, forwardedFrameCount, droppedFrameCount);
   }
 }

@@ -71,12 +71,40 @@ public final class LinkDescriber {
         fields.put("type", "unknown");
         messageDescriber.accept(
             new WireReader().wrap(buffer, position + Records.HEADER_LENGTH, payloadLength), fields);
-      } else {
-        fields.put("type", "link_fragment");
+      } else if (Records.getType(buffer, position) == Records.FRAME) {
+        describeFrame(new WireReader().wrap(buffer, position + Records.HEADER_LENGTH, payloadLength), fields);
+      } else { fields.put("type", "link_fragment");
         fields.put("length", payloadLength);
       }
       fields.put("segment", Integer.toUnsignedLong(sequence));
       position += Records.HEADER_LENGTH + payloadLength;
+    }
+  }
+
+  private void describeFrame(WireReader frame, Map<String, Object> fields) {
+    int code = frame.readUnsignedByte();
+    if (code == Frames.DEFINITION || code == Frames.DELAY_NOTICE) {
+      fields.put("type", code == Frames.DEFINITION ? "router_alias" : "router_delay_notice");
+      return;
+    }
+    fields.put("type", "routed_ack");
+    if (code == Frames.ADDRESSED) {
+      fields.put("source_slot", Frames.getSlot(frame.readLong()));
+      fields.put("destination_slot", Frames.getSlot(frame.readLong()));
+    } else {
+      fields.put("source_alias", code);
+      fields.put("destination_alias", frame.readUnsignedByte());
+    }
+    long prefix = frame.readVarLong();
+    fields.put("routed_ack", prefix >>> Frames.TYPE_BIT_COUNT);
+    switch (Frames.getBodyType(prefix)) {
+      case Frames.MESSAGE -> {
+        fields.put("routed_sequence", frame.readVarLong());
+        messageDescriber.accept(frame, fields);
+      }
+      case Frames.PROBE -> fields.put("type", "routed_probe");
+      case Frames.REPEAT -> fields.put("type", "routed_repeat");
+      default -> {}
     }
   }
 

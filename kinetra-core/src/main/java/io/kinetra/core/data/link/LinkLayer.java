@@ -35,8 +35,8 @@ public final class LinkLayer implements Loop {
   private final OutgoingStreams outgoing;
   private final IncomingStreams incoming;
   private final DatagramAssembler assembler;
-  private final DatagramReceiver receiver;
-  private long lastInputNanos;
+  private final DatagramReceiver receiver; private final RoutedStreams routed;
+  
 
   public LinkLayer(
       NodeIdentity identity,
@@ -50,17 +50,18 @@ public final class LinkLayer implements Loop {
         new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
     PathRouter router = new PathRouter(table, transport, events, random, this.config.isRelayEnabled());
     loopback = new Loopback(listener);
-    outgoing = new OutgoingStreams(table, this.config, listener);
-    incoming = new IncomingStreams(table, this.config, listener);
+    outgoing = new OutgoingStreams(table, this.config, slot -> { if (isStalled(slot)) { listener.onStalled(slot); } });
+ routed = new RoutedStreams(table, outgoing, transport, this.config, listener);
+    incoming = new IncomingStreams(table, this.config, listener, routed.getRouter());
     assembler = new DatagramAssembler(table, outgoing, router);
     receiver = new DatagramReceiver(table, incoming, outgoing, router);
   }
 
   /** Drops the links of removed generations, and all links when the own generation changes. */
   public void applyClusterState(long nowNanos, ClusterState state) {
-    lastInputNanos = nowNanos;
+    table.nowNanos = nowNanos;
     ClusterState previous = table.getState();
-    table.setState(state);
+    table.setState(state); routed.handleClusterState();
     boolean isNewGeneration =
         state.generation() != previous.generation() || state.clusterId() != previous.clusterId();
     if (isNewGeneration) {
@@ -83,7 +84,7 @@ public final class LinkLayer implements Loop {
   @Override
   public void handleDatagram(
       long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
-    lastInputNanos = nowNanos;
+    table.nowNanos = nowNanos;
     table.counters.receivedDatagramCount++;
     RejectReason reason = receiver.receive(nowNanos, source, buffer, offset, length);
     if (reason != null) {
@@ -107,8 +108,7 @@ public final class LinkLayer implements Loop {
     table.counters.sentMessageCount++;
     if (slot == state.selfSlot()) {
       loopback.enqueue(buffer, offset, length);
-    } else {
-      outgoing.enqueue(table.getOrCreateLink(slot), buffer, offset, length);
+    } else if (!routed.trySend(slot, buffer, offset, length)) { outgoing.enqueue(table.getOrCreateLink(slot), buffer, offset, length);
     }
   }
 
@@ -131,8 +131,7 @@ public final class LinkLayer implements Loop {
    * requests.
    */
   public boolean tryAdmitRequest(int slot, int length, long flow) {
-    Link link = table.findLink(slot);
-    SendQueue queue = link == null ? null : link.queue;
+    if (routed.willRoute(slot, length)) { return routed.hasCapacity(slot) && !isNodeBacklogged(); } Link link = table.findLink(slot); SendQueue queue = link == null ? null : link.queue;
     if (link != null && queue != null && link.isProbePending && queue.probeCount > 1) {
       return false; // The peer's machine has used up its retry budget.
     }
@@ -140,12 +139,12 @@ public final class LinkLayer implements Loop {
       if (queue.pressure == null) {
         queue.pressure = new QueuePressure();
       }
-      if (!queue.pressure.tryAdmit(lastInputNanos, link, flow)) {
+      if (!queue.pressure.tryAdmit(table.nowNanos, link, flow)) {
         return false;
       }
     }
     return hasCapacity(slot, length)
-        && (link == null || link.budget.shedder.tryAdmit(lastInputNanos));
+        && (link == null || link.budget.shedder.tryAdmit(table.nowNanos));
   }
 
   /** Returns whether the queue is so long that even replies and updates should be dropped. */
@@ -157,8 +156,7 @@ public final class LinkLayer implements Loop {
 
   /** Returns whether sent data has had no ack for {@code link.stall_timeout} and three probes. */
   public boolean isStalled(int slot) {
-    Link link = table.counters.stalledLinkCount == 0 ? null : table.findLink(slot);
-    return link != null && link.isStalled;
+    return (table.counters.stalledLinkCount > 0 || routed.hasRecovery()) && routed.isStalled(slot);
   }
 
   /** Returns whether messages from this node to itself wait for the next poll. */
@@ -168,19 +166,41 @@ public final class LinkLayer implements Loop {
 
   /** Returns a fence after everything sent so far, and asks for its acks without delay. */
   public AckFence createFence() {
-    SnapshotFence fence = new SnapshotFence(loopback);
-    outgoing.addLinksTo(fence);
+    return createFence(/* isUrgent= */ true);
+  }
+
+  /** Like {@link #createFence()}, for the messages to one member. */
+  public AckFence createFence(int slot) {
+    SnapshotFence fence = new SnapshotFence();
+    if (slot == table.getState().selfSlot()) {
+      fence.addLoopback(loopback);
+    }
+    outgoing.addLinkTo(fence, slot, /* isUrgent= */ true);
+    routed.addStreamTo(fence, slot, /* isUrgent= */ true);
+    return fence;
+  }
+
+  /** Returns a fence that sends nothing, and so may wait for up to {@code link.lazy_ack_delay}. */
+  public AckFence createPassiveFence() {
+    return createFence(/* isUrgent= */ false);
+  }
+
+  private AckFence createFence(boolean isUrgent) {
+    SnapshotFence fence = new SnapshotFence();
+    fence.addLoopback(loopback);
+    outgoing.addLinksTo(fence, isUrgent);
+    routed.addStreamsTo(fence, isUrgent);
     return fence;
   }
 
   @Override
   public void poll(long nowNanos) {
-    lastInputNanos = nowNanos;
+    table.nowNanos = nowNanos;
     if (!table.getState().isLeased(nowNanos)) {
       return;
     }
     loopback.deliverMessages(table.getState(), table.counters);
-    table.scheduleDueFlushes(nowNanos);
+    routed.poll(); table.scheduleDueFlushes();
     while (table.hasScheduledFlush()) {
       Link link = table.removeScheduledLink();
       if (!link.isDropped) {
@@ -192,11 +212,11 @@ public final class LinkLayer implements Loop {
   /** Returns the time of the last input if a send has queued work since the last poll. */
   @Override
   public long getNextDeadlineNanos() {
-    if (!table.getState().isLeased(lastInputNanos)) {
+    if (!table.getState().isLeased(table.nowNanos)) {
       return Link.NEVER;
     }
     boolean hasWork = table.hasScheduledFlush() || loopback.getQueuedBytes() > 0;
-    return hasWork ? lastInputNanos : table.getFirstDeadlineNanos();
+    return hasWork ? table.nowNanos : Math.min(table.getFirstDeadlineNanos(), routed.getNextDeadlineNanos());
   }
 
   public LinkStatus getStatus() {
@@ -225,10 +245,8 @@ public final class LinkLayer implements Loop {
 
   private void dropLinks(View previousView, View view) {
     for (int slot = 0; slot < table.getSlotCount(); slot++) {
-      Link link = table.findLink(slot);
-      if (link != null
-          && (view.getGeneration(slot) != previousView.getGeneration(slot)
-              || !view.getAddress(slot).equals(previousView.getAddress(slot)))) {
+      if (view.getGeneration(slot) == previousView.getGeneration(slot) && (!view.isOccupied(slot) || view.getAddress(slot).equals(previousView.getAddress(slot)))) { continue; }
+ routed.dropStream(slot); Link link = table.findLink(slot); if (link != null) {
         outgoing.discardQueue(link);
         incoming.discardBuffers(link);
         table.removeLink(link);

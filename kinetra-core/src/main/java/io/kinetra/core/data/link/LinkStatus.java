@@ -6,6 +6,9 @@ package io.kinetra.core.data.link;
  * @param queuedBytes the outgoing bytes that are not yet acknowledged
  * @param ackOnlyDatagramCount sent datagrams that carried no stream bytes
  * @param forwardedDatagramCount datagrams passed on between two other members
+ * @param routedMessageCount the sent messages that went through routers
+ * @param routedTimeoutCount how often the ack for such a message was overdue
+ * @param forwardedFrameCount the frames that this node passed on as a router
  */
 public record LinkStatus(
     int linkCount,
@@ -18,4 +21,4 @@ public record LinkStatus(
     long retransmittedDatagramCount,
     long ackOnlyDatagramCount,
     long forwardedDatagramCount,
-    long rejectedDatagramCount) {}
+    long rejectedDatagramCount, long routedMessageCount, long routedTimeoutCount, long forwardedFrameCount, long droppedFrameCount) {}

@@ -16,6 +16,10 @@ final class LinkTable {
 
   final BufferPool pool = new BufferPool();
 
+ /** The time of the latest input. */
+ long nowNanos;
+
+
   /** The round-trip time over all links, which a new link starts from. */
   final PathEstimator averagePath = new PathEstimator();
 
@@ -111,15 +115,26 @@ final class LinkTable {
     return link;
   }
 
+  /** Returns whether the link to {@code slot} has delivered its first {@code position} bytes. */
+  boolean hasDelivered(int slot, long position) {
+    Link link = findLink(slot);
+    return link == null || link.ackedBytes >= position;
+  }
+
+  boolean hasDeliveredMessages(int slot) {
+    Link link = findLink(slot);
+    return link == null || link.ackedBytes >= link.messageEndPosition;
+  }
+
   void removeLink(Link link) {
     link.isDropped = true;
     links[link.slot] = null;
-    setDeadline(0, link, Link.NEVER);
+    setDeadline(link, Link.NEVER);
     counters.linkCount--;
   }
 
   /** Ensures that {@code link} is flushed at {@code deadlineNanos}, and possibly earlier. */
-  void setDeadline(long nowNanos, Link link, long deadlineNanos) {
+  void setDeadline(Link link, long deadlineNanos) {
     boolean isNear = deadlineNanos - nowNanos <= NEAR_HORIZON_NANOS;
     if (isNear || link.hasNearTimer) {
       link.hasNearTimer = isNear;
@@ -146,7 +161,7 @@ final class LinkTable {
     return nearTimers.getIndex(slot) + farTimers.getIndex(slot);
   }
 
-  void scheduleDueFlushes(long nowNanos) {
+  void scheduleDueFlushes() {
     while (nearTimers.getFirstDeadlineNanos() <= nowNanos) {
       Link link = getOrCreateLink(nearTimers.removeFirstSlot());
       link.hasNearTimer = false;

@@ -11,12 +11,10 @@ final class Loopback {
    */
   private static final int MAX_BATCH_COUNT = 4;
 
-  private static final int MAX_PREVIEW_COUNT = 32;
   private static final int MAX_RETAINED_LENGTH = 4 << 20;
 
   private final LinkListener listener;
   private final WireReader batchReader = new WireReader();
-  private final WireReader previewReader = new WireReader();
   private final WireReader messageReader = new WireReader();
   private WireWriter pending = new WireWriter();
   private WireWriter spare = new WireWriter();
@@ -59,12 +57,7 @@ final class Loopback {
       WireWriter batch = pending;
       pending = spare;
       batchReader.wrap(batch.getBuffer(), 0, batch.getLength());
-      int previewedEnd = 0;
       while (batchReader.getRemaining() > 0) {
-        if (batchReader.getPosition() == previewedEnd
-            && sentCount - finishedCount >= IncomingStreams.MIN_PREVIEW_COUNT) {
-          previewedEnd = previewMessages();
-        }
         int length = batchReader.readInt();
         messageReader.wrap(batch.getBuffer(), batchReader.skip(length), length);
         finishedCount++;
@@ -73,17 +66,5 @@ final class Loopback {
       }
       spare = batch.getBuffer().length > MAX_RETAINED_LENGTH ? new WireWriter() : batch.clear();
     }
-  }
-
-  /** Previews the next messages of the batch, and returns the position after them. */
-  private int previewMessages() {
-    byte[] buffer = batchReader.getBuffer();
-    previewReader.wrap(buffer, batchReader.getPosition(), batchReader.getRemaining());
-    for (int i = 0; i < MAX_PREVIEW_COUNT && previewReader.getRemaining() > 0; i++) {
-      int length = previewReader.readInt();
-      listener.previewMessage(messageReader.wrap(buffer, previewReader.skip(length), length));
-    }
-    listener.prefetchPreviewed();
-    return previewReader.getPosition();
   }
 }

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.link;
 
+import java.util.function.IntConsumer;
+import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Objects;
@@ -22,26 +24,58 @@ final class OutgoingStreams {
 
   private final LinkTable table;
   private final LinkConfig config;
-  private final LinkListener listener;
+  private final IntConsumer stallHandler;
   private final ArrayDeque<SendQueue> spareQueues = new ArrayDeque<>();
   private final BitSet queuedSlots = new BitSet();
   private int windowLimitedLinkCount;
 
-  OutgoingStreams(LinkTable table, LinkConfig config, LinkListener listener) {
+  OutgoingStreams(LinkTable table, LinkConfig config, IntConsumer stallHandler) {
     this.table = table;
     this.config = config;
-    this.listener = listener;
+    this.stallHandler = stallHandler;
   }
 
   void enqueue(Link link, byte[] buffer, int offset, int length) {
+    SendQueue queue = getOrCreateQueue(link);
+    table.counters.queuedBytes += queue.append(buffer, offset, length, Records.getMaxPayloadLength(link.getMaxBodyLength()));
+    queue.holdEndNanos = 0; link.messageEndPosition = link.getEndPosition();
+    table.scheduleFlush(link);
+  }
+
+  /** Queues a frame, which may wait for up to {@code holdNanos} for others to fill its datagram. */
+  void enqueueFrame(Link link, WireWriter header, byte[] buffer, int offset, int length, long holdNanos) {
+    SendQueue queue = getOrCreateQueue(link);
+    boolean isFirst = queue.getUnsentBytes() == 0;
+    table.counters.queuedBytes += queue.appendFrame(header, buffer, offset, length);
+    if (isFirst || holdNanos == 0) {
+      queue.holdEndNanos = table.nowNanos + holdNanos;
+    }
+    if (isFirst || !isHeld(link, queue)) {
+      table.scheduleFlush(link);
+    }
+  }
+
+  /** Returns whether the unsent records wait for more. */
+  boolean isHeld(Link link, SendQueue queue) {
+    return table.nowNanos < queue.holdEndNanos
+        && queue.getUnsentBytes() <= Records.getMaxPayloadLength(link.getMaxBodyLength());
+  }
+
+  /** Lets the records that a full datagram has left behind wait like new ones. */
+  void extendHold(SendQueue queue) {
+    if (table.nowNanos < queue.holdEndNanos) {
+      queue.holdEndNanos = table.nowNanos + config.routerFlushDelayNanos();
+    }
+  }
+
+  private SendQueue getOrCreateQueue(Link link) {
     SendQueue queue = link.queue;
     if (queue == null) {
       queue = spareQueues.isEmpty() ? new SendQueue(table.pool) : spareQueues.pop();
       link.queue = queue;
       queuedSlots.set(link.slot);
     }
-    table.counters.queuedBytes += queue.append(buffer, offset, length, Records.getMaxPayloadLength(link.getMaxBodyLength()));
-    table.scheduleFlush(link);
+    return queue;
   }
 
   /** Returns the queue that the next link without one will get, unless it has to be created. */
@@ -49,28 +83,34 @@ final class OutgoingStreams {
     return spareQueues.peek();
   }
 
-  /** Adds every link that holds data to {@code fence}, and asks for its acks without delay. */
-  void addLinksTo(SnapshotFence fence) {
-    updateQueues(
-        (link, queue) -> {
-          fence.addLink(link);
-          // The timer keeps its start, so a lazy segment that is older than one timeout is probed
-          // now.
-          queue.isAckHurried |= queue.urgentSegmentCount == 0 && queue.getSegmentCount() > 0;
-          queue.urgentSegmentCount = queue.getSegmentCount();
-          queue.isFenced = queue.getUnsentBytes() > 0;
-        });
+  /** Adds every link that holds data to {@code fence}; may ask for their acks without delay. */
+  void addLinksTo(SnapshotFence fence, boolean isUrgent) {
+    for (int slot = queuedSlots.nextSetBit(0); slot >= 0; slot = queuedSlots.nextSetBit(slot + 1)) {
+      addLinkTo(fence, slot, isUrgent);
+    }
+  }
+
+  void addLinkTo(SnapshotFence fence, int slot, boolean isUrgent) {
+    Link link = table.findLink(slot);
+    SendQueue queue = link == null ? null : link.queue;
+    if (link == null || queue == null || link.messageEndPosition <= link.ackedBytes) {
+      return;
+    }
+    fence.addLink(link);
+    if (isUrgent) {
+      // The timer keeps its start, so a lazy segment that is older than one timeout is probed now.
+      queue.isAckHurried |= queue.urgentSegmentCount == 0 && queue.getSegmentCount() > 0;
+      queue.urgentSegmentCount = queue.getSegmentCount();
+      queue.isFenced = queue.getUnsentBytes() > 0;
+      table.scheduleFlush(link);
+    }
   }
 
   /** Makes the next probe of every link follow its last one after a single timeout. */
   void suspendBackoffs() {
-    updateQueues((link, queue) -> queue.isBackoffSuspended = true);
-  }
-
-  private void updateQueues(BiConsumer<Link, SendQueue> update) {
     for (int slot = queuedSlots.nextSetBit(0); slot >= 0; slot = queuedSlots.nextSetBit(slot + 1)) {
       Link link = table.getOrCreateLink(slot);
-      update.accept(link, Objects.requireNonNull(link.queue));
+      Objects.requireNonNull(link.queue).isBackoffSuspended = true;
       table.scheduleFlush(link);
     }
   }
@@ -148,7 +188,7 @@ final class OutgoingStreams {
     return deadlineNanos;
   }
 
-  /** Records an expiry of the retransmission timer, and reports a stall to the listener. */
+  /** Records an expiry of the retransmission timer, and reports a stall to the handler. */
   void handleTimeout(long nowNanos, Link link, SendQueue queue) {
     markUrgent(nowNanos, queue);
     boolean isStalled =
@@ -163,7 +203,7 @@ final class OutgoingStreams {
     if (isStalled && (!link.isStalled || nowNanos >= queue.nextStallReportNanos)) {
       setStalled(link, true);
       queue.nextStallReportNanos = nowNanos + STALL_REPORT_INTERVAL_NANOS;
-      listener.onStalled(link.slot);
+      stallHandler.accept(link.slot);
     }
   }
 
@@ -184,7 +224,7 @@ final class OutgoingStreams {
 
   void updateWindowLimited(Link link) {
     SendQueue queue = link.queue;
-    setWindowLimited(link, queue != null && queue.getUnsentBytes() > 0 && !isSilent(queue));
+    setWindowLimited(link, queue != null && queue.getUnsentBytes() > 0 && !isSilent(queue) && !isHeld(link, queue));
   }
 
   private long getTimeoutNanos(Link link) {
@@ -247,7 +287,7 @@ final class OutgoingStreams {
   private void setStalled(Link link, boolean isStalled) {
     if (link.isStalled != isStalled) {
       link.isStalled = isStalled;
-      table.counters.stalledLinkCount += isStalled ? 1 : -1;
+      table.counters.stalledLinkCount += isStalled ? 1 : -1; table.counters.stallChangeCount++;
     }
   }
 

@@ -22,7 +22,10 @@ final class Records {
   /** The next bytes of a fragmented message. */
   static final int FRAGMENT = 2;
 
-  static final int HEADER_LENGTH = 2;
+  /** Routers' traffic; see {@link Frames}. */
+ static final int FRAME = 3;
+
+ static final int HEADER_LENGTH = 2;
   static final int START_HEADER_LENGTH = HEADER_LENGTH + Integer.BYTES;
   static final int SEGMENT_HEADER_LENGTH = Integer.BYTES + 2;
 
@@ -111,10 +114,7 @@ final class Records {
   }
 
   private static boolean isValidHeader(byte[] buffer, int position, int start, int end) {
-    int type = getType(buffer, position);
-    if (type != START) {
-      return type <= FRAGMENT;
-    }
+    if (getType(buffer, position) != START) { return true; }
     int payloadLength = getPayloadLength(buffer, position);
     if (position != start || payloadLength < Integer.BYTES || end - position < START_HEADER_LENGTH) {
       return false;
@@ -123,7 +123,8 @@ final class Records {
     return messageLength > payloadLength && messageLength <= LinkLayer.MAX_MESSAGE_LENGTH;
   }
 
-  private static int writeHeader(int type, int payloadLength, byte[] target, int offset) {
+  /** Writes a record's header and returns the offset of its payload. */
+ static int writeHeader(int type, int payloadLength, byte[] target, int offset) {
     target[offset] = (byte) (payloadLength << 2 | type);
     target[offset + 1] = (byte) (payloadLength >>> 6);
     return offset + HEADER_LENGTH;

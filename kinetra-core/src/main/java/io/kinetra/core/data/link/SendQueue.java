@@ -30,6 +30,10 @@ final class SendQueue {
 
   long nextStallReportNanos;
 
+ /** The time until which unsent records wait for more, unless they fill a datagram. */
+ long holdEndNanos;
+
+
   /** The number of probes since the last cumulative ack. */
   int probeCount;
 
@@ -118,6 +122,19 @@ final class SendQueue {
       relocate(encodedLength);
     }
     Records.write(source, offset, length, maxPayloadLength, buffer, tailOffset); hasFragments |= length > maxPayloadLength;
+    tailOffset += encodedLength;
+    return encodedLength;
+  }
+
+  /** Appends a frame that consists of {@code header} and the given bytes; returns its length. */
+  int appendFrame(WireWriter header, byte[] source, int offset, int length) {
+    int encodedLength = Records.HEADER_LENGTH + header.getLength() + length;
+    if (buffer.length - tailOffset < encodedLength) {
+      relocate(encodedLength);
+    }
+    int position = Records.writeHeader(Records.FRAME, header.getLength() + length, buffer, tailOffset);
+    System.arraycopy(header.getBuffer(), 0, buffer, position, header.getLength());
+    System.arraycopy(source, offset, buffer, position + header.getLength(), length);
     tailOffset += encodedLength;
     return encodedLength;
   }

@@ -1,32 +1,32 @@
 package io.kinetra.core.data.link;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.util.function.BooleanSupplier;
 
 /** The end positions of the streams that held data at one moment; polled in amortized O(1). */
 final class SnapshotFence implements AckFence {
-  private final ObjectArrayList<Link> links = new ObjectArrayList<>();
-  private final LongArrayList endPositions = new LongArrayList();
-  private final Loopback loopback;
-  private final long loopbackEndCount;
+  private final ObjectArrayList<BooleanSupplier> conditions = new ObjectArrayList<>();
 
-  SnapshotFence(Loopback loopback) {
-    this.loopback = loopback;
-    loopbackEndCount = loopback.getSentCount();
+  /** Makes the fence wait for {@code condition}, which has held once when it is no longer asked. */
+  void addCondition(BooleanSupplier condition) {
+    conditions.push(condition);
   }
 
   void addLink(Link link) {
-    links.push(link);
-    endPositions.push(link.ackedBytes + link.getQueuedBytes());
+    long endPosition = link.messageEndPosition;
+    addCondition(() -> link.isDropped || link.ackedBytes >= endPosition);
+  }
+
+  void addLoopback(Loopback loopback) {
+    long endCount = loopback.getSentCount();
+    addCondition(() -> loopback.getFinishedCount() >= endCount);
   }
 
   @Override
   public boolean isComplete() {
-    while (!links.isEmpty()
-        && (links.top().isDropped || links.top().ackedBytes >= endPositions.topLong())) {
-      links.pop();
-      endPositions.popLong();
+    while (!conditions.isEmpty() && conditions.top().getAsBoolean()) {
+      conditions.pop();
     }
-    return links.isEmpty() && loopback.getFinishedCount() >= loopbackEndCount;
+    return conditions.isEmpty();
   }
 }

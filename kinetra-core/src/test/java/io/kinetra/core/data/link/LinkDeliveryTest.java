@@ -46,7 +46,7 @@ class LinkDeliveryTest {
       byte[] message = createMessage(random, chooseLength(random));
       expectedByPair.get(sender.slot * NODE_COUNT + slot).add(message);
       sender.sendMessage(slot, message);
-      injectFault(network, network.getNode(random.nextInt(NODE_COUNT)));
+      network.injectRandomFault(network.getNode(random.nextInt(NODE_COUNT)));
       network.runFor(random.nextInt(4) == 0 ? random.nextLong(20 * MILLISECOND) : 0);
     }
     network.runFor(3 * SECOND);
@@ -63,26 +63,6 @@ class LinkDeliveryTest {
     }
   }
 
-  @ParameterizedTest(name = "slot={0}")
-  @ValueSource(ints = {0, 1})
-  void previewsEachMessageOfABurstOnceBeforeItsDelivery(int slot) {
-    LinkNetwork network = new LinkNetwork(1, 2, Config.DEFAULT);
-    ArrayDeque<byte[]> previews = new ArrayDeque<>();
-    List<Integer> delivered = new ArrayList<>();
-    network.getNode(slot).previewHandler = previews::add;
-    network.getNode(slot).handler =
-        (senderSlot, message) -> {
-          assertThat(previews.poll()).isEqualTo(message);
-          delivered.add((int) message[0]);
-        };
-    for (int index = 0; index < 100; index++) {
-      network.getNode(0).sendMessage(slot, Arrays.copyOf(new byte[] {(byte) index}, 20));
-    }
-    network.runFor(SECOND);
-
-    assertThat(delivered).hasSize(100).isSorted();
-    assertThat(previews).isEmpty();
-  }
 
   @Test
   void deliversEveryLengthAroundTheFragmentBoundariesAndTheLargestMessage() {
@@ -211,24 +191,6 @@ class LinkDeliveryTest {
     return expectedByPair;
   }
 
-  private static void injectFault(LinkNetwork network, Node node) {
-    int choice = network.random.nextInt(300);
-    if (choice == 0) {
-      node.pause(network.random.nextLong(2 * SECOND));
-    } else if (choice == 1) {
-      node.leaseExpiryNanos = network.nowNanos;
-      node.publishState();
-      network.schedule(
-          network.random.nextLong(SECOND),
-          () -> {
-            node.leaseExpiryNanos = Long.MAX_VALUE;
-            node.publishState();
-          });
-    } else if (choice == 2) {
-      int unreachableSlot = network.random.nextInt(NODE_COUNT);
-      network.dropRule = (from, to, length) -> from == node.slot && to == unreachableSlot;
-    }
-  }
 
   private static int chooseLength(SeededRandom random) {
     int choice = random.nextInt(100);

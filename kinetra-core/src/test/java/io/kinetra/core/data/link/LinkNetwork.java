@@ -47,7 +47,7 @@ final class LinkNetwork {
   /** The serialization time of one byte at each sender, whose queue holds 4 ms of traffic. */
   long nanosPerByte;
 
-  long queueDropCount;
+  long queueDropCount; boolean isMemoryShared;
   DropRule dropRule = (from, to, length) -> false;
 
   private final PriorityQueue<Event> events =
@@ -97,7 +97,27 @@ final class LinkNetwork {
     events.add(new Event(nowNanos + delayNanos, eventCount++, action));
   }
 
-  void runFor(long durationNanos) {
+    /** Now and then pauses {@code node}, lets its lease lapse or cuts one of its paths. */
+ void injectRandomFault(Node node) {
+    int choice = random.nextInt(300);
+    if (choice == 0) {
+      node.pause(random.nextLong(2 * SECOND));
+    } else if (choice == 1) {
+      node.leaseExpiryNanos = nowNanos;
+      node.publishState();
+      schedule(
+          random.nextLong(SECOND),
+          () -> {
+            node.leaseExpiryNanos = Long.MAX_VALUE;
+            node.publishState();
+          });
+    } else if (choice == 2) {
+      int unreachableSlot = random.nextInt(nodes.size());
+      dropRule = (from, to, length) -> from == node.slot && to == unreachableSlot;
+    }
+  }
+
+ void runFor(long durationNanos) {
     long endNanos = nowNanos + durationNanos;
     while (!events.isEmpty() && events.peek().timeNanos() <= endNanos) {
       Event event = events.remove();
@@ -115,7 +135,6 @@ final class LinkNetwork {
     final List<RejectReason> rejections = new ArrayList<>();
     final List<Long> stallTimes = new ArrayList<>();
     BiConsumer<Integer, byte[]> handler = (sender, message) -> messages.add(message);
-    Consumer<byte[]> previewHandler = message -> {};
     byte[] lastDatagram = new byte[0];
     int lastSenderRefutation; int pathLimitCount;
     View view;
@@ -211,9 +230,14 @@ final class LinkNetwork {
         return;
       }
       do {
-        long delayNanos = idleNanos - nowNanos + latencyNanos + random.nextLong(jitterNanos + 1);
+        long delayNanos = idleNanos - nowNanos + (isSharingMemory(destination) ? 0 : latencyNanos) + random.nextLong(jitterNanos + 1);
         schedule(delayNanos, () -> receiver.receive(slot, datagram));
       } while (random.nextDouble() < duplicationRate);
+    }
+
+    @Override
+    public boolean isSharingMemory(NodeAddress peer) {
+      return isMemoryShared && view.getMachineId(peer.port() - 1) == view.getMachineId(slot);
     }
 
     @Override
@@ -222,10 +246,6 @@ final class LinkNetwork {
       handler.accept(senderSlot, message.readRawBytes(message.getRemaining()));
     }
 
-    @Override
-    public void previewMessage(WireReader message) {
-      previewHandler.accept(message.readRawBytes(message.getRemaining()));
-    }
 
     @Override public void onPathLimit(long timeNanos, NodeAddress peer, int maxLength) { pathLimitCount++; }
 

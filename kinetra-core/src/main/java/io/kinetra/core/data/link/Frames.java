@@ -1,0 +1,68 @@
+package io.kinetra.core.data.link;
+
+/**
+ * The format of frames, the records in which routers carry other nodes' messages. The first byte
+ * selects one of these layouts:
+ *
+ * <ul>
+ *   <li>Below {@link #ALIAS_COUNT}: it is the alias of the source. The alias of the destination
+ *       (uint8) and the body follow.
+ *   <li>{@link #ADDRESSED}: the source and the destination (endpoints), then the body.
+ *   <li>{@link #DEFINITION}: an alias (uint8) and the endpoint that it means on this link from now
+ *       on. Aliases of destinations begin at {@link #ALIAS_COUNT}.
+ *   <li>{@link #DELAY_NOTICE}: a machine id (int32), the round-trip time to that machine in
+ *       nanoseconds (varint) and whether its trunk is congested (boolean).
+ * </ul>
+ *
+ * <p>An endpoint (int64) holds a slot, its generation and, in a source, its refutation. Routers do
+ * not read a body. It begins with a varint of four times the ack plus the body's type.
+ */
+final class Frames {
+  static final int ALIAS_COUNT = 64;
+  static final int ADDRESSED = 0x80;
+  static final int DEFINITION = 0x81;
+  static final int DELAY_NOTICE = 0x82;
+
+  /** A body with a sequence number (varint) and a message. */
+  static final int MESSAGE = 0;
+
+  /** A body with nothing but the ack. */
+  static final int ACK = 1;
+
+  /** A body with the first unsent sequence number (varint); it is answered at once. */
+  static final int PROBE = 2;
+
+  /** A body that asks for every message from its ack on. */
+  static final int REPEAT = 3;
+
+  static final int TYPE_BIT_COUNT = 2;
+
+  /** The longest message in a frame, which then fits a record on any path. */
+  static final int MAX_MESSAGE_LENGTH = 1_024;
+
+  static final int MAX_BODY_LENGTH = MAX_MESSAGE_LENGTH + 20;
+
+ private static final int REFUTATION_BIT_COUNT = 20;
+  private static final int SLOT_SHIFT = REFUTATION_BIT_COUNT + Integer.SIZE - 1;
+  static final int MAX_REFUTATION = (1 << REFUTATION_BIT_COUNT) - 1;
+
+  private Frames() {}
+
+  static long createEndpoint(int slot, int generation, int refutation) {
+    return (long) slot << SLOT_SHIFT | (long) generation << REFUTATION_BIT_COUNT | refutation;
+  }
+
+  static int getBodyType(long prefix) { return (int) prefix & ((1 << TYPE_BIT_COUNT) - 1); }
+
+ static int getSlot(long endpoint) {
+    return (int) (endpoint >>> SLOT_SHIFT);
+  }
+
+  static int getGeneration(long endpoint) {
+    return (int) (endpoint >>> REFUTATION_BIT_COUNT) & Integer.MAX_VALUE;
+  }
+
+  static int getRefutation(long endpoint) {
+    return (int) endpoint & MAX_REFUTATION;
+  }
+}

@@ -1,0 +1,59 @@
+package io.kinetra.core.data.link;
+
+import java.util.ArrayList;
+import io.kinetra.core.model.View;
+import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+
+/** The members of one view, grouped by machine. Machines and their members are in slot order. */
+final class MachineTable {
+  static final int NO_MACHINE = -1;
+
+  private final Int2IntOpenHashMap machinesById = new Int2IntOpenHashMap();
+  private final List<IntArrayList> slotsByMachine = new ArrayList<>();
+  private final short[] machinesBySlot;
+  private final byte[] aliasesBySlot;
+
+  MachineTable(View view) {
+    machinesById.defaultReturnValue(NO_MACHINE);
+    machinesBySlot = new short[view.getSlotCount()];
+    aliasesBySlot = new byte[view.getSlotCount()];
+    Arrays.fill(machinesBySlot, (short) NO_MACHINE);
+    for (int slot = 0; slot < view.getSlotCount(); slot++) {
+      if (!view.isOccupied(slot)) {
+        continue;
+      }
+      if (machinesById.putIfAbsent(view.getMachineId(slot), slotsByMachine.size()) == NO_MACHINE) {
+        slotsByMachine.add(new IntArrayList());
+      }
+      int machine = findMachineById(view.getMachineId(slot));
+      machinesBySlot[slot] = (short) machine;
+      aliasesBySlot[slot] = (byte) (slotsByMachine.get(machine).size() % Frames.ALIAS_COUNT);
+      slotsByMachine.get(machine).add(slot);
+    }
+  }
+
+  int getMachineCount() {
+    return slotsByMachine.size();
+  }
+
+  int findMachineById(int machineId) {
+    return machinesById.get(machineId);
+  }
+
+  /** Returns the machine of {@code slot}, or {@link #NO_MACHINE} if it is vacant or out of range. */
+  int findMachine(int slot) {
+    return slot < machinesBySlot.length ? machinesBySlot[slot] : NO_MACHINE;
+  }
+
+  IntArrayList getSlots(int machine) {
+    return slotsByMachine.get(machine);
+  }
+
+  /** Returns a number below {@link Frames#ALIAS_COUNT} that rarely repeats within a machine. */
+  int getAlias(int slot) {
+    return slot < aliasesBySlot.length ? aliasesBySlot[slot] : 0;
+  }
+}

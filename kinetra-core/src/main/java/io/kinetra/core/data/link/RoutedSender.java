@@ -1,0 +1,184 @@
+package io.kinetra.core.data.link;
+
+import org.jspecify.annotations.Nullable;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.ClusterState;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Arrays;
+/**
+ * Sends the frames of routed streams, and retains each message until its ack.
+ *
+ * <p>Every hop is reliable, so a message is lost only with a router. The order holds across a change
+ * of path: a stream goes to its own link by repeating its retained messages there first, and returns
+ * to the routers only when that link has delivered everything.
+ */
+final class RoutedSender {
+  private static final byte[] NO_BYTES = new byte[0];
+
+  /** A stream that retains more messages can fill datagrams by itself, and needs a window. */
+  private static final int MAX_RETAINED_COUNT = 128;
+
+  private static final long DIRECT_HOLD_NANOS = 1_000_000_000;
+
+  final SendLog log = new SendLog();
+
+  /** The peers that are owed an ack since the last sweep, and those from the sweep before. */
+  private BitSet newAckSlots = new BitSet();
+
+  private BitSet dueAckSlots = new BitSet();
+  private final LinkTable table;
+  private final RouterSelector selector;
+  private final MachineRouter router;
+
+  RoutedSender(LinkTable table, RouterSelector selector, MachineRouter router) {
+    this.table = table;
+    this.selector = selector;
+    this.router = router;
+  }
+
+  /** Returns whether a new message may go through routers without overtaking a direct one. */
+  boolean canRoute(RoutedStream stream) {
+    return !stream.isDirect
+        || (table.nowNanos >= stream.directEndNanos && table.hasDeliveredMessages(stream.getSlot()));
+  }
+
+  /** Sends or retains a message; returns false if it must go over the stream's own link. */
+  boolean trySendMessage(RoutedStream stream, byte[] buffer, int offset, int length) {
+    if (!canRoute(stream)) {
+      return false;
+    }
+    if (stream.nextSendSequence - stream.getFirstRetainedSequence() >= MAX_RETAINED_COUNT) {
+      holdDirect(stream);
+      return false;
+    }
+    stream.isDirect = false;
+    long sequence = stream.nextSendSequence++;
+    if (stream.recovery == null) {
+      transmitMessage(stream, sequence, buffer, offset, length);
+    } else {
+      stream.recovery.messages.add(Arrays.copyOfRange(buffer, offset, offset + length));
+    }
+    return true;
+  }
+
+  /** Sends a frame without a message. */
+  void sendControlFrame(RoutedStream stream, int type) {
+    Link hop = findOpenHop(stream);
+    if (hop != null) {
+      WireWriter header = beginBody(router.beginFrame(hop, getSource(), stream.endpoint), stream, type);
+      if (type == Frames.PROBE) {
+        header.writeVarLong(stream.recovery == null ? stream.nextSendSequence : stream.recovery.sentEndSequence);
+      }
+      router.finishFrame(hop, NO_BYTES, 0, 0);
+    }
+  }
+
+  /** Sends an ack over the stream's own link, and returns the position after it. */
+  long testDirectLink(RoutedStream stream) {
+    Link link = table.getOrCreateLink(stream.getSlot());
+    beginBody(router.beginAddressedFrame(getSource(), stream.endpoint), stream, Frames.ACK);
+    router.finishFrame(link, NO_BYTES, 0, 0);
+    return link.getEndPosition();
+  }
+
+  /** Stops sending messages on {@code stream}, and returns what it retains. */
+  RoutedStream.Recovery startRecovery(RoutedStream stream) {
+    RoutedStream.Recovery recovery = stream.recovery;
+    if (recovery == null) {
+      recovery = new RoutedStream.Recovery();
+      recovery.sentEndSequence = stream.nextSendSequence;
+      log.extractMessages(stream, recovery.messages);
+      stream.recovery = recovery;
+    }
+    return recovery;
+  }
+
+  /** Sends every unacknowledged message through the routers again, which ends a recovery. */
+  void repeatMessages(RoutedStream stream) {
+    ArrayDeque<byte[]> messages = takeRetainedMessages(stream);
+    long sequence = stream.nextSendSequence - messages.size();
+    for (byte[] message : messages) {
+      transmitMessage(stream, sequence++, message, 0, message.length);
+    }
+  }
+
+  /** Gives every unacknowledged message to the stream's own link, which ends a recovery. */
+  void switchToDirect(RoutedStream stream) {
+    stream.isDirect = true;
+    if (stream.recovery == null && stream.getFirstRetainedSequence() == stream.nextSendSequence) {
+      return;
+    }
+    Link link = table.getOrCreateLink(stream.getSlot());
+    ArrayDeque<byte[]> messages = takeRetainedMessages(stream);
+    long sequence = stream.nextSendSequence - messages.size();
+    for (byte[] message : messages) {
+      beginBody(router.beginAddressedFrame(getSource(), stream.endpoint), stream, Frames.MESSAGE).writeVarLong(sequence++);
+      router.finishFrame(link, message, 0, message.length);
+    }
+    stream.takeoverEndSequence = stream.nextSendSequence;
+    stream.takeoverEndPosition = link.getEndPosition(); link.messageEndPosition = link.getEndPosition();
+  }
+
+  /** Like {@link #switchToDirect}, and keeps the stream there for a while. */
+  void holdDirect(RoutedStream stream) {
+    switchToDirect(stream);
+    stream.directEndNanos = table.nowNanos + DIRECT_HOLD_NANOS;
+  }
+
+  void oweAck(int slot) {
+    newAckSlots.set(slot);
+  }
+
+  boolean isAckOwed() {
+    return !newAckSlots.isEmpty() || !dueAckSlots.isEmpty();
+  }
+
+  /** Sends the acks that no frame has carried since the sweep before the last one. */
+  void sweepAcks(@Nullable RoutedStream[] streams) {
+    for (int slot = dueAckSlots.nextSetBit(0); slot >= 0; slot = dueAckSlots.nextSetBit(slot + 1)) {
+      RoutedStream stream = streams[slot];
+      if (stream != null) {
+        sendControlFrame(stream, Frames.ACK);
+      }
+    }
+    BitSet swept = dueAckSlots;
+    swept.clear();
+    dueAckSlots = newAckSlots;
+    newAckSlots = swept;
+  }
+
+  private ArrayDeque<byte[]> takeRetainedMessages(RoutedStream stream) {
+    ArrayDeque<byte[]> messages = startRecovery(stream).messages;
+    stream.recovery = null;
+    while (messages.size() > stream.nextSendSequence - stream.ackedSequence) {
+      messages.removeFirst();
+    }
+    return messages;
+  }
+
+  private void transmitMessage(RoutedStream stream, long sequence, byte[] buffer, int offset, int length) {
+    log.append(stream, sequence, buffer, offset, length);
+    Link hop = findOpenHop(stream);
+    if (hop != null) {
+      beginBody(router.beginFrame(hop, getSource(), stream.endpoint), stream, Frames.MESSAGE).writeVarLong(sequence);
+      router.finishFrame(hop, buffer, offset, length);
+    }
+  }
+
+  private @Nullable Link findOpenHop(RoutedStream stream) {
+    Link hop = selector.findFirstHop(stream.getSlot());
+    return MachineRouter.isOpen(hop) ? hop : null;
+  }
+
+  private WireWriter beginBody(WireWriter header, RoutedStream stream, int type) {
+    newAckSlots.clear(stream.getSlot());
+    dueAckSlots.clear(stream.getSlot());
+    return header.writeVarLong(stream.nextReceiveSequence << Frames.TYPE_BIT_COUNT | type);
+  }
+
+  private long getSource() {
+    ClusterState state = table.getState();
+    return Frames.createEndpoint(state.selfSlot(), state.generation(), Math.min(state.refutation(), Frames.MAX_REFUTATION));
+  }
+}

@@ -1,0 +1,72 @@
+package io.kinetra.core.data.link;
+
+/**
+ * Decides whether this node sends through routers. They add two hops, so they pay only on a machine
+ * whose nodes together send many messages, each too few to any one peer to fill a datagram.
+ */
+final class RouterDemand {
+  private static final int EPOCHS_PER_SECOND = 10;
+  private static final long EPOCH_NANOS = 1_000_000_000 / EPOCHS_PER_SECOND;
+  private static final long ACTIVE_NANOS = 1_000_000_000;
+  private static final int MIN_LOCAL_MEMBER_COUNT = 4;
+
+  /** One message to each peer in each millisecond, which its own link begins to batch. */
+  private static final int DENSE_MESSAGES_PER_EPOCH = 100;
+
+  private final LinkTable table;
+  private final RouterSelector selector;
+  private final int threshold;
+  private long epochEndNanos;
+  private long activeEndNanos;
+  private int messageCount;
+
+  /** The count at which this epoch's demand is next examined. */
+  private int decisionCount;
+
+  RouterDemand(LinkTable table, RouterSelector selector, LinkConfig config) {
+    this.table = table;
+    this.selector = selector;
+    threshold = config.routerThreshold();
+  }
+
+  boolean isActive() {
+    return table.nowNanos < activeEndNanos;
+  }
+
+  /** Counts a message to another machine. */
+  void addMessage() {
+    if (table.nowNanos >= epochEndNanos) {
+      startEpoch();
+    }
+    if (++messageCount == decisionCount) {
+      decide();
+    }
+  }
+
+  private void startEpoch() {
+    int memberCount = table.getState().view().getMemberCount();
+    boolean isDense = threshold > 0 && messageCount > DENSE_MESSAGES_PER_EPOCH * memberCount;
+    activeEndNanos = isDense ? 0 : activeEndNanos;
+    // Few machines have more members than this, so a lower count needs no look at the view.
+
+    int maxLocalCount = Math.min(memberCount, Frames.ALIAS_COUNT);
+    decisionCount = isDense ? 0 : getRequiredCount(maxLocalCount);
+    epochEndNanos = table.nowNanos + EPOCH_NANOS;
+    messageCount = 0;
+  }
+
+  private void decide() {
+    int localCount = selector.countLocalMembers();
+    if (localCount < (threshold == 0 ? 2 : MIN_LOCAL_MEMBER_COUNT)) {
+      return;
+    }
+    decisionCount = getRequiredCount(localCount);
+    if (messageCount >= decisionCount) {
+      activeEndNanos = table.nowNanos + ACTIVE_NANOS;
+    }
+  }
+
+  private int getRequiredCount(int localCount) {
+    return Math.max(1, threshold / EPOCHS_PER_SECOND / localCount);
+  }
+}

@@ -1,0 +1,94 @@
+package io.kinetra.core.data.link;
+
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import org.jspecify.annotations.Nullable;
+import io.kinetra.core.codec.WireWriter;
+import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Consumer;
+
+/**
+ * Retains the recent routed messages to all peers in the order of their sending, so that a send
+ * touches no buffer of its peer and an ack touches no buffer at all. It has one chunk for each tick.
+ */
+final class SendLog {
+  private static final int MAX_SPARE_BYTES = 1 << 20;
+
+  private static final class Chunk {
+    final ObjectArrayList<@Nullable RoutedStream> streams = new ObjectArrayList<>();
+    final LongArrayList sequences = new LongArrayList();
+    final IntArrayList endOffsets = new IntArrayList();
+    final WireWriter bytes = new WireWriter(0);
+
+    /** Returns the stream of a message that may still have to be repeated, or null. */
+    @Nullable RoutedStream findWaitingStream(int index) {
+      RoutedStream stream = streams.get(index);
+      return stream != null && !stream.isDropped && sequences.getLong(index) >= stream.ackedSequence ? stream : null;
+    }
+  }
+
+  /** Oldest first; the last one is {@link #newest}. */
+  private final ArrayDeque<Chunk> chunks = new ArrayDeque<>(2);
+
+  private Chunk newest = new Chunk();
+  private int messageCount;
+
+  SendLog() {
+    chunks.add(newest);
+  }
+
+  boolean isEmpty() {
+    return messageCount == 0;
+  }
+
+  void append(RoutedStream stream, long sequence, byte[] buffer, int offset, int length) {
+    newest.streams.add(stream);
+    newest.sequences.add(sequence);
+    newest.endOffsets.add(newest.bytes.writeRawBytes(buffer, offset, length).getLength());
+    messageCount++;
+  }
+
+  /** Moves the unacknowledged messages of {@code stream} to {@code messages}, oldest first. */
+  void extractMessages(RoutedStream stream, ArrayDeque<byte[]> messages) {
+    for (Chunk chunk : chunks) {
+      for (int index = 0; index < chunk.streams.size(); index++) {
+        if (chunk.streams.get(index) == stream && chunk.findWaitingStream(index) != null) {
+          int start = index == 0 ? 0 : chunk.endOffsets.getInt(index - 1);
+          messages.add(Arrays.copyOfRange(chunk.bytes.getBuffer(), start, chunk.endOffsets.getInt(index)));
+          chunk.streams.set(index, null);
+        }
+      }
+    }
+  }
+
+  /**
+   * Starts a chunk, and discards those that are more than {@code maxTickCount} ticks old. {@code
+   * timeoutHandler} must first extract each stream that still waits for a message in them.
+   */
+  void advanceTick(int maxTickCount, Consumer<RoutedStream> timeoutHandler) {
+    Chunk spare = null;
+    while (chunks.size() > maxTickCount) {
+      Chunk oldest = chunks.getFirst();
+      for (int index = 0; index < oldest.streams.size(); index++) {
+        RoutedStream stream = oldest.findWaitingStream(index);
+        if (stream != null) {
+          timeoutHandler.accept(stream);
+        }
+      }
+      messageCount -= oldest.streams.size();
+      spare = chunks.removeFirst();
+    }
+    if (isEmpty()) {
+      chunks.clear();
+      spare = null;
+    }
+    newest = spare == null || spare.bytes.getLength() > MAX_SPARE_BYTES ? new Chunk() : spare;
+    newest.streams.clear();
+    newest.sequences.clear();
+    newest.endOffsets.clear();
+    newest.bytes.clear();
+    chunks.add(newest);
+  }
+}

@@ -1,0 +1,246 @@
+package io.kinetra.core.data.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.config.Config;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+import java.util.Arrays;
+import java.util.List;
+import static io.kinetra.core.data.link.LinkNetwork.MILLISECOND;
+import static io.kinetra.core.data.link.LinkNetwork.NODES_PER_MACHINE;
+import static io.kinetra.core.data.link.LinkNetwork.SECOND;
+import io.kinetra.core.data.link.LinkNetwork.Node;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Messages that travel through routers keep the guarantees of a link, and share datagrams. */
+class RoutedDeliveryTest {
+  private static final int NODE_COUNT = 3 * NODES_PER_MACHINE;
+  private static final Config ALWAYS_ROUTED = Config.DEFAULT.with(LinkConfig.ROUTER_THRESHOLD, "0");
+
+  /** Members of the first two machines that are no routers while all is well. */
+  private static final int SENDER = NODES_PER_MACHINE - 1;
+
+  private static final int RECEIVER = 2 * NODES_PER_MACHINE - 1;
+
+  /** Numbers the messages of each pair, and checks their order on arrival. */
+  private static final class Traffic {
+    final LinkNetwork network;
+    final int[] sentCounts = new int[NODE_COUNT * NODE_COUNT];
+    final int[] receivedCounts = new int[NODE_COUNT * NODE_COUNT];
+    long maxDelayNanos; boolean wasStalled;
+    long remoteDatagramCount;
+
+    Traffic(long seed, Config config) {
+      network = new LinkNetwork(seed, NODE_COUNT, config);
+      network.isMemoryShared = true;
+      network.dropRule =
+          (from, to, length) -> {
+            remoteDatagramCount += from / NODES_PER_MACHINE == to / NODES_PER_MACHINE ? 0 : 1;
+            return false;
+          };
+      for (Node node : network.nodes) {
+        node.handler =
+            (sender, message) -> {
+              ByteBuffer content = ByteBuffer.wrap(message);
+              assertThat(network.nowNanos).isLessThan(node.leaseExpiryNanos);
+              assertThat(content.getInt()).isEqualTo(receivedCounts[sender * NODE_COUNT + node.slot]++);
+              maxDelayNanos = Math.max(maxDelayNanos, network.nowNanos - content.getLong());
+            };
+      }
+    }
+
+    void sendMessage(int from, int to, int length) {
+      ByteBuffer message = ByteBuffer.allocate(length);
+      message.putInt(sentCounts[from * NODE_COUNT + to]++).putLong(network.nowNanos);
+      network.getNode(from).sendMessage(to, message.array());
+    }
+
+    void sendUniformly(int messagesPerMillisecond, int millisecondCount) {
+      for (int index = 0; index < messagesPerMillisecond * millisecondCount; index++) {
+        sendMessage(network.random.nextInt(NODE_COUNT), network.random.nextInt(NODE_COUNT), 100);
+        network.runFor(MILLISECOND / messagesPerMillisecond);
+      }
+    }
+
+    void sendSteadily(int millisecondCount) {
+      for (int index = 0; index < millisecondCount / 20; index++) {
+        sendMessage(SENDER, RECEIVER, 100);
+        network.runFor(20 * MILLISECOND); wasStalled |= network.getNode(SENDER).links.isStalled(RECEIVER);
+      }
+    }
+
+    long sumCounter(ToLongFunction<LinkStatus> counter) {
+      return network.nodes.stream().map(node -> node.links.getStatus()).mapToLong(counter).sum();
+    }
+
+    void assertAllDelivered() {
+      assertThat(Arrays.equals(receivedCounts, sentCounts)).as("every message arrived").isTrue();
+    }
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("link.seedCount", 24));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void deliversOnceAndInOrderWhileRoutersFailAndPathsChange(long seed) {
+    Traffic traffic = new Traffic(seed, ALWAYS_ROUTED.with(LinkConfig.NODES_PER_ROUTER, seed % 2 == 0 ? "30" : "8"));
+    LinkNetwork network = traffic.network;
+    SeededRandom random = network.random;
+    network.lossRate = random.nextInt(4) * 0.07;
+    network.duplicationRate = random.nextInt(2) * 0.1;
+    network.jitterNanos = random.nextLong(3) * random.nextLong(10 * MILLISECOND);
+    List<Runnable> fenceChecks = new ArrayList<>();
+    for (int step = 0; step < 4_000; step++) {
+      int from = chooseSlot(random);
+      int to = chooseSlot(random);
+      for (int count = random.nextInt(400) == 0 ? 200 : 1; count > 0; count--) {
+        traffic.sendMessage(from, to, 12 + random.nextInt(random.nextInt(30) == 0 ? 3_000 : 200));
+      }
+      if (random.nextInt(100) == 0) {
+        fenceChecks.add(createFenceCheck(traffic, from, to));
+      }
+      fenceChecks.forEach(Runnable::run);
+      network.injectRandomFault(network.getNode(chooseSlot(random)));
+      network.runFor(random.nextLong(3 * MILLISECOND));
+    }
+    network.runFor(3 * SECOND);
+    network.lossRate = 0;
+    network.dropRule = (from, to, length) -> false;
+    network.runFor(30 * SECOND);
+
+    traffic.assertAllDelivered();
+    assertThat(traffic.sumCounter(LinkStatus::routedMessageCount)).isGreaterThan(500);
+    assertThat(network.nodes).allMatch(node -> node.links.getNextDeadlineNanos() == Long.MAX_VALUE);
+  }
+
+  @Test
+  void fillsDatagramsBetweenBusyMachinesWithDefaultSettings() {
+    Traffic traffic = new Traffic(1, Config.DEFAULT);
+    traffic.sendUniformly(150, 400);
+    traffic.remoteDatagramCount = 0;
+    traffic.maxDelayNanos = 0;
+
+    traffic.sendUniformly(150, 500);
+    long datagramCount = traffic.remoteDatagramCount;
+    traffic.network.runFor(SECOND);
+
+    traffic.assertAllDelivered();
+    assertThat(datagramCount).as("datagrams for 50,000 remote messages").isLessThan(5_000);
+    assertThat(traffic.maxDelayNanos).isLessThan(5 * MILLISECOND);
+    assertThat(traffic.sumCounter(LinkStatus::routedTimeoutCount)).isZero();
+  }
+
+  @ParameterizedTest(name = "isMemoryShared={0}")
+  @ValueSource(booleans = {true, false})
+  void sendsDirectlyUnderLightLoadOrWithoutSharedMemory(boolean isMemoryShared) {
+    Traffic traffic = new Traffic(1, Config.DEFAULT);
+    traffic.network.isMemoryShared = isMemoryShared;
+
+    traffic.sendUniformly(isMemoryShared ? 10 : 150, 300);
+
+    assertThat(traffic.sumCounter(LinkStatus::routedMessageCount)).isZero();
+  }
+
+  @ParameterizedTest(name = "routerSlot={0}")
+  @ValueSource(ints = {1, NODES_PER_MACHINE + 1})
+  void replacesAFrozenRouterWithoutAStall(int routerSlot) {
+    Traffic traffic = new Traffic(1, ALWAYS_ROUTED);
+    traffic.sendSteadily(1_000);
+    assertThat(traffic.network.getNode(routerSlot).links.getStatus().forwardedFrameCount()).isPositive();
+
+    traffic.network.getNode(routerSlot).pause(3 * SECOND);
+    traffic.sendSteadily(5_000);
+
+    traffic.assertAllDelivered();
+    // The other direction notices the router after an ack delay and a stall timeout.
+ assertThat(traffic.maxDelayNanos).isBetween(200 * MILLISECOND, 400 * MILLISECOND);
+    assertThat(traffic.wasStalled).isFalse();
+  }
+
+  @Test
+  void usesTheDirectLinkWhenNoRouterReachesThePeer() {
+    Traffic traffic = new Traffic(1, ALWAYS_ROUTED.with(LinkConfig.RELAY, "false"));
+    traffic.network.dropRule = (from, to, length) -> to == RECEIVER && from != SENDER;
+
+    traffic.sendSteadily(1_500);
+
+    traffic.assertAllDelivered();
+    assertThat(traffic.maxDelayNanos).isLessThan(SECOND);
+  }
+
+  @Test
+  void rejectsADeadIncarnationAndContinuesAfterItsRefutation() {
+    Traffic traffic = new Traffic(1, ALWAYS_ROUTED);
+    Node receiver = traffic.network.getNode(RECEIVER);
+    receiver.deadRefutations = Int2IntMaps.singleton(SENDER, 0);
+    receiver.publishState();
+    traffic.sendSteadily(1_000);
+    assertThat(Arrays.stream(traffic.receivedCounts).sum()).isZero();
+    assertThat(traffic.network.getNode(SENDER).links.isStalled(RECEIVER)).isTrue();
+
+    traffic.network.getNode(SENDER).refutation = 1;
+    traffic.network.getNode(SENDER).publishState();
+    traffic.network.runFor(SECOND);
+
+    traffic.assertAllDelivered();
+    assertThat(receiver.lastSenderRefutation).isOne();
+  }
+
+  @ParameterizedTest(name = "replacedSlot={0}")
+  @ValueSource(ints = {SENDER, RECEIVER})
+  void deliversNothingOfAnEndedGenerationThatARouterHeld(int replacedSlot) {
+    Traffic traffic = new Traffic(1, ALWAYS_ROUTED);
+    traffic.network.getNode(1).pause(100 * MILLISECOND);
+    traffic.sendMessage(SENDER, RECEIVER, 100);
+    traffic.network.runFor(10 * MILLISECOND);
+
+    int[] generations = IntStream.range(0, NODE_COUNT).map(slot -> slot == replacedSlot ? 2 : 1).toArray();
+    for (int slot : new int[] {SENDER, RECEIVER}) {
+      traffic.network.getNode(slot).view = LinkNetwork.createView(2, generations);
+      traffic.network.getNode(slot).publishState();
+    }
+    traffic.network.runFor(2 * SECOND);
+
+    assertThat(traffic.network.getNode(1).links.getStatus().forwardedFrameCount()).isPositive();
+    assertThat(Arrays.stream(traffic.receivedCounts).sum()).isZero();
+  }
+
+  @Test
+  void followsALongRoundTripWithoutTimeouts() {
+    Traffic traffic = new Traffic(1, ALWAYS_ROUTED);
+    traffic.network.latencyNanos = 60 * MILLISECOND;
+    traffic.sendSteadily(10_000);
+    long timeoutCount = traffic.sumCounter(LinkStatus::routedTimeoutCount);
+
+    traffic.sendSteadily(5_000);
+    traffic.network.runFor(SECOND);
+
+    traffic.assertAllDelivered();
+    assertThat(traffic.sumCounter(LinkStatus::routedTimeoutCount)).isEqualTo(timeoutCount);
+  }
+
+  private static Runnable createFenceCheck(Traffic traffic, int from, int to) {
+    LinkLayer links = traffic.network.getNode(from).links;
+    int choice = traffic.network.random.nextInt(3);
+    AckFence fence = choice == 0 ? links.createFence(to) : choice == 1 ? links.createFence() : links.createPassiveFence();
+    int pair = from * NODE_COUNT + to;
+    int sentCount = traffic.sentCounts[pair];
+    traffic.network.schedule(30 * SECOND, () -> assertThat(fence.isComplete()).isTrue());
+    return () -> assertThat(!fence.isComplete() || traffic.receivedCounts[pair] >= sentCount).isTrue();
+  }
+
+  /** Prefers the first members of each machine, which are its routers. */
+  private static int chooseSlot(SeededRandom random) {
+    return random.nextInt(3) * NODES_PER_MACHINE + random.nextInt(6);
+  }
+}
