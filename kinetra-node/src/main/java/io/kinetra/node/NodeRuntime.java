@@ -157,7 +157,7 @@ final class NodeRuntime {
   }
 
   private ChannelStack createStack(NodeBuilder builder, Channel channel) throws IOException {
-    UdpSocket socket = register(NodeSockets.openSocket(settings.bindAddress(), channel, config));
+    UdpSocket socket = register(NodeSockets.openSocket(settings, channel, config));
     NodeAddress address = settings.identity().address();
     ChannelHooks hooks =
         builder.createHooks(

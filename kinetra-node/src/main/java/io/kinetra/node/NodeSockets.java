@@ -1,5 +1,8 @@
 package io.kinetra.node;
 
+import io.kinetra.core.model.NodeIdentity;
+import java.nio.file.Path;
+import io.kinetra.node.memory.SharedMemorySocket;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
@@ -16,8 +19,7 @@ final class NodeSockets {
 
   private NodeSockets() {}
 
-  static UdpSocket openSocket(NodeAddress bindAddress, Channel channel, Config config)
-      throws IOException {
+  static UdpSocket openSocket(NodeSettings settings, Channel channel, Config config) throws IOException { NodeAddress bindAddress = settings.bindAddress();
     int bufferSize = Math.toIntExact(config.get(NodeConfig.SOCKET_BUFFER_SIZE));
     boolean isNative = config.get(NodeConfig.NATIVE_SOCKET) && LinuxUdpSocket.isAvailable();
     UdpSocket socket =
@@ -31,6 +33,14 @@ final class NodeSockets {
           socket.getReceiveBufferSize(),
           bufferSize);
     }
-    return socket;
+    return channel == Channel.DATA && config.get(NodeConfig.SHARED_MEMORY) ? addSharedMemory(socket, settings.identity()) : socket; }
+
+  private static UdpSocket addSharedMemory(UdpSocket socket, NodeIdentity identity) {
+    try {
+      return new SharedMemorySocket(socket, identity.address(), identity.machineId(), Path.of("/dev/shm"));
+    } catch (IOException | UnsupportedOperationException e) {
+      LOGGER.info("This node shares no memory with others on its machine: {}", e.toString());
+      return socket;
+    }
   }
 }

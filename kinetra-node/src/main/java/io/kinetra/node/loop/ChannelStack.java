@@ -1,5 +1,6 @@
 package io.kinetra.node.loop;
 
+import io.kinetra.node.memory.SharedMemorySocket;
 import io.kinetra.core.MemoryLimits;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.config.Config;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * socket, inbound decorator, decryption, observer, loop
  * loop, observer, outbound decorator, encryption, socket
  * </pre>
+ *
+ * <p>Datagrams in shared memory skip encryption and decryption.
  */
 public final class ChannelStack {
   /** Empties a full receive buffer, so that no probe times out while its ack is waiting. */
@@ -121,12 +124,15 @@ public final class ChannelStack {
 
   /** Returns the transport for the loop. */
   Transport createTransport() {
-    Transport transport = hooks.outboundDecorator().apply(encrypting);
+    Transport transport = hooks.outboundDecorator().apply(socket instanceof SharedMemorySocket shared ? shared.wrapTransport(encrypting) : encrypting);
     LoopObserver observer = hooks.observer();
-    return (destination, buffer, offset, length) -> {
+    return new Transport() {
+ @Override public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
       observer.onSend(destination, buffer, offset, length);
-      transport.send(destination, buffer, offset, length);
-    };
+      transport.send(destination, buffer, offset, length); }
+
+ @Override public boolean isSharingMemory(NodeAddress peer) { return socket.isSharingMemory(peer); }
+ };
   }
 
   /** Drives {@code loop} on the calling thread until the event loop is stopped. */
@@ -135,12 +141,8 @@ public final class ChannelStack {
     boolean isAbandoned = false;
     try {
       if (outermostLoop == null) {
-        outermostLoop =
-            hooks
-                .inboundDecorator()
-                .apply(
-                    new DecryptingLoop(
-                        address, channel, keyRing, createCipherFactory(), events, observed));
+        Loop decrypting = new DecryptingLoop(address, channel, keyRing, createCipherFactory(), events, observed);
+ outermostLoop = hooks.inboundDecorator().apply(socket instanceof SharedMemorySocket shared ? shared.wrapLoop(decrypting, observed) : decrypting);
       }
       eventLoop.run(outermostLoop);
     } catch (ThreadAbandonedError e) {

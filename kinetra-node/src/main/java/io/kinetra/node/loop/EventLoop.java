@@ -1,5 +1,6 @@
 package io.kinetra.node.loop;
 
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.node.security.Envelope;
 import io.kinetra.node.socket.UdpSocket;
@@ -150,7 +151,7 @@ public final class EventLoop {
       }
       batchPolicy.addDatagram(length);
       long nowNanos = clock.getAsLong();
-      loop.handleDatagram(nowNanos, Envelope.readSource(datagram, 0, length), datagram, 0, length);
+      NodeAddress source = socket.findLocalSource(datagram, length); loop.handleDatagram(nowNanos, source == null ? Envelope.readSource(datagram, 0, length) : source, datagram, 0, length);
       if (nowNanos - receiveStartNanos > limits.receiveNanos()) {
         break;
       }

@@ -1,5 +1,7 @@
 package io.kinetra.node.socket;
 
+import io.kinetra.core.model.NodeAddress;
+import org.jspecify.annotations.Nullable;
 import io.kinetra.core.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,6 +23,9 @@ public interface UdpSocket extends Transport, Closeable {
    * was left when the kernel was last asked, which happens anew after each -1.
    */
   int receive(byte[] buffer) throws IOException;
+
+  /** Returns the sender of the datagram that was just received, if it came through shared memory. */
+  default @Nullable NodeAddress findLocalSource(byte[] buffer, int length) { return null; }
 
   /**
    * Waits for a datagram, a {@link #wakeUp} or the timeout, which it may exceed by under 1 ms. It

@@ -1,0 +1,2 @@
+/** Datagrams between the nodes of one machine, through shared memory. */
+package io.kinetra.node.memory;
