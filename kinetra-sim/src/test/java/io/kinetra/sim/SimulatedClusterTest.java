@@ -82,7 +82,7 @@ class SimulatedClusterTest {
   @Test
   void configuredLatencyAppliesBetweenMachines() {
     NetworkSpec network =
-        new NetworkSpec(5_000_000, 0, 0, 1_000_000_000, 512 << 10, 1_500, List.of());
+        new NetworkSpec(5_000_000, 0, 0, 1_000_000_000, 512 << 10, 1_500, 0, List.of());
     try (SimulatedCluster cluster =
         SimulatedCluster.builder(SEED, 6)
             .setMachineCount(3)

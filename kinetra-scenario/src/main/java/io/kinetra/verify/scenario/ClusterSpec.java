@@ -3,8 +3,15 @@ package io.kinetra.verify.scenario;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
-/** The number of nodes and of the machines that they share. */
-public record ClusterSpec(int nodeCount, int machineCount) {
+/**
+ * The number of nodes and of the machines that they share.
+ *
+ * @param coreCount the cores of each simulated machine, or 0 for one for each thread
+ */
+public record ClusterSpec(int nodeCount, int machineCount, int coreCount) {
+  public ClusterSpec(int nodeCount, int machineCount) { this(nodeCount, machineCount, 0); }
+
+
   /** Returns the machine of {@code node}: consecutive nodes share one, as evenly as possible. */
   public int getMachine(int node) {
     return (int) ((long) node * machineCount / nodeCount);

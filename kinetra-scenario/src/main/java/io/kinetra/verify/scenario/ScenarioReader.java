@@ -46,7 +46,7 @@ public final class ScenarioReader {
           "faults",
           "expect");
   private static final List<String> NETWORK_KEYS =
-      List.of("latency", "jitter", "loss", "bandwidth", "queue", "mtu");
+      List.of("latency", "jitter", "loss", "bandwidth", "queue", "mtu", "datagram_rate");
   private static final List<String> WORKLOAD_KEYS =
       List.of(
           "actors",
@@ -137,11 +137,11 @@ public final class ScenarioReader {
   }
 
   private static ClusterSpec readCluster(YamlValue cluster) {
-    cluster.checkKeys(List.of("nodes", "machines"));
+    cluster.checkKeys(List.of("nodes", "machines", "cores"));
     int nodeCount = cluster.getRequired("nodes").parse(createIntegerParser(1, MAX_NODE_COUNT));
     return new ClusterSpec(
         nodeCount,
-        cluster.parseOrDefault("machines", createIntegerParser(1, nodeCount), nodeCount));
+        cluster.parseOrDefault("machines", createIntegerParser(1, nodeCount), nodeCount), cluster.parseOrDefault("cores", createIntegerParser(0, 1_024), 0));
   }
 
   private static NetworkSpec readNetwork(YamlValue network) {
@@ -156,8 +156,7 @@ public final class ScenarioReader {
         network.parseOrDefault("queue", createSizeParser("2KiB", "1GiB"), defaults.queueBytes()),
         network
             .parseOrDefault("mtu", createSizeParser("576B", "65535B"), (long) defaults.mtuBytes())
-            .intValue(),
-        NETWORK_KEYS.stream().filter(key -> network.find(key) != null).toList());
+            .intValue(), network.parseOrDefault("datagram_rate", createIntegerParser(0, 1_000_000_000), 0), NETWORK_KEYS.stream().filter(key -> network.find(key) != null).toList());
   }
 
   private static WorkloadSpec readWorkload(YamlValue workload, long durationNanos) {

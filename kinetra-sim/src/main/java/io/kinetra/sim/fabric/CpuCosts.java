@@ -1,7 +1,7 @@
 package io.kinetra.sim.fabric;
 
 /**
- * The virtual CPU time that a loop spends, in nanoseconds. Each loop has a core of its own. {@code
+ * The virtual CPU time that a loop spends, in nanoseconds.  {@code
  * docs/simulator.md} gives the measurements behind these values.
  */
 final class CpuCosts {
@@ -20,7 +20,10 @@ final class CpuCosts {
   /** The kernel's and the cipher's share of sending one datagram. */
   static final long SEND_NANOS = 3_000;
 
-  /** Coding and handling one byte of a datagram, which stands for the messages in it. */
+  /** Writing one datagram to shared memory, or reading it. */
+ static final long SHARED_MEMORY_NANOS = 500;
+
+ /** Coding and handling one byte of a datagram, which stands for the messages in it. */
   static final long BYTE_NANOS = 4;
 
   /** One input from the other loop, an effect or the driver. */

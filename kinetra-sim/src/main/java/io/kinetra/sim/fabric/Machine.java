@@ -4,11 +4,11 @@ import io.kinetra.sim.engine.Partition;
 import io.kinetra.verify.scenario.BandwidthQueue;
 import io.kinetra.verify.trace.TraceWriter;
 
-/** One machine's network queues, and what it shares with other machines. */
+/** One machine's network queues and cores, and what it shares with other machines. */
 record Machine(
     int index,
     Partition partition,
     TraceWriter trace,
     SharedViews views,
     BandwidthQueue egress,
-    BandwidthQueue ingress) {}
+    BandwidthQueue ingress, CorePool cores) {}

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * receive buffer. Datagrams between nodes of one machine skip both queues.
  */
 final class Socket {
+ /** The time to wake a thread of another process. */
+ private static final long SHARED_MEMORY_NANOS = 50_000;
+
+
   private final Fabric fabric;
   private final SimulatedNode node;
   private final Machine machine;
@@ -45,6 +49,15 @@ final class Socket {
 
   Channel getChannel() {
     return channel;
+  }
+
+  /** Returns whether datagrams to and from {@code otherNode} pass through shared memory. */
+  boolean isSharingMemory(int otherNode) {
+    return channel == Channel.DATA && otherNode >= 0 && fabric.getMachineIndex(otherNode) == machine.index();
+  }
+
+  boolean isSharingMemory(NodeAddress peer) {
+    return isSharingMemory(FabricAddresses.findNode(peer, fabric.getNodeCount()));
   }
 
   @Nullable LoopDriver<?> getBoundLoop() {
@@ -125,14 +138,14 @@ final class Socket {
     if (to < 0) {
       return DropReason.NO_PROCESS;
     }
-    if (wireLength > network.mtuBytes()) {
+    if (wireLength > network.mtuBytes() && !isSharingMemory(to)) {
       return DropReason.MTU;
     }
     if (fabric.getMachineIndex(to) == machine.index()) {
       return propagate(nowNanos, readyNanos, readyNanos, to, bytes);
     }
     // The queue is entered at the start of the pass, so a slow loop cannot hold up its neighbours.
-    long sentNanos = machine.egress().enqueue(nowNanos, wireLength, getBitsPerSecond(nowNanos));
+    long sentNanos = enqueue(machine.egress(), nowNanos, wireLength);
     if (sentNanos == BandwidthQueue.DROPPED) {
       return DropReason.QUEUE_FULL;
     }
@@ -168,7 +181,7 @@ final class Socket {
         new Datagram(nodeIndex, to, node.takeEventCounter(), fabric.getSocket(to, channel), bytes);
     datagram.isCorrupted = isCorrupted;
     datagram.needsIngress = machineIndex != machine.index();
-    long jitterNanos = (long) (drawFraction(jitterSeed, to, drawKey) * network.jitterNanos());
+    if (isSharingMemory(to)) { machine.partition().schedule(datagram, departureNanos + SHARED_MEMORY_NANOS); return; } long jitterNanos = (long) (drawFraction(jitterSeed, to, drawKey) * network.jitterNanos());
     long arrivalNanos = departureNanos + Fabric.getLookaheadNanos(network) + jitterNanos;
     machine.partition().send(fabric.getPartitionIndex(machineIndex), datagram, arrivalNanos);
   }
@@ -179,7 +192,7 @@ final class Socket {
     // Transmission time was paid at the sender, so only the wait for other datagrams counts here.
     long startNanos = machine.ingress().getIdleAtNanos();
     int wireLength = datagram.bytes.length + Datagram.OVERHEAD_BYTES;
-    long endNanos = machine.ingress().enqueue(nowNanos, wireLength, getBitsPerSecond(nowNanos));
+    long endNanos = enqueue(machine.ingress(), nowNanos, wireLength);
     if (endNanos == BandwidthQueue.DROPPED) {
       recordDrop(nowNanos, datagram, DropReason.QUEUE_FULL);
       return false;
@@ -189,6 +202,12 @@ final class Socket {
       return false;
     }
     return true;
+  }
+
+  /** Under a limit in datagrams per second, a short datagram takes as long as a longer one. */
+  private long enqueue(BandwidthQueue queue, long nowNanos, int wireLength) {
+    long minLength = network.datagramRate() == 0 ? 0 : network.bitsPerSecond() / Byte.SIZE / network.datagramRate();
+    return queue.enqueue(nowNanos, (int) Math.min(Math.max(wireLength, minLength), Integer.MAX_VALUE), getBitsPerSecond(nowNanos));
   }
 
   private long getBitsPerSecond(long nowNanos) {

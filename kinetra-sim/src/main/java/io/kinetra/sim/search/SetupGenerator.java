@@ -1,5 +1,6 @@
 package io.kinetra.sim.search;
 
+import io.kinetra.core.data.link.LinkConfig;
 import static io.kinetra.sim.search.Draws.SECOND;
 
 import io.kinetra.core.CoreConfigKeys;
@@ -51,8 +52,10 @@ final class SetupGenerator {
     if (scenario.workload().actorCount() == 0) {
       scenario = scenario.withWorkload(generateWorkload(scenario.cluster().nodeCount(), draws));
     }
-    return draws.drawChance(20)
-        ? scenario.withConfig(lowerLimits(scenario.config(), draws))
+    if (!scenario.config().getOverrides().containsKey(LinkConfig.ROUTER_THRESHOLD.name()) && draws.drawChance(30)) {
+ // A generated workload is too light to reach the default threshold.
+ scenario = scenario.withConfig(scenario.config().with(LinkConfig.ROUTER_THRESHOLD, "0")); }
+ return draws.drawChance(20) ? scenario.withConfig(lowerLimits(scenario.config(), draws))
         : scenario;
   }
 
@@ -83,7 +86,7 @@ final class SetupGenerator {
         draws.drawElement(List.of(0.0, 0.0, 0.01, 0.03)),
         defaults.bitsPerSecond(),
         defaults.queueBytes(),
-        defaults.mtuBytes(),
+        draws.drawElement(List.of(defaults.mtuBytes(), defaults.mtuBytes(), 1_280)), defaults.datagramRate(),
         List.of());
   }
 
