@@ -25,9 +25,12 @@ public final class NodeConfig {
           "node.native_cipher",
           true,
           "Whether datagrams are encrypted by the system's OpenSSL 3, where Linux has it, or by the JDK.");
-  public static final ConfigKey<Boolean> SHARED_MEMORY = ConfigKey.ofBoolean("node.shared_memory", true,
- "Whether the nodes of one machine and user exchange messages through /dev/shm, which routers need.");
- public static final ConfigKey<Long> BATCH_INTERVAL =
+  public static final ConfigKey<Boolean> SHARED_MEMORY =
+      ConfigKey.ofBoolean(
+          "node.shared_memory",
+          true,
+          "Whether the nodes of one machine and user exchange messages through /dev/shm, which routers need.");
+  public static final ConfigKey<Long> BATCH_INTERVAL =
       ConfigKey.ofDuration(
           "node.batch_interval",
           "1400us",
@@ -72,7 +75,9 @@ public final class NodeConfig {
       List.of(
           SOCKET_BUFFER_SIZE,
           NATIVE_SOCKET,
-          NATIVE_CIPHER, SHARED_MEMORY, BATCH_INTERVAL,
+          NATIVE_CIPHER,
+          SHARED_MEMORY,
+          BATCH_INTERVAL,
           TASK_QUEUE_CAPACITY,
           DRAIN_TIMEOUT,
           BLOCKED_LOOP_THRESHOLD,

@@ -1,15 +1,15 @@
 package io.kinetra.node;
 
-import io.kinetra.core.model.NodeIdentity;
-import java.nio.file.Path;
-import io.kinetra.node.memory.SharedMemorySocket;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.node.memory.SharedMemorySocket;
 import io.kinetra.node.socket.JdkUdpSocket;
 import io.kinetra.node.socket.LinuxUdpSocket;
 import io.kinetra.node.socket.UdpSocket;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +19,9 @@ final class NodeSockets {
 
   private NodeSockets() {}
 
-  static UdpSocket openSocket(NodeSettings settings, Channel channel, Config config) throws IOException { NodeAddress bindAddress = settings.bindAddress();
+  static UdpSocket openSocket(NodeSettings settings, Channel channel, Config config)
+      throws IOException {
+    NodeAddress bindAddress = settings.bindAddress();
     int bufferSize = Math.toIntExact(config.get(NodeConfig.SOCKET_BUFFER_SIZE));
     boolean isNative = config.get(NodeConfig.NATIVE_SOCKET) && LinuxUdpSocket.isAvailable();
     UdpSocket socket =
@@ -33,11 +35,15 @@ final class NodeSockets {
           socket.getReceiveBufferSize(),
           bufferSize);
     }
-    return channel == Channel.DATA && config.get(NodeConfig.SHARED_MEMORY) ? addSharedMemory(socket, settings.identity()) : socket; }
+    return channel == Channel.DATA && config.get(NodeConfig.SHARED_MEMORY)
+        ? addSharedMemory(socket, settings.identity())
+        : socket;
+  }
 
   private static UdpSocket addSharedMemory(UdpSocket socket, NodeIdentity identity) {
     try {
-      return new SharedMemorySocket(socket, identity.address(), identity.machineId(), Path.of("/dev/shm"));
+      return new SharedMemorySocket(
+          socket, identity.address(), identity.machineId(), Path.of("/dev/shm"));
     } catch (IOException | UnsupportedOperationException e) {
       LOGGER.info("This node shares no memory with others on its machine: {}", e.toString());
       return socket;

@@ -84,6 +84,8 @@ public interface EventSink {
   /** Reports, during its {@code handleDatagram} call, that a datagram is discarded. */
   default void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {}
 
-  /** Reports that the direct path to {@code peer} keeps losing datagrams above {@code maxLength}. */
+  /**
+   * Reports that the direct path to {@code peer} keeps losing datagrams above {@code maxLength}.
+   */
   default void onPathLimit(long nowNanos, NodeAddress peer, int maxLength) {}
 }

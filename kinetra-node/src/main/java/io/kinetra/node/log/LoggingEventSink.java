@@ -190,7 +190,13 @@ public final class LoggingEventSink implements EventSink {
   @Override
   public void onPathLimit(long nowNanos, NodeAddress peer, int maxLength) {
     if (rejectionThrottle.tryAdmit(nowNanos)) {
-      queue.submit(() -> TRANSPORT.warn("The path from {} to {} loses long datagrams, so they are limited to {} bytes; check its MTU", address, peer, maxLength));
+      queue.submit(
+          () ->
+              TRANSPORT.warn(
+                  "The path from {} to {} loses long datagrams, so they are limited to {} bytes; check its MTU",
+                  address,
+                  peer,
+                  maxLength));
     }
   }
 

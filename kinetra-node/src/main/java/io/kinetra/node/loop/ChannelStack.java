@@ -1,6 +1,5 @@
 package io.kinetra.node.loop;
 
-import io.kinetra.node.memory.SharedMemorySocket;
 import io.kinetra.core.MemoryLimits;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.config.Config;
@@ -13,6 +12,7 @@ import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.loop.EventLoop.BatchLimits;
+import io.kinetra.node.memory.SharedMemorySocket;
 import io.kinetra.node.security.DecryptingLoop;
 import io.kinetra.node.security.EncryptingTransport;
 import io.kinetra.node.security.GcmCipher;
@@ -124,15 +124,26 @@ public final class ChannelStack {
 
   /** Returns the transport for the loop. */
   Transport createTransport() {
-    Transport transport = hooks.outboundDecorator().apply(socket instanceof SharedMemorySocket shared ? shared.wrapTransport(encrypting) : encrypting);
+    Transport transport =
+        hooks
+            .outboundDecorator()
+            .apply(
+                socket instanceof SharedMemorySocket shared
+                    ? shared.wrapTransport(encrypting)
+                    : encrypting);
     LoopObserver observer = hooks.observer();
     return new Transport() {
- @Override public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
-      observer.onSend(destination, buffer, offset, length);
-      transport.send(destination, buffer, offset, length); }
+      @Override
+      public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
+        observer.onSend(destination, buffer, offset, length);
+        transport.send(destination, buffer, offset, length);
+      }
 
- @Override public boolean isSharingMemory(NodeAddress peer) { return socket.isSharingMemory(peer); }
- };
+      @Override
+      public boolean isSharingMemory(NodeAddress peer) {
+        return socket.isSharingMemory(peer);
+      }
+    };
   }
 
   /** Drives {@code loop} on the calling thread until the event loop is stopped. */
@@ -141,8 +152,15 @@ public final class ChannelStack {
     boolean isAbandoned = false;
     try {
       if (outermostLoop == null) {
-        Loop decrypting = new DecryptingLoop(address, channel, keyRing, createCipherFactory(), events, observed);
- outermostLoop = hooks.inboundDecorator().apply(socket instanceof SharedMemorySocket shared ? shared.wrapLoop(decrypting, observed) : decrypting);
+        Loop decrypting =
+            new DecryptingLoop(address, channel, keyRing, createCipherFactory(), events, observed);
+        outermostLoop =
+            hooks
+                .inboundDecorator()
+                .apply(
+                    socket instanceof SharedMemorySocket shared
+                        ? shared.wrapLoop(decrypting, observed)
+                        : decrypting);
       }
       eventLoop.run(outermostLoop);
     } catch (ThreadAbandonedError e) {

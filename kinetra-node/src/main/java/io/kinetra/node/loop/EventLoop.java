@@ -151,7 +151,13 @@ public final class EventLoop {
       }
       batchPolicy.addDatagram(length);
       long nowNanos = clock.getAsLong();
-      NodeAddress source = socket.findLocalSource(datagram, length); loop.handleDatagram(nowNanos, source == null ? Envelope.readSource(datagram, 0, length) : source, datagram, 0, length);
+      NodeAddress source = socket.findLocalSource(datagram, length);
+      loop.handleDatagram(
+          nowNanos,
+          source == null ? Envelope.readSource(datagram, 0, length) : source,
+          datagram,
+          0,
+          length);
       if (nowNanos - receiveStartNanos > limits.receiveNanos()) {
         break;
       }

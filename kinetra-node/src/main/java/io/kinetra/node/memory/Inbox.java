@@ -1,16 +1,16 @@
 package io.kinetra.node.memory;
 
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import java.lang.invoke.MethodHandles;
-import java.io.IOException;
 import io.kinetra.node.storage.PrivateFiles;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.LinkOption;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The mapped file in which one node receives datagrams: a header, then one ring for each sender.
@@ -18,7 +18,8 @@ import java.nio.file.StandardOpenOption;
  * <p>A ring has one writer, which publishes whole records by advancing its tail, and one reader,
  * which advances its head. Nobody ever waits for anybody, so a process that is killed or frozen in
  * the middle of a write blocks nothing. A record is its length (int32), its CRC-32C (int32) and the
- * datagram, padded to eight bytes; {@link #WRAP_MARKER} in place of a length skips to the ring's start.
+ * datagram, padded to eight bytes; {@link #WRAP_MARKER} in place of a length skips to the ring's
+ * start.
  */
 final class Inbox {
   static final int MAX_RING_COUNT = 256;
@@ -39,12 +40,14 @@ final class Inbox {
   private static final int HEADS_OFFSET = TAILS_OFFSET + MAX_RING_COUNT * Long.BYTES;
   private static final int HEADER_LENGTH = 8 << 10;
   private static final int FILE_LENGTH = HEADER_LENGTH + MAX_RING_COUNT * RING_LENGTH;
-  private static final VarHandle LONG = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final VarHandle LONG =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   final ByteBuffer memory;
 
   private Inbox(FileChannel channel) throws IOException {
-    memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_LENGTH).order(ByteOrder.nativeOrder());
+    memory =
+        channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_LENGTH).order(ByteOrder.nativeOrder());
   }
 
   /** Creates {@code file}, which must not exist, for the current process. */
@@ -60,7 +63,8 @@ final class Inbox {
   }
 
   static FileChannel openChannel(Path file) throws IOException {
-    return FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
+    return FileChannel.open(
+        file, StandardOpenOption.READ, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
   }
 
   /** Maps an existing inbox; returns null if it is incomplete, closed or of another format. */
@@ -110,7 +114,8 @@ final class Inbox {
   /** Returns the ring of the sender with {@code port}, which its successors inherit, or -1. */
   int claimRing(int port) {
     for (int ring = 0; ring < MAX_RING_COUNT; ring++) {
-      long owner = (long) LONG.compareAndExchange(memory, PORTS_OFFSET + ring * Long.BYTES, 0L, (long) port);
+      long owner =
+          (long) LONG.compareAndExchange(memory, PORTS_OFFSET + ring * Long.BYTES, 0L, (long) port);
       if (owner == 0 || owner == port) {
         for (long count = load(RING_COUNT_OFFSET); count <= ring; count = load(RING_COUNT_OFFSET)) {
           LONG.compareAndSet(memory, RING_COUNT_OFFSET, count, ring + 1L);

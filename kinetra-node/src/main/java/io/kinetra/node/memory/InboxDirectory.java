@@ -1,14 +1,14 @@
 package io.kinetra.node.memory;
 
-import java.nio.file.Files;
-import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.node.storage.PrivateFiles;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /**
@@ -28,7 +28,8 @@ final class InboxDirectory {
     directory = root.resolve("kinetra-" + userId);
     PrivateFiles.createDirectories(directory);
     if (!userId.equals(Files.getAttribute(directory, "unix:uid", LinkOption.NOFOLLOW_LINKS))
-        || !Files.getPosixFilePermissions(directory, LinkOption.NOFOLLOW_LINKS).equals(PosixFilePermissions.fromString("rwx------"))) {
+        || !Files.getPosixFilePermissions(directory, LinkOption.NOFOLLOW_LINKS)
+            .equals(PosixFilePermissions.fromString("rwx------"))) {
       throw new IOException(directory + " must belong to uid=" + userId + " and have mode 0700");
     }
     processNamespace = readNamespace("pid") + "-";
@@ -51,7 +52,8 @@ final class InboxDirectory {
   /** Creates the inbox of {@code address}, and removes those that ended processes have left. */
   Inbox createInbox(NodeAddress address) throws IOException {
     Path ownFile = getFile(address);
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, processNamespace + "*")) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, processNamespace + "*")) {
       for (Path file : files) {
         removeIfAbandoned(file, /* isReplaced= */ file.equals(ownFile));
       }

@@ -1,9 +1,13 @@
 package io.kinetra.node.memory;
 
 import io.kinetra.core.model.NodeAddress;
-import org.jspecify.annotations.Nullable;
 import io.kinetra.core.transport.Transport;
-/** Reads the rings of this node's inbox in passes, each ring up to where its tail was when its turn began. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rings of this node's inbox in passes, each ring up to where its tail was when its turn
+ * began.
+ */
 final class InboxReader {
   private final Inbox inbox;
   private final NodeAddress address;
@@ -26,8 +30,11 @@ final class InboxReader {
       int index = (int) heads[ring] & (Inbox.RING_LENGTH - 1);
       int position = Inbox.getRingOffset(ring) + index;
       int length = inbox.memory.getInt(position);
-      if (length < 0 || length > Transport.MAX_DATAGRAM_LENGTH || index + Inbox.getRecordLength(length) > Inbox.RING_LENGTH) {
-        heads[ring] = length == Inbox.WRAP_MARKER ? heads[ring] + Inbox.RING_LENGTH - index : endPosition;
+      if (length < 0
+          || length > Transport.MAX_DATAGRAM_LENGTH
+          || index + Inbox.getRecordLength(length) > Inbox.RING_LENGTH) {
+        heads[ring] =
+            length == Inbox.WRAP_MARKER ? heads[ring] + Inbox.RING_LENGTH - index : endPosition;
         inbox.setHead(ring, heads[ring]);
         continue;
       }

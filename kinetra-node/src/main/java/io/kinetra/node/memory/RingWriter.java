@@ -1,13 +1,15 @@
 package io.kinetra.node.memory;
 
-import java.nio.file.Files;
 import io.kinetra.core.model.NodeAddress;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
-/** This node's ring in the inbox of one peer. While that is missing or unread, it accepts nothing. */
+/**
+ * This node's ring in the inbox of one peer. While that is missing or unread, it accepts nothing.
+ */
 final class RingWriter {
   private static final long ATTACH_INTERVAL_NANOS = 1_000_000_000;
   private static final long PROGRESS_INTERVAL_NANOS = 100_000_000;

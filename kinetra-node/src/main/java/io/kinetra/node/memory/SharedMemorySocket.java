@@ -1,19 +1,19 @@
 package io.kinetra.node.memory;
 
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.Transport;
+import io.kinetra.node.socket.UdpSocket;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import io.kinetra.core.transport.Transport;
-import java.lang.invoke.MethodHandles;
-import java.io.IOException;
-import io.kinetra.core.transport.Loop;
-import io.kinetra.core.model.NodeAddress;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Files;
-import io.kinetra.node.socket.UdpSocket;
 import java.nio.file.Path;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds shared memory to a UDP socket. A datagram for a node of the same machine and user goes into
@@ -31,7 +31,8 @@ public final class SharedMemorySocket implements UdpSocket {
   /** A busy socket yields to the inbox after this many datagrams. */
   private static final int MAX_SOCKET_RUN_LENGTH = 64;
 
-  private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
   private final UdpSocket socket;
   private final NodeAddress address;
@@ -56,7 +57,8 @@ public final class SharedMemorySocket implements UdpSocket {
    * @param root a directory of a file system in memory
    * @throws IOException if the system or the directory does not allow it; {@code socket} stays open
    */
-  public SharedMemorySocket(UdpSocket socket, NodeAddress address, int machineId, Path root) throws IOException {
+  public SharedMemorySocket(UdpSocket socket, NodeAddress address, int machineId, Path root)
+      throws IOException {
     this.socket = socket;
     this.address = address;
     directory = new InboxDirectory(root, machineId);
@@ -73,7 +75,8 @@ public final class SharedMemorySocket implements UdpSocket {
   public Transport wrapTransport(Transport network) {
     return (destination, buffer, offset, length) -> {
       RingWriter writer = findWriter(destination);
-      if (writer == null || !writer.tryWrite(buffer, offset, length, computeChecksum(buffer, offset, length))) {
+      if (writer == null
+          || !writer.tryWrite(buffer, offset, length, computeChecksum(buffer, offset, length))) {
         network.send(destination, buffer, offset, length);
       } else if (!writer.isDirty) {
         writer.isDirty = true;
@@ -82,15 +85,20 @@ public final class SharedMemorySocket implements UdpSocket {
     };
   }
 
-  /** Returns a loop that passes intact datagrams from the inbox to {@code local}, and all else to {@code network}. */
+  /**
+   * Returns a loop that passes intact datagrams from the inbox to {@code local}, and all else to
+   * {@code network}.
+   */
   public Loop wrapLoop(Loop network, Loop local) {
     return new Loop() {
       @Override
-      public void handleDatagram(long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
+      public void handleDatagram(
+          long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
         int plaintextLength = length - PREFIX_LENGTH;
         if (plaintextLength >= 0
             && buffer[offset] == LOCAL_FORMAT
-            && (int) INT.get(buffer, offset + 1) == computeChecksum(buffer, offset + PREFIX_LENGTH, plaintextLength)) {
+            && (int) INT.get(buffer, offset + 1)
+                == computeChecksum(buffer, offset + PREFIX_LENGTH, plaintextLength)) {
           local.handleDatagram(nowNanos, source, buffer, offset + PREFIX_LENGTH, plaintextLength);
         } else {
           network.handleDatagram(nowNanos, source, buffer, offset, length);

@@ -1,10 +1,10 @@
 package io.kinetra.node.socket;
 
 import io.kinetra.core.model.NodeAddress;
-import org.jspecify.annotations.Nullable;
 import io.kinetra.core.transport.Transport;
 import java.io.Closeable;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The non-blocking UDP socket of one loop. It sends to the same channel of each destination, and a
@@ -24,8 +24,12 @@ public interface UdpSocket extends Transport, Closeable {
    */
   int receive(byte[] buffer) throws IOException;
 
-  /** Returns the sender of the datagram that was just received, if it came through shared memory. */
-  default @Nullable NodeAddress findLocalSource(byte[] buffer, int length) { return null; }
+  /**
+   * Returns the sender of the datagram that was just received, if it came through shared memory.
+   */
+  default @Nullable NodeAddress findLocalSource(byte[] buffer, int length) {
+    return null;
+  }
 
   /**
    * Waits for a datagram, a {@link #wakeUp} or the timeout, which it may exceed by under 1 ms. It

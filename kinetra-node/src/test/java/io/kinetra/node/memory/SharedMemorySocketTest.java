@@ -1,27 +1,28 @@
 package io.kinetra.node.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.kinetra.node.socket.JdkUdpSocket;
-import io.kinetra.core.transport.Transport;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.IOException;
-import java.util.Arrays;
-import io.kinetra.core.transport.Loop;
-import org.junit.jupiter.api.Test;
-import io.kinetra.core.transport.Channel;
-import io.kinetra.core.model.NodeAddress;
-import java.util.stream.Stream;
-import java.nio.file.Files;
-import io.kinetra.node.socket.UdpSocket;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.transport.Channel;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.Transport;
 import io.kinetra.node.process.FreePorts;
+import io.kinetra.node.socket.JdkUdpSocket;
+import io.kinetra.node.socket.UdpSocket;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SharedMemorySocketTest {
@@ -37,12 +38,16 @@ class SharedMemorySocketTest {
 
     Peer(NodeAddress address, int machineId) throws IOException {
       this.address = address;
-      socket = new SharedMemorySocket(new JdkUdpSocket(address, Channel.DATA, 1 << 16), address, machineId, root);
+      socket =
+          new SharedMemorySocket(
+              new JdkUdpSocket(address, Channel.DATA, 1 << 16), address, machineId, root);
       peers.add(this);
     }
 
     void write(Peer destination, byte[] datagram) {
-      socket.wrapTransport((peer, buffer, offset, length) -> networkSendCount++).send(destination.address, datagram, 0, datagram.length);
+      socket
+          .wrapTransport((peer, buffer, offset, length) -> networkSendCount++)
+          .send(destination.address, datagram, 0, datagram.length);
     }
 
     void send(Peer destination, byte[] datagram) {
@@ -54,14 +59,16 @@ class SharedMemorySocketTest {
       byte[] buffer = new byte[UdpSocket.BUFFER_LENGTH];
       received.clear();
       for (int length = socket.receive(buffer); length >= 0; length = socket.receive(buffer)) {
-        assertThat(socket.findLocalSource(buffer, length)).isIn(peers.stream().map(peer -> peer.address).toList());
+        assertThat(socket.findLocalSource(buffer, length))
+            .isIn(peers.stream().map(peer -> peer.address).toList());
         socket.wrapLoop(null, this).handleDatagram(1, address, buffer, 0, length);
       }
       return received;
     }
 
     @Override
-    public void handleDatagram(long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
+    public void handleDatagram(
+        long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
       received.add(Arrays.copyOfRange(buffer, offset, offset + length));
     }
 
@@ -157,7 +164,9 @@ class SharedMemorySocketTest {
     Peer sender = createPeer(0);
     Peer receiver = createPeer(0);
     CompletableFuture<Void> sent =
-        CompletableFuture.runAsync(() -> sender.send(receiver, new byte[] {1}), CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
+        CompletableFuture.runAsync(
+            () -> sender.send(receiver, new byte[] {1}),
+            CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
     long startNanos = System.nanoTime();
 
     receiver.socket.awaitInput(TimeUnit.SECONDS.toNanos(60));
@@ -171,9 +180,12 @@ class SharedMemorySocketTest {
   void refusesADirectoryThatOthersCanOpen() throws IOException {
     createPeer(0);
     try (Stream<Path> directories = Files.list(root)) {
-      Files.setPosixFilePermissions(directories.findFirst().orElseThrow(), PosixFilePermissions.fromString("rwxr-xr-x"));
+      Files.setPosixFilePermissions(
+          directories.findFirst().orElseThrow(), PosixFilePermissions.fromString("rwxr-xr-x"));
     }
-    assertThatIOException().isThrownBy(() -> new InboxDirectory(root, 0)).withMessageContaining("0700");
+    assertThatIOException()
+        .isThrownBy(() -> new InboxDirectory(root, 0))
+        .withMessageContaining("0700");
   }
 
   private Peer createPeer(int machineId) throws IOException {

@@ -9,8 +9,9 @@ import java.util.stream.IntStream;
  * @param coreCount the cores of each simulated machine, or 0 for one for each thread
  */
 public record ClusterSpec(int nodeCount, int machineCount, int coreCount) {
-  public ClusterSpec(int nodeCount, int machineCount) { this(nodeCount, machineCount, 0); }
-
+  public ClusterSpec(int nodeCount, int machineCount) {
+    this(nodeCount, machineCount, 0);
+  }
 
   /** Returns the machine of {@code node}: consecutive nodes share one, as evenly as possible. */
   public int getMachine(int node) {

@@ -141,7 +141,8 @@ public final class ScenarioReader {
     int nodeCount = cluster.getRequired("nodes").parse(createIntegerParser(1, MAX_NODE_COUNT));
     return new ClusterSpec(
         nodeCount,
-        cluster.parseOrDefault("machines", createIntegerParser(1, nodeCount), nodeCount), cluster.parseOrDefault("cores", createIntegerParser(0, 1_024), 0));
+        cluster.parseOrDefault("machines", createIntegerParser(1, nodeCount), nodeCount),
+        cluster.parseOrDefault("cores", createIntegerParser(0, 1_024), 0));
   }
 
   private static NetworkSpec readNetwork(YamlValue network) {
@@ -156,7 +157,9 @@ public final class ScenarioReader {
         network.parseOrDefault("queue", createSizeParser("2KiB", "1GiB"), defaults.queueBytes()),
         network
             .parseOrDefault("mtu", createSizeParser("576B", "65535B"), (long) defaults.mtuBytes())
-            .intValue(), network.parseOrDefault("datagram_rate", createIntegerParser(0, 1_000_000_000), 0), NETWORK_KEYS.stream().filter(key -> network.find(key) != null).toList());
+            .intValue(),
+        network.parseOrDefault("datagram_rate", createIntegerParser(0, 1_000_000_000), 0),
+        NETWORK_KEYS.stream().filter(key -> network.find(key) != null).toList());
   }
 
   private static WorkloadSpec readWorkload(YamlValue workload, long durationNanos) {

@@ -69,7 +69,11 @@ public final class ScenarioWriter {
                 "cluster: "
                     + new Mapping()
                         .add("nodes", scenario.cluster().nodeCount())
-                        .add("machines", scenario.cluster().machineCount()).addIf(scenario.cluster().coreCount() > 0, "cores", scenario.cluster().coreCount()),
+                        .add("machines", scenario.cluster().machineCount())
+                        .addIf(
+                            scenario.cluster().coreCount() > 0,
+                            "cores",
+                            scenario.cluster().coreCount()),
                 "network: " + formatNetwork(scenario.network()),
                 "config: " + config,
                 "workload: " + formatWorkload(scenario.workload())));
@@ -173,7 +177,8 @@ public final class ScenarioWriter {
     values.put("loss", formatNumber(network.lossRate()));
     values.put("bandwidth", formatQuantity(network.bitsPerSecond(), RATE_UNITS));
     values.put("queue", formatQuantity(network.queueBytes(), SIZE_UNITS));
-    values.put("mtu", Integer.toString(network.mtuBytes())); values.put("datagram_rate", Integer.toString(network.datagramRate()));
+    values.put("mtu", Integer.toString(network.mtuBytes()));
+    values.put("datagram_rate", Integer.toString(network.datagramRate()));
     return values;
   }
 

@@ -51,7 +51,7 @@ class ScenarioReaderTest {
     assertThat(scenario.network())
         .isEqualTo(
             new NetworkSpec(
-                500_000, 200_000, 0, 100_000_000, 262_144, 1500,  0, List.of("bandwidth", "queue")));
+                500_000, 200_000, 0, 100_000_000, 262_144, 1500, 0, List.of("bandwidth", "queue")));
     assertThat(scenario.workload())
         .isEqualTo(
             WorkloadSpec.NONE.toBuilder()

@@ -1,6 +1,8 @@
 package io.kinetra.sim.fabric;
 
-/** The cores that a machine's loops share. A pass takes the first free one, and keeps it to its end. */
+/**
+ * The cores that a machine's loops share. A pass takes the first free one, and keeps it to its end.
+ */
 final class CorePool {
   private final long[] idleAtNanos;
   private int acquiredIndex;

@@ -1,8 +1,8 @@
 package io.kinetra.sim.fabric;
 
 /**
- * The virtual CPU time that a loop spends, in nanoseconds.  {@code
- * docs/simulator.md} gives the measurements behind these values.
+ * The virtual CPU time that a loop spends, in nanoseconds. {@code docs/simulator.md} gives the
+ * measurements behind these values.
  */
 final class CpuCosts {
   /** One pass of a loop: polling the socket and firing timers. */
@@ -21,9 +21,9 @@ final class CpuCosts {
   static final long SEND_NANOS = 3_000;
 
   /** Writing one datagram to shared memory, or reading it. */
- static final long SHARED_MEMORY_NANOS = 500;
+  static final long SHARED_MEMORY_NANOS = 500;
 
- /** Coding and handling one byte of a datagram, which stands for the messages in it. */
+  /** Coding and handling one byte of a datagram, which stands for the messages in it. */
   static final long BYTE_NANOS = 4;
 
   /** One input from the other loop, an effect or the driver. */

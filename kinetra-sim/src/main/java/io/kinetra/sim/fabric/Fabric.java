@@ -89,7 +89,8 @@ public final class Fabric {
               traces.apply(partition),
               views,
               new BandwidthQueue(queueBytes),
-              new BandwidthQueue(queueBytes), new CorePool(scenario.cluster().coreCount())));
+              new BandwidthQueue(queueBytes),
+              new CorePool(scenario.cluster().coreCount())));
     }
     for (int index = 0; index < nodeCount; index++) {
       Machine machine = machines.get(machinesByNode[index]);

@@ -169,20 +169,29 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
 
   @Override
   public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
-    chargeCpu((isSharingMemory(destination) ? CpuCosts.SHARED_MEMORY_NANOS : CpuCosts.SEND_NANOS) + length * CpuCosts.BYTE_NANOS);
+    chargeCpu(
+        (isSharingMemory(destination) ? CpuCosts.SHARED_MEMORY_NANOS : CpuCosts.SEND_NANOS)
+            + length * CpuCosts.BYTE_NANOS);
     socket.send(partition.getNowNanos(), busyUntilNanos, destination, buffer, offset, length);
   }
 
-  @Override public boolean isSharingMemory(NodeAddress peer) { return socket.isSharingMemory(peer); }
+  @Override
+  public boolean isSharingMemory(NodeAddress peer) {
+    return socket.isSharingMemory(peer);
+  }
 
- @Override protected void fire(long nowNanos) {
+  @Override
+  protected void fire(long nowNanos) {
     runPass(nowNanos, null);
   }
 
   private void runPass(long nowNanos, @Nullable Datagram arrival) {
     L target = getLoop();
     long localNanos = clock.read(nowNanos);
-    long passNanos = CpuCosts.getPassNanos(nowNanos - busyUntilNanos); CorePool cores = node.getMachine().cores(); busyUntilNanos = Math.max(busyUntilNanos, cores.acquireCore(nowNanos)); chargeCpu(passNanos);
+    long passNanos = CpuCosts.getPassNanos(nowNanos - busyUntilNanos);
+    CorePool cores = node.getMachine().cores();
+    busyUntilNanos = Math.max(busyUntilNanos, cores.acquireCore(nowNanos));
+    chargeCpu(passNanos);
     try {
       deliverInputs(target, localNanos, priorityInputs);
       deliverInputs(target, localNanos, inputs);
@@ -195,7 +204,9 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
       boolean hasBacklog = !inputs.isEmpty() || !receiveBuffer.isEmpty();
       scheduleNextPass(hasBacklog ? nowNanos : clock.toRunNanos(target.getNextDeadlineNanos()));
     } catch (RuntimeException e) {
-      node.failProcess(e); } cores.releaseCore(busyUntilNanos);
+      node.failProcess(e);
+    }
+    cores.releaseCore(busyUntilNanos);
     if (channel == Channel.DATA) {
       node.afterApplicationCode();
     }
@@ -225,7 +236,9 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     byte[] bytes = datagram.bytes;
     int from = datagram.sourceNode;
     int to = node.getIndex();
-    chargeCpu((socket.isSharingMemory(from) ? CpuCosts.SHARED_MEMORY_NANOS : CpuCosts.RECEIVE_NANOS) + bytes.length * CpuCosts.BYTE_NANOS);
+    chargeCpu(
+        (socket.isSharingMemory(from) ? CpuCosts.SHARED_MEMORY_NANOS : CpuCosts.RECEIVE_NANOS)
+            + bytes.length * CpuCosts.BYTE_NANOS);
     if (datagram.isCorrupted) {
       events.onDatagramRejected(
           localNanos, FabricAddresses.getAddress(from), RejectReason.UNAUTHENTICATED);

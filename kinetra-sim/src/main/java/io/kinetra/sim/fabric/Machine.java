@@ -11,4 +11,5 @@ record Machine(
     TraceWriter trace,
     SharedViews views,
     BandwidthQueue egress,
-    BandwidthQueue ingress, CorePool cores) {}
+    BandwidthQueue ingress,
+    CorePool cores) {}

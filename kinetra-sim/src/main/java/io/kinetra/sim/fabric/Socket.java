@@ -19,9 +19,8 @@ import org.jspecify.annotations.Nullable;
  * receive buffer. Datagrams between nodes of one machine skip both queues.
  */
 final class Socket {
- /** The time to wake a thread of another process. */
- private static final long SHARED_MEMORY_NANOS = 50_000;
-
+  /** The time to wake a thread of another process. */
+  private static final long SHARED_MEMORY_NANOS = 50_000;
 
   private final Fabric fabric;
   private final SimulatedNode node;
@@ -53,7 +52,9 @@ final class Socket {
 
   /** Returns whether datagrams to and from {@code otherNode} pass through shared memory. */
   boolean isSharingMemory(int otherNode) {
-    return channel == Channel.DATA && otherNode >= 0 && fabric.getMachineIndex(otherNode) == machine.index();
+    return channel == Channel.DATA
+        && otherNode >= 0
+        && fabric.getMachineIndex(otherNode) == machine.index();
   }
 
   boolean isSharingMemory(NodeAddress peer) {
@@ -181,7 +182,11 @@ final class Socket {
         new Datagram(nodeIndex, to, node.takeEventCounter(), fabric.getSocket(to, channel), bytes);
     datagram.isCorrupted = isCorrupted;
     datagram.needsIngress = machineIndex != machine.index();
-    if (isSharingMemory(to)) { machine.partition().schedule(datagram, departureNanos + SHARED_MEMORY_NANOS); return; } long jitterNanos = (long) (drawFraction(jitterSeed, to, drawKey) * network.jitterNanos());
+    if (isSharingMemory(to)) {
+      machine.partition().schedule(datagram, departureNanos + SHARED_MEMORY_NANOS);
+      return;
+    }
+    long jitterNanos = (long) (drawFraction(jitterSeed, to, drawKey) * network.jitterNanos());
     long arrivalNanos = departureNanos + Fabric.getLookaheadNanos(network) + jitterNanos;
     machine.partition().send(fabric.getPartitionIndex(machineIndex), datagram, arrivalNanos);
   }
@@ -206,8 +211,14 @@ final class Socket {
 
   /** Under a limit in datagrams per second, a short datagram takes as long as a longer one. */
   private long enqueue(BandwidthQueue queue, long nowNanos, int wireLength) {
-    long minLength = network.datagramRate() == 0 ? 0 : network.bitsPerSecond() / Byte.SIZE / network.datagramRate();
-    return queue.enqueue(nowNanos, (int) Math.min(Math.max(wireLength, minLength), Integer.MAX_VALUE), getBitsPerSecond(nowNanos));
+    long minLength =
+        network.datagramRate() == 0
+            ? 0
+            : network.bitsPerSecond() / Byte.SIZE / network.datagramRate();
+    return queue.enqueue(
+        nowNanos,
+        (int) Math.min(Math.max(wireLength, minLength), Integer.MAX_VALUE),
+        getBitsPerSecond(nowNanos));
   }
 
   private long getBitsPerSecond(long nowNanos) {

@@ -1,11 +1,11 @@
 package io.kinetra.sim.search;
 
-import io.kinetra.core.data.link.LinkConfig;
 import static io.kinetra.sim.search.Draws.SECOND;
 
 import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.data.link.LinkConfig;
 import io.kinetra.verify.scenario.ClusterSpec;
 import io.kinetra.verify.scenario.Expectation;
 import io.kinetra.verify.scenario.MatchSpec;
@@ -52,10 +52,13 @@ final class SetupGenerator {
     if (scenario.workload().actorCount() == 0) {
       scenario = scenario.withWorkload(generateWorkload(scenario.cluster().nodeCount(), draws));
     }
-    if (!scenario.config().getOverrides().containsKey(LinkConfig.ROUTER_THRESHOLD.name()) && draws.drawChance(30)) {
- // A generated workload is too light to reach the default threshold.
- scenario = scenario.withConfig(scenario.config().with(LinkConfig.ROUTER_THRESHOLD, "0")); }
- return draws.drawChance(20) ? scenario.withConfig(lowerLimits(scenario.config(), draws))
+    if (!scenario.config().getOverrides().containsKey(LinkConfig.ROUTER_THRESHOLD.name())
+        && draws.drawChance(30)) {
+      // A generated workload is too light to reach the default threshold.
+      scenario = scenario.withConfig(scenario.config().with(LinkConfig.ROUTER_THRESHOLD, "0"));
+    }
+    return draws.drawChance(20)
+        ? scenario.withConfig(lowerLimits(scenario.config(), draws))
         : scenario;
   }
 
@@ -86,7 +89,8 @@ final class SetupGenerator {
         draws.drawElement(List.of(0.0, 0.0, 0.01, 0.03)),
         defaults.bitsPerSecond(),
         defaults.queueBytes(),
-        draws.drawElement(List.of(defaults.mtuBytes(), defaults.mtuBytes(), 1_280)), defaults.datagramRate(),
+        draws.drawElement(List.of(defaults.mtuBytes(), defaults.mtuBytes(), 1_280)),
+        defaults.datagramRate(),
         List.of());
   }
 

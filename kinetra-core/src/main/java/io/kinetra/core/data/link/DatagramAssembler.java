@@ -25,9 +25,11 @@ final class DatagramAssembler {
   private int segmentCount;
   private int freeLength;
 
- /** By how much the first segment may exceed {@link #freeLength}, if it was made for a longer datagram. */
- private int excessLength;
-
+  /**
+   * By how much the first segment may exceed {@link #freeLength}, if it was made for a longer
+   * datagram.
+   */
+  private int excessLength;
 
   DatagramAssembler(LinkTable table, OutgoingStreams outgoing, PathRouter router) {
     this.table = table;
@@ -64,12 +66,15 @@ final class DatagramAssembler {
     long ackDeadlineNanos = Math.min(link.ackDeadlineNanos, link.gapReportDeadlineNanos);
     long probeDeadlineNanos =
         Math.min(outgoing.getProbeDeadlineNanos(link), getGrantNanos(nowNanos, link));
-    table.setDeadline(link, Math.min(Math.min(ackDeadlineNanos, probeDeadlineNanos), getHoldEndNanos(link)));
+    table.setDeadline(
+        link, Math.min(Math.min(ackDeadlineNanos, probeDeadlineNanos), getHoldEndNanos(link)));
   }
 
   private long getHoldEndNanos(Link link) {
     SendQueue queue = link.queue;
-    return queue != null && queue.getUnsentBytes() > 0 && outgoing.isHeld(link, queue) ? queue.holdEndNanos : Link.NEVER;
+    return queue != null && queue.getUnsentBytes() > 0 && outgoing.isHeld(link, queue)
+        ? queue.holdEndNanos
+        : Link.NEVER;
   }
 
   private static long getGrantNanos(long nowNanos, Link link) {
@@ -78,7 +83,9 @@ final class DatagramAssembler {
 
   private boolean hasSendableSegment(Link link) {
     SendQueue queue = link.queue;
-    return queue != null && (queue.hasLostSegment() || (outgoing.canSendNewSegment(link, queue) && !outgoing.isHeld(link, queue)));
+    return queue != null
+        && (queue.hasLostSegment()
+            || (outgoing.canSendNewSegment(link, queue) && !outgoing.isHeld(link, queue)));
   }
 
   private void sendProbe(long nowNanos, Link link, SendQueue queue) {
@@ -103,9 +110,13 @@ final class DatagramAssembler {
       index++;
     }
     table.counters.retransmittedDatagramCount++;
-    if (link.isStalled && link.condition != null) { link.condition.relaySlot = PathCondition.NO_RELAY; }
+    if (link.isStalled && link.condition != null) {
+      link.condition.relaySlot = PathCondition.NO_RELAY;
+    }
     sendDatagram(nowNanos, link, AckMode.PROBE);
-    if (queue.probeCount > 1 && link.condition == null && Records.MAX_BODY_LENGTH - freeLength > Records.BASE_BODY_LENGTH) {
+    if (queue.probeCount > 1
+        && link.condition == null
+        && Records.MAX_BODY_LENGTH - freeLength > Records.BASE_BODY_LENGTH) {
       link.condition = new PathCondition(); // Its length may be why this datagram is lost.
     }
   }
@@ -124,8 +135,10 @@ final class DatagramAssembler {
     boolean isRetransmission = addLostSegments(queue);
     int segmentLength = freeLength - Records.SEGMENT_HEADER_LENGTH;
     if (outgoing.canSendNewSegment(link, queue)
-        && (queue.tryCutSegment(segmentLength) || (excessLength > 0 && queue.tryCutSegment(segmentLength + excessLength)))) {
-      tryAddSegment(queue, queue.getSegmentCount() - 1); outgoing.extendHold(queue);
+        && (queue.tryCutSegment(segmentLength)
+            || (excessLength > 0 && queue.tryCutSegment(segmentLength + excessLength)))) {
+      tryAddSegment(queue, queue.getSegmentCount() - 1);
+      outgoing.extendHold(queue);
     }
     AckMode ackMode =
         segmentCount == 0 ? AckMode.LAZY : chooseAckMode(link, queue, isRetransmission);
@@ -160,7 +173,10 @@ final class DatagramAssembler {
 
   private boolean tryAddSegment(SendQueue queue, int index) {
     int length = Records.SEGMENT_HEADER_LENGTH + queue.getSegmentLength(index);
-    if (length > freeLength + excessLength) { return false; } excessLength = 0;
+    if (length > freeLength + excessLength) {
+      return false;
+    }
+    excessLength = 0;
     freeLength -= length;
     segmentIndexes[segmentCount++] = index;
     return true;
@@ -181,7 +197,8 @@ final class DatagramAssembler {
       }
     }
     segmentCount = 0;
-    freeLength = link.getMaxBodyLength() - header.getLength(); excessLength = Records.MAX_BODY_LENGTH - link.getMaxBodyLength();
+    freeLength = link.getMaxBodyLength() - header.getLength();
+    excessLength = Records.MAX_BODY_LENGTH - link.getMaxBodyLength();
   }
 
   private void sendDatagram(long nowNanos, Link link, AckMode ackMode) {
@@ -201,7 +218,9 @@ final class DatagramAssembler {
     }
     if (segmentCount == 0) {
       table.counters.ackOnlyDatagramCount++;
-    } else if (freeLength > 0 && freeLength <= PADDING.length - 2 * segmentCount && hasSendableSegment(link)) {
+    } else if (freeLength > 0
+        && freeLength <= PADDING.length - 2 * segmentCount
+        && hasSendableSegment(link)) {
       writer.writeRawBytes(PADDING, 0, fullLength - writer.getLength());
     }
     link.ackDeadlineNanos = Link.NEVER;

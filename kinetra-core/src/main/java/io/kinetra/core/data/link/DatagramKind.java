@@ -1,11 +1,11 @@
 package io.kinetra.core.data.link;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.DatagramHeader;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The type of a data datagram. Every one starts with an envelope: the {@link DatagramHeader}, the

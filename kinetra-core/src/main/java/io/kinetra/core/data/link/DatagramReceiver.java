@@ -1,6 +1,5 @@
 package io.kinetra.core.data.link;
 
-import java.util.Arrays;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.RejectReason;
@@ -11,6 +10,7 @@ import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Admits or rejects each datagram as a whole, and passes an admitted one to its handler. */
@@ -46,7 +46,9 @@ final class DatagramReceiver {
     if (length > Transport.MAX_DATAGRAM_LENGTH) {
       return RejectReason.MALFORMED;
     }
-    reader.wrap(buffer, offset, length); datagramLength = length; isReassembled = false;
+    reader.wrap(buffer, offset, length);
+    datagramLength = length;
+    isReassembled = false;
     try {
       return receiveFrom(nowNanos, source, NO_RELAY);
     } catch (MalformedMessageException e) {
@@ -123,7 +125,8 @@ final class DatagramReceiver {
 
   /** Keeps one half for each link, and handles the whole datagram when the other one arrives. */
   private @Nullable RejectReason handleHalf(long nowNanos, NodeAddress sender, Link link) {
-    Link.Half half = new Link.Half(reader.readVarLong(), reader.readRawBytes(reader.getRemaining()));
+    Link.Half half =
+        new Link.Half(reader.readVarLong(), reader.readRawBytes(reader.getRemaining()));
     Link.Half other = link.pendingHalf;
     if (other == null || (other.tag() ^ half.tag()) != 1) {
       link.pendingHalf = half;
@@ -168,8 +171,11 @@ final class DatagramReceiver {
         return forward(sender);
       }
       case PATH_PROBE -> router.confirmPath(slot, datagramLength);
-      case PATH_CONFIRM -> PathRouter.handleConfirmation(table.getOrCreateLink(slot), datagramLength);
-      default -> { return RejectReason.MALFORMED; }
+      case PATH_CONFIRM ->
+          PathRouter.handleConfirmation(table.getOrCreateLink(slot), datagramLength);
+      default -> {
+        return RejectReason.MALFORMED;
+      }
     }
     return null;
   }

@@ -42,7 +42,7 @@ final class Frames {
 
   static final int MAX_BODY_LENGTH = MAX_MESSAGE_LENGTH + 20;
 
- private static final int REFUTATION_BIT_COUNT = 20;
+  private static final int REFUTATION_BIT_COUNT = 20;
   private static final int SLOT_SHIFT = REFUTATION_BIT_COUNT + Integer.SIZE - 1;
   static final int MAX_REFUTATION = (1 << REFUTATION_BIT_COUNT) - 1;
 
@@ -52,9 +52,11 @@ final class Frames {
     return (long) slot << SLOT_SHIFT | (long) generation << REFUTATION_BIT_COUNT | refutation;
   }
 
-  static int getBodyType(long prefix) { return (int) prefix & ((1 << TYPE_BIT_COUNT) - 1); }
+  static int getBodyType(long prefix) {
+    return (int) prefix & ((1 << TYPE_BIT_COUNT) - 1);
+  }
 
- static int getSlot(long endpoint) {
+  static int getSlot(long endpoint) {
     return (int) (endpoint >>> SLOT_SHIFT);
   }
 

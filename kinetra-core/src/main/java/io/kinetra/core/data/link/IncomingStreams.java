@@ -14,16 +14,17 @@ final class IncomingStreams {
   /** The estimated memory of a buffered segment beyond its bytes. */
   private static final int SEGMENT_OVERHEAD_BYTES = 32;
 
-
   private final LinkTable table;
   private final LinkConfig config;
-  private final LinkListener listener; private final MachineRouter router;
+  private final LinkListener listener;
+  private final MachineRouter router;
   private final WireReader segmentReader = new WireReader();
   private final WireReader messageReader = new WireReader();
   private long bufferedBytes;
   private long partialMessageBytes;
 
-  IncomingStreams(LinkTable table, LinkConfig config, LinkListener listener, MachineRouter router) { this.router = router;
+  IncomingStreams(LinkTable table, LinkConfig config, LinkListener listener, MachineRouter router) {
+    this.router = router;
     this.table = table;
     this.config = config;
     this.listener = listener;
@@ -156,7 +157,7 @@ final class IncomingStreams {
       switch (Records.getType(buffer, position)) {
         case Records.WHOLE -> deliverMessage(link, buffer, payloadOffset, payloadLength);
         case Records.FRAME -> deliverFrame(link, buffer, payloadOffset, payloadLength);
-case Records.START -> startMessage(link, buffer, position);
+        case Records.START -> startMessage(link, buffer, position);
         default -> addFragment(link, buffer, payloadOffset, payloadLength);
       }
       position = payloadOffset + payloadLength;
@@ -164,7 +165,6 @@ case Records.START -> startMessage(link, buffer, position);
     link.nextReceiveSequence++;
     return true;
   }
-
 
   /** One message is always admitted, so that a limit below its length cannot block it for ever. */
   private boolean hasReassemblyCapacity(int messageLength) {
@@ -178,7 +178,10 @@ case Records.START -> startMessage(link, buffer, position);
     link.partialMessage = new Link.PartialMessage(table.pool.acquire(length), length);
     partialMessageBytes += length;
     addFragment(
-        link, buffer, recordOffset + Records.START_HEADER_LENGTH, Records.getPayloadLength(buffer, recordOffset) - Integer.BYTES);
+        link,
+        buffer,
+        recordOffset + Records.START_HEADER_LENGTH,
+        Records.getPayloadLength(buffer, recordOffset) - Integer.BYTES);
   }
 
   private void addFragment(Link link, byte[] buffer, int offset, int length) {
@@ -207,7 +210,9 @@ case Records.START -> startMessage(link, buffer, position);
     try {
       router.handleFrame(link, messageReader.wrap(buffer, offset, length));
     } catch (MalformedMessageException e) {
-      table.counters.droppedFrameCount++; // No conforming sender produces this; the stream continues.
+      table
+          .counters
+          .droppedFrameCount++; // No conforming sender produces this; the stream continues.
     }
   }
 

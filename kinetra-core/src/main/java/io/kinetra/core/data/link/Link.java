@@ -17,9 +17,9 @@ final class Link {
   int peerRefutation;
 
   /** Present once the link has carried frames between two routers. */
- @Nullable Trunk trunk;
+  @Nullable Trunk trunk;
 
- boolean isDropped;
+  boolean isDropped;
   boolean isFlushScheduled;
   boolean hasNearTimer;
   long farTimerNanos = NEVER;
@@ -29,8 +29,8 @@ final class Link {
   int firstUnackedSequence;
   long ackedBytes;
 
- /** The position after this node's last message to the peer; routers' frames do not move it. */
- long messageEndPosition;
+  /** The position after this node's last message to the peer; routers' frames do not move it. */
+  long messageEndPosition;
 
   boolean isStalled;
 
@@ -86,10 +86,14 @@ final class Link {
   }
 
   /** Returns the number of bytes that were ever queued. */
-  long getEndPosition() { return ackedBytes + getQueuedBytes(); }
+  long getEndPosition() {
+    return ackedBytes + getQueuedBytes();
+  }
 
   Trunk getOrCreateTrunk() {
-    if (trunk == null) { trunk = new Trunk(); }
+    if (trunk == null) {
+      trunk = new Trunk();
+    }
     return trunk;
   }
 

@@ -12,7 +12,10 @@ public record LinkConfig(
     long peerQueueBytes,
     long totalQueueBytes,
     long receiveBufferBytes,
-    boolean isRelayEnabled, int routerThreshold, int nodesPerRouter, long routerFlushDelayNanos) {
+    boolean isRelayEnabled,
+    int routerThreshold,
+    int nodesPerRouter,
+    long routerFlushDelayNanos) {
   public static final ConfigKey<Long> ACK_DELAY =
       ConfigKey.ofDuration(
           "link.ack_delay",
@@ -60,16 +63,39 @@ public record LinkConfig(
           "link.relay", true, "Whether a stalled link tries a path through a third member.");
 
   public static final ConfigKey<Integer> ROUTER_THRESHOLD =
-      ConfigKey.ofInt("link.router_threshold", 15_000, 0, 1_000_000_000,
+      ConfigKey.ofInt(
+          "link.router_threshold",
+          15_000,
+          0,
+          1_000_000_000,
           "The messages per second to other machines from which a machine's nodes share datagrams through routers; 0 means always.");
   public static final ConfigKey<Integer> NODES_PER_ROUTER =
-      ConfigKey.ofInt("link.nodes_per_router", 8, 1, 1_024, "One of this many nodes on a machine also works as its router.");
+      ConfigKey.ofInt(
+          "link.nodes_per_router",
+          8,
+          1,
+          1_024,
+          "One of this many nodes on a machine also works as its router.");
   public static final ConfigKey<Long> ROUTER_FLUSH_DELAY =
-      ConfigKey.ofDuration("link.router_flush_delay", "1500us", "0ms", "5ms", "How long a router waits for more messages to fill a datagram.");
+      ConfigKey.ofDuration(
+          "link.router_flush_delay",
+          "1500us",
+          "0ms",
+          "5ms",
+          "How long a router waits for more messages to fill a datagram.");
 
   public static final List<ConfigKey<?>> KEYS =
       List.of(
-          ACK_DELAY, LAZY_ACK_DELAY, STALL_TIMEOUT, PEER_QUEUE, TOTAL_QUEUE, RECEIVE_BUFFER, RELAY, ROUTER_THRESHOLD, NODES_PER_ROUTER, ROUTER_FLUSH_DELAY);
+          ACK_DELAY,
+          LAZY_ACK_DELAY,
+          STALL_TIMEOUT,
+          PEER_QUEUE,
+          TOTAL_QUEUE,
+          RECEIVE_BUFFER,
+          RELAY,
+          ROUTER_THRESHOLD,
+          NODES_PER_ROUTER,
+          ROUTER_FLUSH_DELAY);
 
   static LinkConfig from(Config config) {
     return new LinkConfig(
@@ -79,6 +105,9 @@ public record LinkConfig(
         config.get(PEER_QUEUE),
         config.get(TOTAL_QUEUE),
         config.get(RECEIVE_BUFFER),
-        config.get(RELAY), config.get(ROUTER_THRESHOLD), config.get(NODES_PER_ROUTER), config.get(ROUTER_FLUSH_DELAY));
+        config.get(RELAY),
+        config.get(ROUTER_THRESHOLD),
+        config.get(NODES_PER_ROUTER),
+        config.get(ROUTER_FLUSH_DELAY));
   }
 }

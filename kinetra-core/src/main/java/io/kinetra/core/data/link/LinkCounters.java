@@ -12,7 +12,12 @@ final class LinkCounters {
   long retransmittedDatagramCount;
   long ackOnlyDatagramCount;
   long forwardedDatagramCount;
-  long rejectedDatagramCount; long routedMessageCount; long routedTimeoutCount; long forwardedFrameCount; long droppedFrameCount; long stallChangeCount;
+  long rejectedDatagramCount;
+  long routedMessageCount;
+  long routedTimeoutCount;
+  long forwardedFrameCount;
+  long droppedFrameCount;
+  long stallChangeCount;
 
   LinkStatus toStatus() {
     return new LinkStatus(
@@ -26,6 +31,10 @@ final class LinkCounters {
         retransmittedDatagramCount,
         ackOnlyDatagramCount,
         forwardedDatagramCount,
-        rejectedDatagramCount, routedMessageCount, routedTimeoutCount, forwardedFrameCount, droppedFrameCount);
+        rejectedDatagramCount,
+        routedMessageCount,
+        routedTimeoutCount,
+        forwardedFrameCount,
+        droppedFrameCount);
   }
 }

@@ -72,8 +72,10 @@ public final class LinkDescriber {
         messageDescriber.accept(
             new WireReader().wrap(buffer, position + Records.HEADER_LENGTH, payloadLength), fields);
       } else if (Records.getType(buffer, position) == Records.FRAME) {
-        describeFrame(new WireReader().wrap(buffer, position + Records.HEADER_LENGTH, payloadLength), fields);
-      } else { fields.put("type", "link_fragment");
+        describeFrame(
+            new WireReader().wrap(buffer, position + Records.HEADER_LENGTH, payloadLength), fields);
+      } else {
+        fields.put("type", "link_fragment");
         fields.put("length", payloadLength);
       }
       fields.put("segment", Integer.toUnsignedLong(sequence));

@@ -35,8 +35,8 @@ public final class LinkLayer implements Loop {
   private final OutgoingStreams outgoing;
   private final IncomingStreams incoming;
   private final DatagramAssembler assembler;
-  private final DatagramReceiver receiver; private final RoutedStreams routed;
-  
+  private final DatagramReceiver receiver;
+  private final RoutedStreams routed;
 
   public LinkLayer(
       NodeIdentity identity,
@@ -48,10 +48,19 @@ public final class LinkLayer implements Loop {
     this.events = events;
     SeededRandom random =
         new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
-    PathRouter router = new PathRouter(table, transport, events, random, this.config.isRelayEnabled());
+    PathRouter router =
+        new PathRouter(table, transport, events, random, this.config.isRelayEnabled());
     loopback = new Loopback(listener);
-    outgoing = new OutgoingStreams(table, this.config, slot -> { if (isStalled(slot)) { listener.onStalled(slot); } });
- routed = new RoutedStreams(table, outgoing, transport, this.config, listener);
+    outgoing =
+        new OutgoingStreams(
+            table,
+            this.config,
+            slot -> {
+              if (isStalled(slot)) {
+                listener.onStalled(slot);
+              }
+            });
+    routed = new RoutedStreams(table, outgoing, transport, this.config, listener);
     incoming = new IncomingStreams(table, this.config, listener, routed.getRouter());
     assembler = new DatagramAssembler(table, outgoing, router);
     receiver = new DatagramReceiver(table, incoming, outgoing, router);
@@ -61,7 +70,8 @@ public final class LinkLayer implements Loop {
   public void applyClusterState(long nowNanos, ClusterState state) {
     table.nowNanos = nowNanos;
     ClusterState previous = table.getState();
-    table.setState(state); routed.handleClusterState();
+    table.setState(state);
+    routed.handleClusterState();
     boolean isNewGeneration =
         state.generation() != previous.generation() || state.clusterId() != previous.clusterId();
     if (isNewGeneration) {
@@ -108,7 +118,8 @@ public final class LinkLayer implements Loop {
     table.counters.sentMessageCount++;
     if (slot == state.selfSlot()) {
       loopback.enqueue(buffer, offset, length);
-    } else if (!routed.trySend(slot, buffer, offset, length)) { outgoing.enqueue(table.getOrCreateLink(slot), buffer, offset, length);
+    } else if (!routed.trySend(slot, buffer, offset, length)) {
+      outgoing.enqueue(table.getOrCreateLink(slot), buffer, offset, length);
     }
   }
 
@@ -131,7 +142,11 @@ public final class LinkLayer implements Loop {
    * requests.
    */
   public boolean tryAdmitRequest(int slot, int length, long flow) {
-    if (routed.willRoute(slot, length)) { return routed.hasCapacity(slot) && !isNodeBacklogged(); } Link link = table.findLink(slot); SendQueue queue = link == null ? null : link.queue;
+    if (routed.willRoute(slot, length)) {
+      return routed.hasCapacity(slot) && !isNodeBacklogged();
+    }
+    Link link = table.findLink(slot);
+    SendQueue queue = link == null ? null : link.queue;
     if (link != null && queue != null && link.isProbePending && queue.probeCount > 1) {
       return false; // The peer's machine has used up its retry budget.
     }
@@ -200,7 +215,8 @@ public final class LinkLayer implements Loop {
       return;
     }
     loopback.deliverMessages(table.getState(), table.counters);
-    routed.poll(); table.scheduleDueFlushes();
+    routed.poll();
+    table.scheduleDueFlushes();
     while (table.hasScheduledFlush()) {
       Link link = table.removeScheduledLink();
       if (!link.isDropped) {
@@ -216,7 +232,9 @@ public final class LinkLayer implements Loop {
       return Link.NEVER;
     }
     boolean hasWork = table.hasScheduledFlush() || loopback.getQueuedBytes() > 0;
-    return hasWork ? table.nowNanos : Math.min(table.getFirstDeadlineNanos(), routed.getNextDeadlineNanos());
+    return hasWork
+        ? table.nowNanos
+        : Math.min(table.getFirstDeadlineNanos(), routed.getNextDeadlineNanos());
   }
 
   public LinkStatus getStatus() {
@@ -245,8 +263,14 @@ public final class LinkLayer implements Loop {
 
   private void dropLinks(View previousView, View view) {
     for (int slot = 0; slot < table.getSlotCount(); slot++) {
-      if (view.getGeneration(slot) == previousView.getGeneration(slot) && (!view.isOccupied(slot) || view.getAddress(slot).equals(previousView.getAddress(slot)))) { continue; }
- routed.dropStream(slot); Link link = table.findLink(slot); if (link != null) {
+      if (view.getGeneration(slot) == previousView.getGeneration(slot)
+          && (!view.isOccupied(slot)
+              || view.getAddress(slot).equals(previousView.getAddress(slot)))) {
+        continue;
+      }
+      routed.dropStream(slot);
+      Link link = table.findLink(slot);
+      if (link != null) {
         outgoing.discardQueue(link);
         incoming.discardBuffers(link);
         table.removeLink(link);

@@ -21,4 +21,8 @@ public record LinkStatus(
     long retransmittedDatagramCount,
     long ackOnlyDatagramCount,
     long forwardedDatagramCount,
-    long rejectedDatagramCount, long routedMessageCount, long routedTimeoutCount, long forwardedFrameCount, long droppedFrameCount) {}
+    long rejectedDatagramCount,
+    long routedMessageCount,
+    long routedTimeoutCount,
+    long forwardedFrameCount,
+    long droppedFrameCount) {}

@@ -16,9 +16,8 @@ final class LinkTable {
 
   final BufferPool pool = new BufferPool();
 
- /** The time of the latest input. */
- long nowNanos;
-
+  /** The time of the latest input. */
+  long nowNanos;
 
   /** The round-trip time over all links, which a new link starts from. */
   final PathEstimator averagePath = new PathEstimator();

@@ -1,10 +1,11 @@
 package io.kinetra.core.data.link;
 
-import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
-import org.jspecify.annotations.Nullable;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.ClusterState;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Moves frames one hop: from a node to its machine's router, over a trunk to the other machine's
  * router, and from there to the destination. Each hop is an ordinary link, so the pair of machines
@@ -36,7 +37,11 @@ final class MachineRouter {
   private final WireWriter header = new WireWriter(64);
 
   MachineRouter(
-      LinkTable table, OutgoingStreams outgoing, RouterSelector selector, LinkConfig config, Listener listener) {
+      LinkTable table,
+      OutgoingStreams outgoing,
+      RouterSelector selector,
+      LinkConfig config,
+      Listener listener) {
     this.table = table;
     this.outgoing = outgoing;
     this.selector = selector;
@@ -147,7 +152,8 @@ final class MachineRouter {
     trunk.isCongested =
         unsentBytes * roundTripNanos / outgoing.getWindowBytes(hop) > MAX_QUEUEING_NANOS
             || unsentBytes > MAX_HOP_QUEUE_BYTES / 2;
-    trunk.uninformedAliases = trunk.isCongested || roundTripNanos > REPORTED_ROUND_TRIP_NANOS ? -1 : 0;
+    trunk.uninformedAliases =
+        trunk.isCongested || roundTripNanos > REPORTED_ROUND_TRIP_NANOS ? -1 : 0;
   }
 
   private void sendDelayNotice(Link hop, Trunk trunk, int sourceSlot) {

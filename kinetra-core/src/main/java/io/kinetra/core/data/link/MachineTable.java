@@ -1,11 +1,11 @@
 package io.kinetra.core.data.link;
 
-import java.util.ArrayList;
 import io.kinetra.core.model.View;
-import java.util.List;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /** The members of one view, grouped by machine. Machines and their members are in slot order. */
 final class MachineTable {
@@ -43,7 +43,9 @@ final class MachineTable {
     return machinesById.get(machineId);
   }
 
-  /** Returns the machine of {@code slot}, or {@link #NO_MACHINE} if it is vacant or out of range. */
+  /**
+   * Returns the machine of {@code slot}, or {@link #NO_MACHINE} if it is vacant or out of range.
+   */
   int findMachine(int slot) {
     return slot < machinesBySlot.length ? machinesBySlot[slot] : NO_MACHINE;
   }

@@ -1,11 +1,10 @@
 package io.kinetra.core.data.link;
 
-import java.util.function.IntConsumer;
 import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +36,16 @@ final class OutgoingStreams {
 
   void enqueue(Link link, byte[] buffer, int offset, int length) {
     SendQueue queue = getOrCreateQueue(link);
-    table.counters.queuedBytes += queue.append(buffer, offset, length, Records.getMaxPayloadLength(link.getMaxBodyLength()));
-    queue.holdEndNanos = 0; link.messageEndPosition = link.getEndPosition();
+    table.counters.queuedBytes +=
+        queue.append(buffer, offset, length, Records.getMaxPayloadLength(link.getMaxBodyLength()));
+    queue.holdEndNanos = 0;
+    link.messageEndPosition = link.getEndPosition();
     table.scheduleFlush(link);
   }
 
   /** Queues a frame, which may wait for up to {@code holdNanos} for others to fill its datagram. */
-  void enqueueFrame(Link link, WireWriter header, byte[] buffer, int offset, int length, long holdNanos) {
+  void enqueueFrame(
+      Link link, WireWriter header, byte[] buffer, int offset, int length, long holdNanos) {
     SendQueue queue = getOrCreateQueue(link);
     boolean isFirst = queue.getUnsentBytes() == 0;
     table.counters.queuedBytes += queue.appendFrame(header, buffer, offset, length);
@@ -224,7 +226,9 @@ final class OutgoingStreams {
 
   void updateWindowLimited(Link link) {
     SendQueue queue = link.queue;
-    setWindowLimited(link, queue != null && queue.getUnsentBytes() > 0 && !isSilent(queue) && !isHeld(link, queue));
+    setWindowLimited(
+        link,
+        queue != null && queue.getUnsentBytes() > 0 && !isSilent(queue) && !isHeld(link, queue));
   }
 
   private long getTimeoutNanos(Link link) {
@@ -287,7 +291,8 @@ final class OutgoingStreams {
   private void setStalled(Link link, boolean isStalled) {
     if (link.isStalled != isStalled) {
       link.isStalled = isStalled;
-      table.counters.stalledLinkCount += isStalled ? 1 : -1; table.counters.stallChangeCount++;
+      table.counters.stalledLinkCount += isStalled ? 1 : -1;
+      table.counters.stallChangeCount++;
     }
   }
 

@@ -1,8 +1,9 @@
 package io.kinetra.core.data.link;
 
 /**
- * What one link works around: a direct path that fails, or that loses long datagrams. The link sends
- * datagrams of {@link Transport#BASE_DATAGRAM_LENGTH} until the direct path has carried a longer one.
+ * What one link works around: a direct path that fails, or that loses long datagrams. The link
+ * sends datagrams of {@link Transport#BASE_DATAGRAM_LENGTH} until the direct path has carried a
+ * longer one.
  */
 final class PathCondition {
   static final int NO_RELAY = -1;

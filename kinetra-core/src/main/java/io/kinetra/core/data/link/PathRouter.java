@@ -1,8 +1,8 @@
 package io.kinetra.core.data.link;
 
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -15,15 +15,16 @@ import io.kinetra.core.transport.Transport;
  *
  * <p>A stalled link sends each probe both directly and through a relay: the one that last delivered
  * for any link, and then each member in turn. Both ends adopt a relay that delivers, and each
- * returns to the direct path when that carries a test in both directions. Relays keep
- * no state, and the ends apply every admission check to each other.
+ * returns to the direct path when that carries a test in both directions. Relays keep no state, and
+ * the ends apply every admission check to each other.
  *
- * <p>A link whose long datagrams time out sends shorter ones, and tests the longer length from time to time. What was already cut for that length travels in two halves.
+ * <p>A link whose long datagrams time out sends shorter ones, and tests the longer length from time
+ * to time. What was already cut for that length travels in two halves.
  */
 final class PathRouter {
   private static final long PATH_PROBE_INTERVAL_NANOS = 1_000_000_000L;
   private static final int MAX_PROBE_BACKOFF_SHIFT = 6;
- private static final int REPORTED_PROBE_COUNT = 4;
+  private static final int REPORTED_PROBE_COUNT = 4;
   private static final int MAX_RELAY_CANDIDATE_COUNT = 32;
 
   /**
@@ -32,18 +33,25 @@ final class PathRouter {
   private static final int RELAY_STRIDE = 1_000_003;
 
   private final LinkTable table;
-  private final Transport transport; private final EventSink events;
+  private final Transport transport;
+  private final EventSink events;
   private final SeededRandom random;
   private final boolean isRelayEnabled;
   private final WireWriter streamWriter = new WireWriter(Transport.MAX_DATAGRAM_LENGTH);
   private final WireWriter routingWriter = new WireWriter(0);
   private final WireWriter halfWriter = new WireWriter(0);
- private long halfCount;
+  private long halfCount;
   private int lastAdoptedRelaySlot = -1;
 
-  PathRouter(LinkTable table, Transport transport, EventSink events, SeededRandom random, boolean isRelayEnabled) {
+  PathRouter(
+      LinkTable table,
+      Transport transport,
+      EventSink events,
+      SeededRandom random,
+      boolean isRelayEnabled) {
     this.table = table;
-    this.transport = transport; this.events = events;
+    this.transport = transport;
+    this.events = events;
     this.random = random;
     this.isRelayEnabled = isRelayEnabled;
   }
@@ -88,7 +96,8 @@ final class PathRouter {
       return;
     }
     if (++condition.longProbeCount == REPORTED_PROBE_COUNT) {
-      events.onPathLimit(nowNanos, table.getState().view().getAddress(link.slot), Transport.BASE_DATAGRAM_LENGTH);
+      events.onPathLimit(
+          nowNanos, table.getState().view().getAddress(link.slot), Transport.BASE_DATAGRAM_LENGTH);
     }
     int shift = Math.min(condition.longProbeCount - 1, MAX_PROBE_BACKOFF_SHIFT);
     condition.nextProbeNanos = nowNanos + (PATH_PROBE_INTERVAL_NANOS << shift);
@@ -184,9 +193,7 @@ final class PathRouter {
   private WireWriter writeEnvelope(WireWriter writer, int slot, DatagramKind kind) {
     ClusterState state = table.getState();
     DatagramHeader.write(writer.clear(), state.clusterId(), state.generation(), state.refutation());
-    return writer
-        .writeVarLong(state.view().getGeneration(slot))
-        .writeByte(kind.code);
+    return writer.writeVarLong(state.view().getGeneration(slot)).writeByte(kind.code);
   }
 
   private void transmitInBaseLength(int slot, WireWriter writer) {

@@ -23,18 +23,21 @@ final class Records {
   static final int FRAGMENT = 2;
 
   /** Routers' traffic; see {@link Frames}. */
- static final int FRAME = 3;
+  static final int FRAME = 3;
 
- static final int HEADER_LENGTH = 2;
+  static final int HEADER_LENGTH = 2;
   static final int START_HEADER_LENGTH = HEADER_LENGTH + Integer.BYTES;
   static final int SEGMENT_HEADER_LENGTH = Integer.BYTES + 2;
 
   /** The room for a stream header and segments in the longest datagram. */
-  static final int MAX_BODY_LENGTH = Transport.MAX_DATAGRAM_LENGTH - DatagramKind.MAX_ENVELOPE_LENGTH;
+  static final int MAX_BODY_LENGTH =
+      Transport.MAX_DATAGRAM_LENGTH - DatagramKind.MAX_ENVELOPE_LENGTH;
 
   /** The same in a datagram that every path carries, also after a relay has wrapped it. */
   static final int BASE_BODY_LENGTH =
-      Transport.BASE_DATAGRAM_LENGTH - DatagramKind.MAX_RELAY_OVERHEAD - DatagramKind.MAX_ENVELOPE_LENGTH;
+      Transport.BASE_DATAGRAM_LENGTH
+          - DatagramKind.MAX_RELAY_OVERHEAD
+          - DatagramKind.MAX_ENVELOPE_LENGTH;
 
   static final int MAX_SEGMENT_LENGTH = getMaxPayloadLength(MAX_BODY_LENGTH) + HEADER_LENGTH;
 
@@ -80,9 +83,15 @@ final class Records {
 
   /** Encodes a message at {@code targetOffset}. */
   static void write(
-      byte[] source, int offset, int length, int maxPayloadLength, byte[] target, int targetOffset) {
+      byte[] source,
+      int offset,
+      int length,
+      int maxPayloadLength,
+      byte[] target,
+      int targetOffset) {
     if (length <= maxPayloadLength) {
-      System.arraycopy(source, offset, target, writeHeader(WHOLE, length, target, targetOffset), length);
+      System.arraycopy(
+          source, offset, target, writeHeader(WHOLE, length, target, targetOffset), length);
       return;
     }
     int position = writeHeader(START, maxPayloadLength, target, targetOffset);
@@ -114,9 +123,13 @@ final class Records {
   }
 
   private static boolean isValidHeader(byte[] buffer, int position, int start, int end) {
-    if (getType(buffer, position) != START) { return true; }
+    if (getType(buffer, position) != START) {
+      return true;
+    }
     int payloadLength = getPayloadLength(buffer, position);
-    if (position != start || payloadLength < Integer.BYTES || end - position < START_HEADER_LENGTH) {
+    if (position != start
+        || payloadLength < Integer.BYTES
+        || end - position < START_HEADER_LENGTH) {
       return false;
     }
     int messageLength = getAnnouncedLength(buffer, position);
@@ -124,7 +137,7 @@ final class Records {
   }
 
   /** Writes a record's header and returns the offset of its payload. */
- static int writeHeader(int type, int payloadLength, byte[] target, int offset) {
+  static int writeHeader(int type, int payloadLength, byte[] target, int offset) {
     target[offset] = (byte) (payloadLength << 2 | type);
     target[offset + 1] = (byte) (payloadLength >>> 6);
     return offset + HEADER_LENGTH;

@@ -1,17 +1,18 @@
 package io.kinetra.core.data.link;
 
-import org.jspecify.annotations.Nullable;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.ClusterState;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sends the frames of routed streams, and retains each message until its ack.
  *
- * <p>Every hop is reliable, so a message is lost only with a router. The order holds across a change
- * of path: a stream goes to its own link by repeating its retained messages there first, and returns
- * to the routers only when that link has delivered everything.
+ * <p>Every hop is reliable, so a message is lost only with a router. The order holds across a
+ * change of path: a stream goes to its own link by repeating its retained messages there first, and
+ * returns to the routers only when that link has delivered everything.
  */
 final class RoutedSender {
   private static final byte[] NO_BYTES = new byte[0];
@@ -40,7 +41,8 @@ final class RoutedSender {
   /** Returns whether a new message may go through routers without overtaking a direct one. */
   boolean canRoute(RoutedStream stream) {
     return !stream.isDirect
-        || (table.nowNanos >= stream.directEndNanos && table.hasDeliveredMessages(stream.getSlot()));
+        || (table.nowNanos >= stream.directEndNanos
+            && table.hasDeliveredMessages(stream.getSlot()));
   }
 
   /** Sends or retains a message; returns false if it must go over the stream's own link. */
@@ -66,9 +68,11 @@ final class RoutedSender {
   void sendControlFrame(RoutedStream stream, int type) {
     Link hop = findOpenHop(stream);
     if (hop != null) {
-      WireWriter header = beginBody(router.beginFrame(hop, getSource(), stream.endpoint), stream, type);
+      WireWriter header =
+          beginBody(router.beginFrame(hop, getSource(), stream.endpoint), stream, type);
       if (type == Frames.PROBE) {
-        header.writeVarLong(stream.recovery == null ? stream.nextSendSequence : stream.recovery.sentEndSequence);
+        header.writeVarLong(
+            stream.recovery == null ? stream.nextSendSequence : stream.recovery.sentEndSequence);
       }
       router.finishFrame(hop, NO_BYTES, 0, 0);
     }
@@ -113,11 +117,13 @@ final class RoutedSender {
     ArrayDeque<byte[]> messages = takeRetainedMessages(stream);
     long sequence = stream.nextSendSequence - messages.size();
     for (byte[] message : messages) {
-      beginBody(router.beginAddressedFrame(getSource(), stream.endpoint), stream, Frames.MESSAGE).writeVarLong(sequence++);
+      beginBody(router.beginAddressedFrame(getSource(), stream.endpoint), stream, Frames.MESSAGE)
+          .writeVarLong(sequence++);
       router.finishFrame(link, message, 0, message.length);
     }
     stream.takeoverEndSequence = stream.nextSendSequence;
-    stream.takeoverEndPosition = link.getEndPosition(); link.messageEndPosition = link.getEndPosition();
+    stream.takeoverEndPosition = link.getEndPosition();
+    link.messageEndPosition = link.getEndPosition();
   }
 
   /** Like {@link #switchToDirect}, and keeps the stream there for a while. */
@@ -157,11 +163,13 @@ final class RoutedSender {
     return messages;
   }
 
-  private void transmitMessage(RoutedStream stream, long sequence, byte[] buffer, int offset, int length) {
+  private void transmitMessage(
+      RoutedStream stream, long sequence, byte[] buffer, int offset, int length) {
     log.append(stream, sequence, buffer, offset, length);
     Link hop = findOpenHop(stream);
     if (hop != null) {
-      beginBody(router.beginFrame(hop, getSource(), stream.endpoint), stream, Frames.MESSAGE).writeVarLong(sequence);
+      beginBody(router.beginFrame(hop, getSource(), stream.endpoint), stream, Frames.MESSAGE)
+          .writeVarLong(sequence);
       router.finishFrame(hop, buffer, offset, length);
     }
   }
@@ -179,6 +187,7 @@ final class RoutedSender {
 
   private long getSource() {
     ClusterState state = table.getState();
-    return Frames.createEndpoint(state.selfSlot(), state.generation(), Math.min(state.refutation(), Frames.MAX_REFUTATION));
+    return Frames.createEndpoint(
+        state.selfSlot(), state.generation(), Math.min(state.refutation(), Frames.MAX_REFUTATION));
   }
 }

@@ -1,10 +1,12 @@
 package io.kinetra.core.data.link;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The end-to-end state of the messages that this node and one generation of one peer exchange through
- * routers. Only routed messages have sequence numbers, which count from 0 and never wrap around.
+ * The end-to-end state of the messages that this node and one generation of one peer exchange
+ * through routers. Only routed messages have sequence numbers, which count from 0 and never wrap
+ * around.
  */
 final class RoutedStream {
   /** The peer's slot and generation; see {@link Frames}. */
@@ -28,15 +30,13 @@ final class RoutedStream {
   /** Present from a timeout until the peer answers. */
   @Nullable Recovery recovery;
 
-
   /** The time before which the stream stays direct, because routers have failed it. */
   long directEndNanos;
 
-
   /** The link's position after the unacknowledged routed messages that it last took over. */
- long takeoverEndPosition;
+  long takeoverEndPosition;
 
- /** The messages before this one were acknowledged or taken over by the link. */
+  /** The messages before this one were acknowledged or taken over by the link. */
   long takeoverEndSequence;
 
   RoutedStream(long endpoint) {
@@ -61,7 +61,8 @@ final class RoutedStream {
     long sentEndSequence;
 
     int tickCount;
-    int nextProbeTick; boolean isStalled;
+    int nextProbeTick;
+    boolean isStalled;
 
     /** The link's position after a frame that tests it, or 0. */
     long testEndPosition;

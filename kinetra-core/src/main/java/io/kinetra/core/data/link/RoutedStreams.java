@@ -1,21 +1,22 @@
 package io.kinetra.core.data.link;
 
-import io.kinetra.core.model.View;
-import io.kinetra.core.model.ClusterState;
-import io.kinetra.core.transport.Transport;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
-import org.jspecify.annotations.Nullable;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.View;
+import io.kinetra.core.transport.Transport;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives messages that travel through routers the guarantees of a link. Admission, order,
  * deduplication and retention are end to end, so a router that fails costs only time.
  *
- * <p>Time advances in ticks, at most one in each poll, so this node's own pause times out nothing. A
- * stream whose ack is overdue sends only probes, and repeats what the answer shows to be missing. If
- * its own link works while the routers stay silent, it continues there.
+ * <p>Time advances in ticks, at most one in each poll, so this node's own pause times out nothing.
+ * A stream whose ack is overdue sends only probes, and repeats what the answer shows to be missing.
+ * If its own link works while the routers stay silent, it continues there.
  */
 final class RoutedStreams implements MachineRouter.Listener {
   private static final long TICK_NANOS = 25_000_000;
@@ -29,9 +30,8 @@ final class RoutedStreams implements MachineRouter.Listener {
   private static final int MAX_TIMEOUT_TICK_COUNT = 80;
   private static final int PROBE_TICK_COUNT = 2;
 
- /** Covers the replacement of a router that failed just before it would have carried an ack. */
- private static final int STALL_TICK_COUNT = 7;
-
+  /** Covers the replacement of a router that failed just before it would have carried an ack. */
+  private static final int STALL_TICK_COUNT = 7;
 
   private static final int MAX_PROBE_TICK_COUNT = 16;
   private static final int TICKS_PER_SECOND = 40;
@@ -55,7 +55,12 @@ final class RoutedStreams implements MachineRouter.Listener {
   /** What the longest round trip that a router has lately reported adds to each wait. */
   private int extraTickCount;
 
-  RoutedStreams(LinkTable table, OutgoingStreams outgoing, Transport transport, LinkConfig config, LinkListener listener) {
+  RoutedStreams(
+      LinkTable table,
+      OutgoingStreams outgoing,
+      Transport transport,
+      LinkConfig config,
+      LinkListener listener) {
     this.table = table;
     this.listener = listener;
     selector = new RouterSelector(table, transport, config);
@@ -84,7 +89,8 @@ final class RoutedStreams implements MachineRouter.Listener {
   boolean trySend(int slot, byte[] buffer, int offset, int length) {
     if (isRemote(slot)) {
       demand.addMessage();
-      if (isRoutable(length) && sender.trySendMessage(getOrCreateStream(slot), buffer, offset, length)) {
+      if (isRoutable(length)
+          && sender.trySendMessage(getOrCreateStream(slot), buffer, offset, length)) {
         table.counters.routedMessageCount++;
         startTicks();
         return true;
@@ -97,17 +103,20 @@ final class RoutedStreams implements MachineRouter.Listener {
     return false;
   }
 
-
   /** Returns whether a message of {@code length} bytes would go through routers now. */
   boolean willRoute(int slot, int length) {
-    return isRoutable(length) && table.getState().view().isOccupied(slot) && isRemote(slot) && sender.canRoute(getOrCreateStream(slot));
+    return isRoutable(length)
+        && table.getState().view().isOccupied(slot)
+        && isRemote(slot)
+        && sender.canRoute(getOrCreateStream(slot));
   }
 
   /** Returns whether the routers on the way to {@code slot} can take a new request. */
   boolean hasCapacity(int slot) {
     return MachineRouter.isOpen(selector.findFirstHop(slot))
         && (table.nowNanos >= lastCongestionEndNanos
-            || table.nowNanos >= congestionEndsByMachineId.get(table.getState().view().getMachineId(slot)));
+            || table.nowNanos
+                >= congestionEndsByMachineId.get(table.getState().view().getMachineId(slot)));
   }
 
   boolean hasRecovery() {
@@ -128,7 +137,7 @@ final class RoutedStreams implements MachineRouter.Listener {
   void addStreamTo(SnapshotFence fence, int slot, boolean isUrgent) {
     RoutedStream stream = findStream(slot);
     if (stream != null && stream.getFirstRetainedSequence() < stream.nextSendSequence) {
-addConditionTo(fence, stream);
+      addConditionTo(fence, stream);
       if (isUrgent && stream.recovery == null) {
         sender.sendControlFrame(stream, Frames.PROBE);
       }
@@ -167,7 +176,10 @@ addConditionTo(fence, stream);
     int generation = Frames.getGeneration(source);
     // A frame that the source's own link has acknowledged is never repeated, so that link decides.
     int refutation = lastHop.slot == slot ? lastHop.peerRefutation : Frames.getRefutation(source);
-    if (generation == 0 || generation != state.view().getGeneration(slot) || !isRemote(slot) || state.isDead(slot, refutation)) {
+    if (generation == 0
+        || generation != state.view().getGeneration(slot)
+        || !isRemote(slot)
+        || state.isDead(slot, refutation)) {
       table.counters.droppedFrameCount++;
       return;
     }
@@ -175,17 +187,20 @@ addConditionTo(fence, stream);
     long prefix = body.readVarLong();
     int type = Frames.getBodyType(prefix);
     startTicks();
-    handleAck(stream, prefix >>> Frames.TYPE_BIT_COUNT, /* isRepeatRequest= */ type == Frames.REPEAT);
+    handleAck(
+        stream, prefix >>> Frames.TYPE_BIT_COUNT, /* isRepeatRequest= */ type == Frames.REPEAT);
     if (type == Frames.MESSAGE) {
       handleMessage(stream, body.readVarLong(), refutation, body);
     } else if (type == Frames.PROBE) {
-      sender.sendControlFrame(stream, body.readVarLong() > stream.nextReceiveSequence ? Frames.REPEAT : Frames.ACK);
+      sender.sendControlFrame(
+          stream, body.readVarLong() > stream.nextReceiveSequence ? Frames.REPEAT : Frames.ACK);
     }
   }
 
   @Override
   public void onDelayNotice(int machineId, long roundTripNanos, boolean isCongested) {
-    long delayTickCount = Math.min(2 * (roundTripNanos / TICK_NANOS) + (isCongested ? 8 : 0), MAX_TIMEOUT_TICK_COUNT);
+    long delayTickCount =
+        Math.min(2 * (roundTripNanos / TICK_NANOS) + (isCongested ? 8 : 0), MAX_TIMEOUT_TICK_COUNT);
     extraTickCount = Math.max(extraTickCount, (int) delayTickCount);
     if (isCongested) {
       if (table.nowNanos >= lastCongestionEndNanos) {
@@ -198,18 +213,21 @@ addConditionTo(fence, stream);
 
   private void handleAck(RoutedStream stream, long ackSequence, boolean isRepeatRequest) {
     if (ackSequence > stream.nextSendSequence) {
-      throw new MalformedMessageException("ackSequence=" + ackSequence + " must be <= " + stream.nextSendSequence);
+      throw new MalformedMessageException(
+          "ackSequence=" + ackSequence + " must be <= " + stream.nextSendSequence);
     }
     if (ackSequence < stream.ackedSequence) {
       return;
     }
     stream.ackedSequence = ackSequence;
-    if (isRepeatRequest || (stream.recovery != null && ackSequence >= stream.recovery.sentEndSequence)) {
+    if (isRepeatRequest
+        || (stream.recovery != null && ackSequence >= stream.recovery.sentEndSequence)) {
       sender.repeatMessages(stream);
     }
   }
 
-  private void handleMessage(RoutedStream stream, long sequence, int refutation, WireReader message) {
+  private void handleMessage(
+      RoutedStream stream, long sequence, int refutation, WireReader message) {
     if (sequence > stream.nextReceiveSequence) {
       if (!stream.isRepeatRequested) {
         stream.isRepeatRequested = true;
@@ -234,14 +252,18 @@ addConditionTo(fence, stream);
 
   private void advanceRecoveries() {
     int testCount = 0;
-    for (int slot = recoveringSlots.nextSetBit(0); slot >= 0; slot = recoveringSlots.nextSetBit(slot + 1)) {
+    for (int slot = recoveringSlots.nextSetBit(0);
+        slot >= 0;
+        slot = recoveringSlots.nextSetBit(slot + 1)) {
       RoutedStream stream = streams[slot];
       RoutedStream.Recovery recovery = stream == null ? null : stream.recovery;
       if (stream == null || recovery == null) {
         recoveringSlots.clear(slot);
         continue;
       }
-      if (recovery.testEndPosition == 0 && recovery.tickCount >= MAX_PROBE_TICK_COUNT && testCount++ < MAX_LINK_TESTS_PER_TICK) {
+      if (recovery.testEndPosition == 0
+          && recovery.tickCount >= MAX_PROBE_TICK_COUNT
+          && testCount++ < MAX_LINK_TESTS_PER_TICK) {
         recovery.testEndPosition = sender.testDirectLink(stream);
       }
       advanceRecovery(stream, recovery);
@@ -250,7 +272,8 @@ addConditionTo(fence, stream);
 
   private void advanceRecovery(RoutedStream stream, RoutedStream.Recovery recovery) {
     int waitTickCount = STALL_TICK_COUNT + extraTickCount;
-    if (recovery.testEndPosition > 0 && table.hasDelivered(stream.getSlot(), recovery.testEndPosition)) {
+    if (recovery.testEndPosition > 0
+        && table.hasDelivered(stream.getSlot(), recovery.testEndPosition)) {
       if (recovery.workingLinkTickCount++ == 0) {
         recovery.nextProbeTick = recovery.tickCount;
       } else if (recovery.workingLinkTickCount > waitTickCount) {
@@ -259,11 +282,15 @@ addConditionTo(fence, stream);
       }
     }
     if (recovery.tickCount >= recovery.nextProbeTick) {
-      recovery.nextProbeTick = recovery.tickCount + Math.min(Math.max(recovery.tickCount / 4, PROBE_TICK_COUNT), MAX_PROBE_TICK_COUNT);
+      recovery.nextProbeTick =
+          recovery.tickCount
+              + Math.min(Math.max(recovery.tickCount / 4, PROBE_TICK_COUNT), MAX_PROBE_TICK_COUNT);
       sender.sendControlFrame(stream, Frames.PROBE);
     }
     int elapsedTickCount = recovery.tickCount++;
-    if (recovery.isStalled ? elapsedTickCount % TICKS_PER_SECOND == 0 : elapsedTickCount >= waitTickCount) {
+    if (recovery.isStalled
+        ? elapsedTickCount % TICKS_PER_SECOND == 0
+        : elapsedTickCount >= waitTickCount) {
       recovery.isStalled = true;
       listener.onStalled(stream.getSlot());
     }
@@ -277,7 +304,8 @@ addConditionTo(fence, stream);
           if (stream.isDropped || stream.ackedSequence >= endSequence) {
             return true;
           }
-          return stream.takeoverEndSequence >= endSequence && table.hasDelivered(stream.getSlot(), stream.takeoverEndPosition);
+          return stream.takeoverEndSequence >= endSequence
+              && table.hasDelivered(stream.getSlot(), stream.takeoverEndPosition);
         });
   }
 
@@ -309,7 +337,9 @@ addConditionTo(fence, stream);
     if (slot >= streams.length) {
       streams = Arrays.copyOf(streams, table.getSlotCount());
     }
-    RoutedStream stream = new RoutedStream(Frames.createEndpoint(slot, table.getState().view().getGeneration(slot), 0));
+    RoutedStream stream =
+        new RoutedStream(
+            Frames.createEndpoint(slot, table.getState().view().getGeneration(slot), 0));
     stream.isDirect = true;
     streams[slot] = stream;
     return stream;

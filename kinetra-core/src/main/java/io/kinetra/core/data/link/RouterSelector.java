@@ -1,10 +1,11 @@
 package io.kinetra.core.data.link;
 
-import org.jspecify.annotations.Nullable;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Transport;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Chooses the links over which frames leave this node. The first members of each machine are its
  * routers, one for every {@code link.nodes_per_router}, and the other machines are dealt to them in
@@ -105,7 +106,8 @@ final class RouterSelector {
     int routerCount = (slots.size() - 1) / nodesPerRouter + 1;
     int firstIndex = (machine + otherMachine) % routerCount;
     for (int attempt = 0; attempt <= slots.size(); attempt++) {
-      int index = attempt == 0 ? firstIndex : (routerCount + firstIndex + attempt - 1) % slots.size();
+      int index =
+          attempt == 0 ? firstIndex : (routerCount + firstIndex + attempt - 1) % slots.size();
       int slot = slots.getInt(index);
       if (isResponsive(slot) && (machine != ownMachine || isLocal(slot))) {
         return slot;

@@ -1,17 +1,18 @@
 package io.kinetra.core.data.link;
 
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
-import org.jspecify.annotations.Nullable;
 import io.kinetra.core.codec.WireWriter;
-import java.util.ArrayDeque;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Retains the recent routed messages to all peers in the order of their sending, so that a send
- * touches no buffer of its peer and an ack touches no buffer at all. It has one chunk for each tick.
+ * touches no buffer of its peer and an ack touches no buffer at all. It has one chunk for each
+ * tick.
  */
 final class SendLog {
   private static final int MAX_SPARE_BYTES = 1 << 20;
@@ -25,7 +26,9 @@ final class SendLog {
     /** Returns the stream of a message that may still have to be repeated, or null. */
     @Nullable RoutedStream findWaitingStream(int index) {
       RoutedStream stream = streams.get(index);
-      return stream != null && !stream.isDropped && sequences.getLong(index) >= stream.ackedSequence ? stream : null;
+      return stream != null && !stream.isDropped && sequences.getLong(index) >= stream.ackedSequence
+          ? stream
+          : null;
     }
   }
 
@@ -56,7 +59,8 @@ final class SendLog {
       for (int index = 0; index < chunk.streams.size(); index++) {
         if (chunk.streams.get(index) == stream && chunk.findWaitingStream(index) != null) {
           int start = index == 0 ? 0 : chunk.endOffsets.getInt(index - 1);
-          messages.add(Arrays.copyOfRange(chunk.bytes.getBuffer(), start, chunk.endOffsets.getInt(index)));
+          messages.add(
+              Arrays.copyOfRange(chunk.bytes.getBuffer(), start, chunk.endOffsets.getInt(index)));
           chunk.streams.set(index, null);
         }
       }

@@ -30,9 +30,8 @@ final class SendQueue {
 
   long nextStallReportNanos;
 
- /** The time until which unsent records wait for more, unless they fill a datagram. */
- long holdEndNanos;
-
+  /** The time until which unsent records wait for more, unless they fill a datagram. */
+  long holdEndNanos;
 
   /** The number of probes since the last cumulative ack. */
   int probeCount;
@@ -71,7 +70,8 @@ final class SendQueue {
   private int firstSegmentOffset;
   private int segmentCount;
   private int lostCount;
-  private int bufferedBytes; private boolean hasFragments;
+  private int bufferedBytes;
+  private boolean hasFragments;
 
   SendQueue(BufferPool pool) {
     this.pool = pool;
@@ -121,7 +121,8 @@ final class SendQueue {
     if (buffer.length - tailOffset < encodedLength) {
       relocate(encodedLength);
     }
-    Records.write(source, offset, length, maxPayloadLength, buffer, tailOffset); hasFragments |= length > maxPayloadLength;
+    Records.write(source, offset, length, maxPayloadLength, buffer, tailOffset);
+    hasFragments |= length > maxPayloadLength;
     tailOffset += encodedLength;
     return encodedLength;
   }
@@ -132,7 +133,8 @@ final class SendQueue {
     if (buffer.length - tailOffset < encodedLength) {
       relocate(encodedLength);
     }
-    int position = Records.writeHeader(Records.FRAME, header.getLength() + length, buffer, tailOffset);
+    int position =
+        Records.writeHeader(Records.FRAME, header.getLength() + length, buffer, tailOffset);
     System.arraycopy(header.getBuffer(), 0, buffer, position, header.getLength());
     System.arraycopy(source, offset, buffer, position + header.getLength(), length);
     tailOffset += encodedLength;
@@ -141,7 +143,8 @@ final class SendQueue {
 
   /** Turns unsent records of up to {@code maxLength} bytes into a segment, if any fits. */
   boolean tryCutSegment(int maxLength) {
-    int end = getUnsentBytes() <= maxLength && !hasFragments ? tailOffset : findSegmentEnd(maxLength);
+    int end =
+        getUnsentBytes() <= maxLength && !hasFragments ? tailOffset : findSegmentEnd(maxLength);
     if (end == unsentOffset) {
       return false;
     }
@@ -223,7 +226,8 @@ final class SendQueue {
     unsentOffset = 0;
     tailOffset = 0;
     segmentCount = 0;
-    lostCount = 0; hasFragments = false;
+    lostCount = 0;
+    hasFragments = false;
     bufferedBytes = 0;
     probeCount = 0;
     urgentSegmentCount = 0;
@@ -234,7 +238,8 @@ final class SendQueue {
 
   private int findSegmentEnd(int maxLength) {
     int end = unsentOffset;
-    while (end < tailOffset && (end == unsentOffset || Records.getType(buffer, end) != Records.START)) {
+    while (end < tailOffset
+        && (end == unsentOffset || Records.getType(buffer, end) != Records.START)) {
       int nextEnd = end + Records.HEADER_LENGTH + Records.getPayloadLength(buffer, end);
       if (nextEnd - unsentOffset > maxLength) {
         break;

@@ -18,7 +18,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every message arrives once, intact and in order, whatever the network does. */
 class LinkDeliveryTest {
@@ -62,7 +61,6 @@ class LinkDeliveryTest {
       assertThat(node.links.getNextDeadlineNanos()).isEqualTo(Long.MAX_VALUE);
     }
   }
-
 
   @Test
   void deliversEveryLengthAroundTheFragmentBoundariesAndTheLargestMessage() {
@@ -190,7 +188,6 @@ class LinkDeliveryTest {
     }
     return expectedByPair;
   }
-
 
   private static int chooseLength(SeededRandom random) {
     int choice = random.nextInt(100);

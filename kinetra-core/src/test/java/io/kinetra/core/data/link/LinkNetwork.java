@@ -19,7 +19,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Link layers on a seeded network with a virtual clock. Node i has slot i and address i + 1. */
@@ -47,7 +46,8 @@ final class LinkNetwork {
   /** The serialization time of one byte at each sender, whose queue holds 4 ms of traffic. */
   long nanosPerByte;
 
-  long queueDropCount; boolean isMemoryShared;
+  long queueDropCount;
+  boolean isMemoryShared;
   DropRule dropRule = (from, to, length) -> false;
 
   private final PriorityQueue<Event> events =
@@ -97,8 +97,8 @@ final class LinkNetwork {
     events.add(new Event(nowNanos + delayNanos, eventCount++, action));
   }
 
-    /** Now and then pauses {@code node}, lets its lease lapse or cuts one of its paths. */
- void injectRandomFault(Node node) {
+  /** Now and then pauses {@code node}, lets its lease lapse or cuts one of its paths. */
+  void injectRandomFault(Node node) {
     int choice = random.nextInt(300);
     if (choice == 0) {
       node.pause(random.nextLong(2 * SECOND));
@@ -117,7 +117,7 @@ final class LinkNetwork {
     }
   }
 
- void runFor(long durationNanos) {
+  void runFor(long durationNanos) {
     long endNanos = nowNanos + durationNanos;
     while (!events.isEmpty() && events.peek().timeNanos() <= endNanos) {
       Event event = events.remove();
@@ -136,7 +136,8 @@ final class LinkNetwork {
     final List<Long> stallTimes = new ArrayList<>();
     BiConsumer<Integer, byte[]> handler = (sender, message) -> messages.add(message);
     byte[] lastDatagram = new byte[0];
-    int lastSenderRefutation; int pathLimitCount;
+    int lastSenderRefutation;
+    int pathLimitCount;
     View view;
     int refutation;
     long leaseExpiryNanos = Long.MAX_VALUE;
@@ -230,7 +231,11 @@ final class LinkNetwork {
         return;
       }
       do {
-        long delayNanos = idleNanos - nowNanos + (isSharingMemory(destination) ? 0 : latencyNanos) + random.nextLong(jitterNanos + 1);
+        long delayNanos =
+            idleNanos
+                - nowNanos
+                + (isSharingMemory(destination) ? 0 : latencyNanos)
+                + random.nextLong(jitterNanos + 1);
         schedule(delayNanos, () -> receiver.receive(slot, datagram));
       } while (random.nextDouble() < duplicationRate);
     }
@@ -246,10 +251,13 @@ final class LinkNetwork {
       handler.accept(senderSlot, message.readRawBytes(message.getRemaining()));
     }
 
+    @Override
+    public void onPathLimit(long timeNanos, NodeAddress peer, int maxLength) {
+      pathLimitCount++;
+    }
 
-    @Override public void onPathLimit(long timeNanos, NodeAddress peer, int maxLength) { pathLimitCount++; }
-
- @Override public void onStalled(int peerSlot) {
+    @Override
+    public void onStalled(int peerSlot) {
       stallTimes.add(nowNanos);
     }
 

@@ -1,17 +1,17 @@
 package io.kinetra.core.data.link;
 
-import io.kinetra.core.transport.Transport;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.kinetra.core.data.link.LinkNetwork.MILLISECOND;
 import static io.kinetra.core.data.link.LinkNetwork.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.data.link.LinkNetwork.Node;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.transport.Transport;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stalls, backoff and paths through a third member. */
 class LinkRecoveryTest {

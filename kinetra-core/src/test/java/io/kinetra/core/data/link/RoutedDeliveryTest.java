@@ -1,21 +1,22 @@
 package io.kinetra.core.data.link;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.config.Config;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.Test;
-import java.util.Arrays;
-import java.util.List;
 import static io.kinetra.core.data.link.LinkNetwork.MILLISECOND;
 import static io.kinetra.core.data.link.LinkNetwork.NODES_PER_MACHINE;
 import static io.kinetra.core.data.link.LinkNetwork.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.config.Config;
 import io.kinetra.core.data.link.LinkNetwork.Node;
+import io.kinetra.core.random.SeededRandom;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +36,8 @@ class RoutedDeliveryTest {
     final LinkNetwork network;
     final int[] sentCounts = new int[NODE_COUNT * NODE_COUNT];
     final int[] receivedCounts = new int[NODE_COUNT * NODE_COUNT];
-    long maxDelayNanos; boolean wasStalled;
+    long maxDelayNanos;
+    boolean wasStalled;
     long remoteDatagramCount;
 
     Traffic(long seed, Config config) {
@@ -51,7 +53,8 @@ class RoutedDeliveryTest {
             (sender, message) -> {
               ByteBuffer content = ByteBuffer.wrap(message);
               assertThat(network.nowNanos).isLessThan(node.leaseExpiryNanos);
-              assertThat(content.getInt()).isEqualTo(receivedCounts[sender * NODE_COUNT + node.slot]++);
+              assertThat(content.getInt())
+                  .isEqualTo(receivedCounts[sender * NODE_COUNT + node.slot]++);
               maxDelayNanos = Math.max(maxDelayNanos, network.nowNanos - content.getLong());
             };
       }
@@ -73,7 +76,8 @@ class RoutedDeliveryTest {
     void sendSteadily(int millisecondCount) {
       for (int index = 0; index < millisecondCount / 20; index++) {
         sendMessage(SENDER, RECEIVER, 100);
-        network.runFor(20 * MILLISECOND); wasStalled |= network.getNode(SENDER).links.isStalled(RECEIVER);
+        network.runFor(20 * MILLISECOND);
+        wasStalled |= network.getNode(SENDER).links.isStalled(RECEIVER);
       }
     }
 
@@ -93,7 +97,9 @@ class RoutedDeliveryTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void deliversOnceAndInOrderWhileRoutersFailAndPathsChange(long seed) {
-    Traffic traffic = new Traffic(seed, ALWAYS_ROUTED.with(LinkConfig.NODES_PER_ROUTER, seed % 2 == 0 ? "30" : "8"));
+    Traffic traffic =
+        new Traffic(
+            seed, ALWAYS_ROUTED.with(LinkConfig.NODES_PER_ROUTER, seed % 2 == 0 ? "30" : "8"));
     LinkNetwork network = traffic.network;
     SeededRandom random = network.random;
     network.lossRate = random.nextInt(4) * 0.07;
@@ -156,14 +162,15 @@ class RoutedDeliveryTest {
   void replacesAFrozenRouterWithoutAStall(int routerSlot) {
     Traffic traffic = new Traffic(1, ALWAYS_ROUTED);
     traffic.sendSteadily(1_000);
-    assertThat(traffic.network.getNode(routerSlot).links.getStatus().forwardedFrameCount()).isPositive();
+    assertThat(traffic.network.getNode(routerSlot).links.getStatus().forwardedFrameCount())
+        .isPositive();
 
     traffic.network.getNode(routerSlot).pause(3 * SECOND);
     traffic.sendSteadily(5_000);
 
     traffic.assertAllDelivered();
     // The other direction notices the router after an ack delay and a stall timeout.
- assertThat(traffic.maxDelayNanos).isBetween(200 * MILLISECOND, 400 * MILLISECOND);
+    assertThat(traffic.maxDelayNanos).isBetween(200 * MILLISECOND, 400 * MILLISECOND);
     assertThat(traffic.wasStalled).isFalse();
   }
 
@@ -204,7 +211,8 @@ class RoutedDeliveryTest {
     traffic.sendMessage(SENDER, RECEIVER, 100);
     traffic.network.runFor(10 * MILLISECOND);
 
-    int[] generations = IntStream.range(0, NODE_COUNT).map(slot -> slot == replacedSlot ? 2 : 1).toArray();
+    int[] generations =
+        IntStream.range(0, NODE_COUNT).map(slot -> slot == replacedSlot ? 2 : 1).toArray();
     for (int slot : new int[] {SENDER, RECEIVER}) {
       traffic.network.getNode(slot).view = LinkNetwork.createView(2, generations);
       traffic.network.getNode(slot).publishState();
@@ -232,11 +240,15 @@ class RoutedDeliveryTest {
   private static Runnable createFenceCheck(Traffic traffic, int from, int to) {
     LinkLayer links = traffic.network.getNode(from).links;
     int choice = traffic.network.random.nextInt(3);
-    AckFence fence = choice == 0 ? links.createFence(to) : choice == 1 ? links.createFence() : links.createPassiveFence();
+    AckFence fence =
+        choice == 0
+            ? links.createFence(to)
+            : choice == 1 ? links.createFence() : links.createPassiveFence();
     int pair = from * NODE_COUNT + to;
     int sentCount = traffic.sentCounts[pair];
     traffic.network.schedule(30 * SECOND, () -> assertThat(fence.isComplete()).isTrue());
-    return () -> assertThat(!fence.isComplete() || traffic.receivedCounts[pair] >= sentCount).isTrue();
+    return () ->
+        assertThat(!fence.isComplete() || traffic.receivedCounts[pair] >= sentCount).isTrue();
   }
 
   /** Prefers the first members of each machine, which are its routers. */
