@@ -97,7 +97,23 @@ public final class WireReader {
 
   public long readVarLong() {
     int first = buffer[skip(1)];
-    return first >= 0 ? first : readVarLongTail(first & 0x7F);
+    return first >= 0 ? first : readLongVarLong(first);
+  }
+
+  /** Decodes up to eight bytes at once, since a loop over them would mispredict its end. */
+  private long readLongVarLong(int first) {
+    int start = position - 1;
+    long word = buffer.length - start >= Long.BYTES ? (long) WireWriter.LONG.get(buffer, start) : -1;
+    long endBits = ~word & WireWriter.CONTINUATION_BITS;
+    int end = start + 1 + Long.numberOfTrailingZeros(endBits) / Byte.SIZE;
+    if (endBits == 0 || end > limit) {
+      return readVarLongTail(first & 0x7F);
+    }
+    position = end;
+    long groups = word & (endBits ^ endBits - 1);
+    groups = groups & 0x007F_007F_007F_007FL | (groups & 0x7F00_7F00_7F00_7F00L) >>> 1;
+    groups = groups & 0x3FFF_0000_3FFFL | (groups & 0x3FFF_0000_3FFF_0000L) >>> 2;
+    return groups & 0xFFF_FFFFL | (groups & 0x0FFF_FFFF_0000_0000L) >>> 4;
   }
 
   /** Keeps the index in a register, because storing it for each byte makes the loads wait. */

@@ -12,6 +12,7 @@ public class WireWriter {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
   private static final int MAX_VARINT_LENGTH = 10;
 
   private byte[] buffer;
@@ -84,15 +85,22 @@ public class WireWriter {
   /** Writes an unsigned LEB128 number: one byte below 128, ten bytes if negative. */
   public WireWriter writeVarLong(long value) {
     reserve(MAX_VARINT_LENGTH);
-    byte[] target = buffer;
-    int index = length;
-    long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      target[index++] = (byte) (rest | 0x80);
-      rest >>>= 7;
+    if ((value & ~0x7FL) == 0) {
+      buffer[length++] = (byte) value;
+      return this;
     }
-    target[index] = (byte) rest;
-    length = index + 1;
+    // A loop over the bytes would mispredict its end; journal/fleet-cpu-time.md has the figures.
+    long groups = value & 0xFFF_FFFFL | (value & 0xFF_FFFF_F000_0000L) << 4;
+    groups = groups & 0x3FFF_0000_3FFFL | (groups & 0x0FFF_C000_0FFF_C000L) << 2;
+    groups = groups & 0x007F_007F_007F_007FL | (groups & 0x3F80_3F80_3F80_3F80L) << 1;
+    int byteCount = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value)) / 7;
+    int continuedCount = Math.min(byteCount - 1, Long.BYTES);
+    LONG.set(buffer, length, groups | CONTINUATION_BITS >>> Byte.SIZE * (Long.BYTES - continuedCount));
+    if (byteCount > Long.BYTES) {
+      buffer[length + Long.BYTES] = (byte) (value >>> 56);
+      buffer[length + Long.BYTES + 1] = 1;
+    }
+    length += byteCount;
     return this;
   }
 

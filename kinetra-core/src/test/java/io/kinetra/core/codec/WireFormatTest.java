@@ -1,5 +1,6 @@
 package io.kinetra.core.codec;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,5 +48,25 @@ class WireFormatTest {
   @Test
   void keepsTheHashOfANameAcrossReleases() {
     assertThat(ActorKey.of("match", "m-1").getHash()).isEqualTo(-8114176690999233624L);
+  }
+
+  @Test
+  void encodesEveryBitLengthAsLeb128AtEveryDistanceFromTheEnd() {
+    for (int bitCount = 1; bitCount <= Long.SIZE; bitCount++) {
+      long value = 0xD5A3_96C7_1E2B_48F9L >>> Long.SIZE - bitCount;
+      WireWriter expected = new WireWriter();
+      for (long rest = value; rest != 0; rest >>>= 7) {
+        expected.writeByte((int) rest & 0x7F | (rest >>> 7 == 0 ? 0 : 0x80));
+      }
+      byte[] bytes = new WireWriter(0).writeVarLong(value).toByteArray();
+      assertThat(bytes).isEqualTo(expected.toByteArray());
+      for (int spareLength = 0; spareLength <= Long.BYTES; spareLength++) {
+        byte[] padded = Arrays.copyOf(bytes, bytes.length + spareLength);
+        WireReader reader = new WireReader().wrap(padded);
+        assertThat(reader.readVarLong()).isEqualTo(value);
+        assertThat(reader.getRemaining()).isEqualTo(spareLength);
+        assertThatThrownBy(reader.wrap(padded, 0, bytes.length - 1)::readVarLong).isInstanceOf(MalformedMessageException.class);
+      }
+    }
   }
 }

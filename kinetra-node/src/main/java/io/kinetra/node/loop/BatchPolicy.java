@@ -22,12 +22,20 @@ final class BatchPolicy {
   /** Timers alone, such as those of actors that tick, are not delayed. */
   private static final double MIN_DATAGRAMS_PER_INTERVAL = 0.5;
 
-  /** Heavier traffic shortens the interval, since it fills a batch sooner. */
+  /** More than callers that wait for each reply produce while the loop batches. */
+ private static final double MIN_BUSY_DATAGRAMS_PER_INTERVAL = 3;
+
+ /** Heavier traffic shortens the interval, since it fills a batch sooner. */
   private static final long TARGET_BATCH_BYTES = 1_024;
 
   private static final long MIN_INTERVAL_NANOS = 250_000;
 
-  private final long maxIntervalNanos;
+  /** Stays below {@code link.ack_delay}, so that a sleeping loop causes no retransmission. */
+  private static final long MAX_CROWDED_INTERVAL_NANOS = 3_000_000;
+
+  private final long configuredIntervalNanos;
+  private long maxIntervalNanos;
+  private double nodesPerCore = 1;
   private long intervalNanos;
   private long epochStartNanos;
   private long epochNanos = MIN_EPOCH_NANOS;
@@ -39,7 +47,17 @@ final class BatchPolicy {
 
   /** Creates a policy; a {@code maxIntervalNanos} of 0 never batches. */
   BatchPolicy(long maxIntervalNanos) {
+    configuredIntervalNanos = maxIntervalNanos;
     this.maxIntervalNanos = maxIntervalNanos;
+  }
+
+  /**
+   * Lengthens the intervals where nodes outnumber cores. Each wake-up then displaces another node
+   * from a core and its caches, so frequent ones lengthen every queue.
+   */
+  void setNodesPerCore(double ratio) {
+    nodesPerCore = Math.max(1, ratio);
+    maxIntervalNanos = Math.min((long) (configuredIntervalNanos * nodesPerCore), MAX_CROWDED_INTERVAL_NANOS);
   }
 
   void addDatagram(int length) {
@@ -68,9 +86,15 @@ final class BatchPolicy {
   private void finishEpoch(long elapsedNanos) {
     double bytesPerNano = (double) byteCount / elapsedNanos;
     boolean isHalved = bytesPerNano < unbatchedBytesPerNano / 2;
-    boolean isBatching;
-    boolean isCycleComplete;
-    if (epochIndex == 0) {
+    boolean isBatching; boolean isCycleComplete;
+    if (nodesPerCore > 1 && datagramCount >= MIN_BUSY_DATAGRAMS_PER_INTERVAL * elapsedNanos / maxIntervalNanos && maxIntervalNanos > 0) {
+      // On a busy machine an epoch without batching would itself cause a backlog.
+      epochIndex = 0;
+      unbatchedBytesPerNano = 0;
+      epochNanos = MIN_EPOCH_NANOS;
+      isBatching = true;
+      isCycleComplete = false;
+    } else if (epochIndex == 0) {
       unbatchedBytesPerNano = bytesPerNano;
       epochNanos = Math.min(elapsedNanos, MAX_EPOCH_NANOS);
       isBatching = canSaveWakeUps(elapsedNanos);
@@ -83,7 +107,7 @@ final class BatchPolicy {
     epochIndex = isCycleComplete ? 0 : epochIndex + 1;
     if (isBatching && !isCycleComplete) {
       double fillNanos = Math.max(TARGET_BATCH_BYTES / bytesPerNano, (double) MIN_INTERVAL_NANOS);
-      intervalNanos = Math.min((long) fillNanos, maxIntervalNanos);
+      intervalNanos = Math.min((long) (fillNanos * nodesPerCore), maxIntervalNanos);
     } else {
       intervalNanos = 0;
       epochNanos = MIN_EPOCH_NANOS;

@@ -1,5 +1,8 @@
 package io.kinetra.node.loop;
 
+import io.kinetra.core.model.NodeAddress;
+import java.util.stream.IntStream;
+import io.kinetra.core.model.View;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.DataStatus;
@@ -50,7 +53,7 @@ public final class DataDriver {
   private final Owner owner;
   private final HeapMonitor heap;
   private final ActorThreads threads;
-  private final DataLoop loop;
+  private final DataLoop loop; private int crowdingViewNumber;
 
   public DataDriver(
       ChannelStack stack,
@@ -118,7 +121,16 @@ public final class DataDriver {
 
   /** Queues {@code state} from any thread; it is never dropped. */
   public void submitClusterState(ClusterState state) {
-    submitInput(nowNanos -> loop.handleClusterState(nowNanos, state));
+    submitInput(nowNanos -> { loop.handleClusterState(nowNanos, state); updateCrowding(state); }); }
+
+  private void updateCrowding(ClusterState state) {
+    View view = state.view();
+    if (state.isMember() && view.getNumber() != crowdingViewNumber) {
+      crowdingViewNumber = view.getNumber();
+      NodeAddress address = view.getAddress(state.selfSlot());
+      long nodeCount = IntStream.range(0, view.getSlotCount()).filter(slot -> view.getAddress(slot).hasSameHost(address)).count();
+      stack.getEventLoop().setNodesPerCore((double) nodeCount / Runtime.getRuntime().availableProcessors());
+    }
   }
 
   /** Queues {@code task} from any thread; returns false if the queue is full or the loop ended. */

@@ -45,6 +45,19 @@ class BatchPolicyTest {
         .isGreaterThan(0.8);
   }
 
+  @Test
+  void batchesABusyLoopWithoutInterruptionAndForLongerWhereNodesOutnumberCores() {
+    BatchPolicy policy = new BatchPolicy(MAX_INTERVAL_NANOS);
+    policy.setNodesPerCore(4);
+    for (long nowNanos = 0; nowNanos < DURATION_NANOS; nowNanos += 250_000) {
+      policy.addDatagram(512);
+      long intervalNanos = policy.updateInterval(nowNanos);
+      if (nowNanos > 100_000_000) {
+        assertThat(intervalNanos).isBetween(1_900_000L, 2_100_000L);
+      }
+    }
+  }
+
   /** Returns the share of the time with batching, for Poisson events with rates per second. */
   private static double computeBatchedShare(LongUnaryOperator datagramRateByTime, int timerRate) {
     BatchPolicy policy = new BatchPolicy(MAX_INTERVAL_NANOS);
