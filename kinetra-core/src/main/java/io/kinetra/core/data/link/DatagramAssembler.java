@@ -49,11 +49,11 @@ final class DatagramAssembler {
         datagramCount++;
       } else {
         outgoing.handleTimeout(nowNanos, link, link.queue);
-      }
+  // The budget protects a machine from the probes of thousands of sparse links over the network.
+  if (link.isHop || router.isSharingMemory(link)) { sendProbe(nowNanos, link, link.queue, /* hasRelayCopy= */ link.isStalled); datagramCount++; } }
     }
     if (link.queue != null && getGrantNanos(nowNanos, link) == nowNanos) {
-      sendProbe(nowNanos, link, link.queue);
-      datagramCount++;
+      sendProbe(nowNanos, link, link.queue, link.budget.spendProbe(nowNanos, link.isStalled)); datagramCount++;
     }
     while (hasSendableSegment(link) || (isAckDue && datagramCount == 0)) {
       if (datagramCount == TURN_DATAGRAM_COUNT) {
@@ -73,7 +73,7 @@ final class DatagramAssembler {
   private long getHoldEndNanos(Link link) {
     SendQueue queue = link.queue;
     return queue != null && queue.getUnsentBytes() > 0 && outgoing.isHeld(link, queue)
-        ? queue.holdEndNanos
+        ? link.holdEndNanos
         : Link.NEVER;
   }
 
@@ -88,8 +88,7 @@ final class DatagramAssembler {
             || (outgoing.canSendNewSegment(link, queue) && !outgoing.isHeld(link, queue)));
   }
 
-  private void sendProbe(long nowNanos, Link link, SendQueue queue) {
-    boolean hasRelayCopy = link.budget.spendProbe(nowNanos, link.isStalled);
+  private void sendProbe(long nowNanos, Link link, SendQueue queue, boolean hasRelayCopy) {
     table.setProbePending(link, false);
     sendOldestSegments(nowNanos, link, queue);
     if (hasRelayCopy) {
@@ -138,7 +137,7 @@ final class DatagramAssembler {
         && (queue.tryCutSegment(segmentLength)
             || (excessLength > 0 && queue.tryCutSegment(segmentLength + excessLength)))) {
       tryAddSegment(queue, queue.getSegmentCount() - 1);
-      outgoing.extendHold(queue);
+      outgoing.startHold(link);
     }
     AckMode ackMode =
         segmentCount == 0 ? AckMode.LAZY : chooseAckMode(link, queue, isRetransmission);

@@ -19,14 +19,17 @@ final class Link {
   /** Present once the link has carried frames between two routers. */
   @Nullable Trunk trunk;
 
-  boolean isDropped;
+  /** Whether the link has carried frames to or from a router. */
+ boolean isHop;
+
+ boolean isDropped;
   boolean isFlushScheduled;
   boolean hasNearTimer;
   long farTimerNanos = NEVER;
 
   // The outgoing stream.
   @Nullable SendQueue queue;
-  int firstUnackedSequence;
+  int firstUnackedSequence; long holdEndNanos;
   long ackedBytes;
 
   /** The position after this node's last message to the peer; routers' frames do not move it. */

@@ -33,20 +33,20 @@ final class MachineRouter {
   private final OutgoingStreams outgoing;
   private final RouterSelector selector;
   private final Listener listener;
-  private final long flushDelayNanos;
+  
   private final WireWriter header = new WireWriter(64);
 
   MachineRouter(
       LinkTable table,
       OutgoingStreams outgoing,
       RouterSelector selector,
-      LinkConfig config,
+      
       Listener listener) {
     this.table = table;
     this.outgoing = outgoing;
     this.selector = selector;
     this.listener = listener;
-    flushDelayNanos = config.routerFlushDelayNanos();
+    
   }
 
   /** Handles one frame that {@code link} has delivered. */
@@ -77,7 +77,7 @@ final class MachineRouter {
    * Starts a frame on {@code hop}. The caller may append the start of the body to the result, and
    * then calls {@link #finishFrame}.
    */
-  WireWriter beginFrame(Link hop, long source, long destination) {
+  WireWriter beginFrame(Link hop, long source, long destination) { hop.isHop = true;
     if (selector.isOnOwnMachine(hop.slot)) {
       return beginAddressedFrame(source, destination);
     }
@@ -104,7 +104,7 @@ final class MachineRouter {
   /** Queues the frame that was begun, with the rest of its body. */
   void finishFrame(Link hop, byte[] buffer, int offset, int length) {
     boolean isOnTrunk = (header.getBuffer()[0] & Frames.ADDRESSED) == 0;
-    outgoing.enqueueFrame(hop, header, buffer, offset, length, isOnTrunk ? flushDelayNanos : 0);
+    outgoing.enqueueFrame(hop, header, buffer, offset, length, isOnTrunk);
   }
 
   private void routeFrame(Link link, long source, long destination, WireReader body) {
@@ -141,7 +141,7 @@ final class MachineRouter {
     if (trunk.sentEndpoints[alias] != endpoint) {
       trunk.sentEndpoints[alias] = endpoint;
       header.clear().writeByte(Frames.DEFINITION).writeByte(alias).writeLong(endpoint);
-      outgoing.enqueueFrame(hop, header, header.getBuffer(), 0, 0, flushDelayNanos);
+      outgoing.enqueueFrame(hop, header, header.getBuffer(), 0, 0, /* canWait= */ true);
     }
   }
 
@@ -165,7 +165,7 @@ final class MachineRouter {
     } else if (selector.isOnOwnMachine(sourceSlot)) {
       header.clear().writeByte(Frames.DELAY_NOTICE).writeInt(machineId);
       header.writeVarLong(roundTripNanos).writeBoolean(trunk.isCongested);
-      outgoing.enqueueFrame(table.getOrCreateLink(sourceSlot), header, header.getBuffer(), 0, 0, 0);
+      outgoing.enqueueFrame(table.getOrCreateLink(sourceSlot), header, header.getBuffer(), 0, 0, /* canWait= */ false);
     }
   }
 }

@@ -16,6 +16,10 @@ final class OutgoingStreams {
 
   private static final long MAX_PROBE_INTERVAL_NANOS = 1_000_000_000L;
   private static final long STALL_REPORT_INTERVAL_NANOS = 1_000_000_000L;
+  
+  /** On a hop the next datagram reveals a loss, so silence usually means that the peer waits for a core. */
+  private static final long MIN_HOP_TIMEOUT_NANOS = 40_000_000;
+
   private static final int MAX_SPARE_QUEUE_COUNT = 64;
 
   /** The bytes in flight that all window-limited links share equally. */
@@ -38,20 +42,18 @@ final class OutgoingStreams {
     SendQueue queue = getOrCreateQueue(link);
     table.counters.queuedBytes +=
         queue.append(buffer, offset, length, Records.getMaxPayloadLength(link.getMaxBodyLength()));
-    queue.holdEndNanos = 0;
+    queue.canWait = false;
     link.messageEndPosition = link.getEndPosition();
     table.scheduleFlush(link);
   }
 
-  /** Queues a frame, which may wait for up to {@code holdNanos} for others to fill its datagram. */
+  /** Queues a frame, which on a trunk may wait for others to fill its datagram. */
   void enqueueFrame(
-      Link link, WireWriter header, byte[] buffer, int offset, int length, long holdNanos) {
+      Link link, WireWriter header, byte[] buffer, int offset, int length, boolean canWait) {
     SendQueue queue = getOrCreateQueue(link);
     boolean isFirst = queue.getUnsentBytes() == 0;
     table.counters.queuedBytes += queue.appendFrame(header, buffer, offset, length);
-    if (isFirst || holdNanos == 0) {
-      queue.holdEndNanos = table.nowNanos + holdNanos;
-    }
+    queue.canWait = canWait && (isFirst || queue.canWait);
     if (isFirst || !isHeld(link, queue)) {
       table.scheduleFlush(link);
     }
@@ -59,15 +61,12 @@ final class OutgoingStreams {
 
   /** Returns whether the unsent records wait for more. */
   boolean isHeld(Link link, SendQueue queue) {
-    return table.nowNanos < queue.holdEndNanos
-        && queue.getUnsentBytes() <= Records.getMaxPayloadLength(link.getMaxBodyLength());
+    return queue.canWait && table.nowNanos < link.holdEndNanos && queue.getUnsentBytes() <= Records.getMaxPayloadLength(link.getMaxBodyLength());
   }
 
-  /** Lets the records that a full datagram has left behind wait like new ones. */
-  void extendHold(SendQueue queue) {
-    if (table.nowNanos < queue.holdEndNanos) {
-      queue.holdEndNanos = table.nowNanos + config.routerFlushDelayNanos();
-    }
+  /** Notes a new segment. A trunk's next datagram is then either full or a flush delay later. */
+  void startHold(Link link) {
+    link.holdEndNanos = table.nowNanos + config.routerFlushDelayNanos();
   }
 
   private SendQueue getOrCreateQueue(Link link) {
@@ -94,12 +93,18 @@ final class OutgoingStreams {
 
   void addLinkTo(SnapshotFence fence, int slot, boolean isUrgent) {
     Link link = table.findLink(slot);
-    SendQueue queue = link == null ? null : link.queue;
-    if (link == null || queue == null || link.messageEndPosition <= link.ackedBytes) {
-      return;
+    if (link != null && link.messageEndPosition > link.ackedBytes) {
+      fence.addLink(link);
+      if (isUrgent) {
+        hurryAck(link);
+      }
     }
-    fence.addLink(link);
-    if (isUrgent) {
+  }
+
+  /** Asks the peer to acknowledge what {@code link} holds without delay. */
+  void hurryAck(Link link) {
+    SendQueue queue = link.queue;
+    if (queue != null) {
       // The timer keeps its start, so a lazy segment that is older than one timeout is probed now.
       queue.isAckHurried |= queue.urgentSegmentCount == 0 && queue.getSegmentCount() > 0;
       queue.urgentSegmentCount = queue.getSegmentCount();
@@ -232,7 +237,7 @@ final class OutgoingStreams {
   }
 
   private long getTimeoutNanos(Link link) {
-    return link.path.getRetransmissionTimeoutNanos(config.ackDelayNanos());
+    long timeoutNanos = link.path.getRetransmissionTimeoutNanos(config.ackDelayNanos()); return link.isHop ? Math.max(timeoutNanos, MIN_HOP_TIMEOUT_NANOS) : timeoutNanos;
   }
 
   private void removeAckedSegments(long nowNanos, Link link, SendQueue queue, int ackedCount) {

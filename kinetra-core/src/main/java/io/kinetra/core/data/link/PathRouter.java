@@ -56,7 +56,9 @@ final class PathRouter {
     this.isRelayEnabled = isRelayEnabled;
   }
 
-  /** Returns the writer, after the envelope, whose content {@link #sendStream} sends. */
+  boolean isSharingMemory(Link link) { return transport.isSharingMemory(table.getState().view().getAddress(link.slot)); }
+
+ /** Returns the writer, after the envelope, whose content {@link #sendStream} sends. */
   WireWriter beginStream(Link link) {
     return writeEnvelope(streamWriter, link.slot, DatagramKind.STREAM);
   }
@@ -156,7 +158,7 @@ final class PathRouter {
   private int chooseRelay(Link link, SendQueue queue) {
     ClusterState state = table.getState();
     // The failure detector has already tried indirect paths to a peer that it marks dead.
-    if (!isRelayEnabled || state.isDead(link.slot, link.peerRefutation)) {
+    if (!isRelayEnabled || state.deadSlots().contains(link.slot)) {
       return -1;
     }
     if (queue.triedRelaySlot != lastAdoptedRelaySlot && isRelayCandidate(lastAdoptedRelaySlot)) {
@@ -182,12 +184,7 @@ final class PathRouter {
       return false;
     }
     Link link = table.findLink(slot);
-    if (link == null) {
-      return !table.getState().isDead(slot, 0);
-    }
-    return !link.isStalled
-        && !link.hasRelay()
-        && !table.getState().isDead(slot, link.peerRefutation);
+    return (link == null || (!link.isStalled && !link.hasRelay())) && !table.getState().deadSlots().contains(slot);
   }
 
   private WireWriter writeEnvelope(WireWriter writer, int slot, DatagramKind kind) {

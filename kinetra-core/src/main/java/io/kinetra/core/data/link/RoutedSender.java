@@ -1,5 +1,6 @@
 package io.kinetra.core.data.link;
 
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.ClusterState;
 import java.util.ArrayDeque;
@@ -28,21 +29,28 @@ final class RoutedSender {
   private BitSet newAckSlots = new BitSet();
 
   private BitSet dueAckSlots = new BitSet();
-  private final LinkTable table;
+  private final ObjectArrayList<RoutedStream> returningStreams = new ObjectArrayList<>();
+  private final LinkTable table; private final OutgoingStreams outgoing;
   private final RouterSelector selector;
-  private final MachineRouter router;
+  private final MachineRouter router; private final Runnable tickStarter;
 
-  RoutedSender(LinkTable table, RouterSelector selector, MachineRouter router) {
-    this.table = table;
+  RoutedSender(LinkTable table, OutgoingStreams outgoing, RouterSelector selector, MachineRouter router, Runnable tickStarter) { this.tickStarter = tickStarter;
+    this.table = table; this.outgoing = outgoing;
     this.selector = selector;
     this.router = router;
   }
 
-  /** Returns whether a new message may go through routers without overtaking a direct one. */
+  /**
+   * Returns whether a new message may go through routers. If it would overtake a direct one, it
+   * waits for that; a busy link is never empty by itself, so otherwise the stream could never return.
+   */
   boolean canRoute(RoutedStream stream) {
-    return !stream.isDirect
-        || (table.nowNanos >= stream.directEndNanos
-            && table.hasDeliveredMessages(stream.getSlot()));
+    if (!stream.isDirect || stream.recovery != null) {
+      return true;
+    }
+    Link link = table.findLink(stream.getSlot());
+    return table.nowNanos >= stream.directEndNanos
+        && (link == null || table.hasDeliveredMessages(link.slot) || (table.nowNanos >= stream.nextReturnNanos && !link.isStalled));
   }
 
   /** Sends or retains a message; returns false if it must go over the stream's own link. */
@@ -54,7 +62,9 @@ final class RoutedSender {
       holdDirect(stream);
       return false;
     }
-    stream.isDirect = false;
+    if (stream.isDirect && stream.recovery == null) {
+      startReturn(stream);
+    }
     long sequence = stream.nextSendSequence++;
     if (stream.recovery == null) {
       transmitMessage(stream, sequence, buffer, offset, length);
@@ -154,6 +164,33 @@ final class RoutedSender {
     newAckSlots = swept;
   }
 
+  /** Releases the messages of the returning streams whose links have delivered everything. */
+  void finishReturns() {
+    for (int index = returningStreams.size() - 1; index >= 0; index--) {
+      RoutedStream stream = returningStreams.get(index);
+      boolean isWaiting = stream.isDirect && stream.recovery != null && !stream.isDropped;
+      if (isWaiting && !table.hasDeliveredMessages(stream.getSlot())) {
+        continue;
+      }
+      returningStreams.remove(index);
+      if (isWaiting) {
+        stream.isDirect = false;
+        repeatMessages(stream);
+      }
+    }
+  }
+
+  private void startReturn(RoutedStream stream) {
+    if (table.hasDeliveredMessages(stream.getSlot())) {
+      stream.isDirect = false;
+      return;
+    }
+    stream.nextReturnNanos = table.nowNanos + DIRECT_HOLD_NANOS;
+    stream.recovery = new RoutedStream.Recovery();
+    returningStreams.add(stream);
+    outgoing.hurryAck(table.getOrCreateLink(stream.getSlot()));
+  }
+
   private ArrayDeque<byte[]> takeRetainedMessages(RoutedStream stream) {
     ArrayDeque<byte[]> messages = startRecovery(stream).messages;
     stream.recovery = null;
@@ -165,7 +202,7 @@ final class RoutedSender {
 
   private void transmitMessage(
       RoutedStream stream, long sequence, byte[] buffer, int offset, int length) {
-    log.append(stream, sequence, buffer, offset, length);
+    log.append(stream, sequence, buffer, offset, length); tickStarter.run();
     Link hop = findOpenHop(stream);
     if (hop != null) {
       beginBody(router.beginFrame(hop, getSource(), stream.endpoint), stream, Frames.MESSAGE)

@@ -27,11 +27,14 @@ final class RoutedStream {
 
   boolean isDropped;
 
-  /** Present from a timeout until the peer answers. */
+  /** Present from a timeout until the peer answers, and while messages wait for direct ones. */
   @Nullable Recovery recovery;
 
   /** The time before which the stream stays direct, because routers have failed it. */
   long directEndNanos;
+
+ /** The time before which no message waits for direct ones again. */
+ long nextReturnNanos;
 
   /** The link's position after the unacknowledged routed messages that it last took over. */
   long takeoverEndPosition;

@@ -65,8 +65,8 @@ final class RoutedStreams implements MachineRouter.Listener {
     this.listener = listener;
     selector = new RouterSelector(table, transport, config);
     demand = new RouterDemand(table, selector, config);
-    router = new MachineRouter(table, outgoing, selector, config, this);
-    sender = new RoutedSender(table, selector, router);
+    router = new MachineRouter(table, outgoing, selector, this);
+    sender = new RoutedSender(table, outgoing, selector, router, this::startTicks);
   }
 
   MachineRouter getRouter() {
@@ -92,7 +92,6 @@ final class RoutedStreams implements MachineRouter.Listener {
       if (isRoutable(length)
           && sender.trySendMessage(getOrCreateStream(slot), buffer, offset, length)) {
         table.counters.routedMessageCount++;
-        startTicks();
         return true;
       }
     }
@@ -145,7 +144,7 @@ final class RoutedStreams implements MachineRouter.Listener {
   }
 
   void addStreamsTo(SnapshotFence fence, boolean isUrgent) {
-    for (int slot = 0; nextTickNanos != Link.NEVER && slot < streams.length; slot++) {
+    for (int slot = 0; slot < streams.length; slot++) {
       addStreamTo(fence, slot, isUrgent);
     }
   }
@@ -154,7 +153,7 @@ final class RoutedStreams implements MachineRouter.Listener {
     return nextTickNanos;
   }
 
-  void poll() {
+  void poll() { sender.finishReturns();
     if (table.nowNanos < nextTickNanos) {
       return;
     }
@@ -220,8 +219,7 @@ final class RoutedStreams implements MachineRouter.Listener {
       return;
     }
     stream.ackedSequence = ackSequence;
-    if (isRepeatRequest
-        || (stream.recovery != null && ackSequence >= stream.recovery.sentEndSequence)) {
+    if (!stream.isDirect && (isRepeatRequest || (stream.recovery != null && ackSequence >= stream.recovery.sentEndSequence))) {
       sender.repeatMessages(stream);
     }
   }
@@ -257,7 +255,7 @@ final class RoutedStreams implements MachineRouter.Listener {
         slot = recoveringSlots.nextSetBit(slot + 1)) {
       RoutedStream stream = streams[slot];
       RoutedStream.Recovery recovery = stream == null ? null : stream.recovery;
-      if (stream == null || recovery == null) {
+      if (stream == null || recovery == null || stream.isDirect) {
         recoveringSlots.clear(slot);
         continue;
       }

@@ -30,8 +30,8 @@ final class SendQueue {
 
   long nextStallReportNanos;
 
-  /** The time until which unsent records wait for more, unless they fill a datagram. */
-  long holdEndNanos;
+  /** Whether the unsent records are only a trunk's frames, which may wait for more. */
+ boolean canWait;
 
   /** The number of probes since the last cumulative ack. */
   int probeCount;

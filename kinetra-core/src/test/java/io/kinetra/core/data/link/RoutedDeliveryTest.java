@@ -175,7 +175,21 @@ class RoutedDeliveryTest {
   }
 
   @Test
-  void usesTheDirectLinkWhenNoRouterReachesThePeer() {
+  void returnsToTheRoutersAlthoughTheDirectLinkIsNeverEmpty() {
+    Traffic traffic = new Traffic(1, ALWAYS_ROUTED);
+    traffic.network.latencyNanos = 5 * MILLISECOND;
+    traffic.sendMessage(SENDER, RECEIVER, 2_000);
+    for (int index = 0; index < 1_000; index++) {
+      traffic.sendMessage(SENDER, RECEIVER, 100);
+      traffic.network.runFor(2 * MILLISECOND);
+    }
+    traffic.network.runFor(SECOND);
+
+    traffic.assertAllDelivered();
+    assertThat(traffic.sumCounter(LinkStatus::routedMessageCount)).isEqualTo(1_000);
+  }
+
+  @Test void usesTheDirectLinkWhenNoRouterReachesThePeer() {
     Traffic traffic = new Traffic(1, ALWAYS_ROUTED.with(LinkConfig.RELAY, "false"));
     traffic.network.dropRule = (from, to, length) -> to == RECEIVER && from != SENDER;
 
