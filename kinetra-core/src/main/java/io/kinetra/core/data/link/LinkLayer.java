@@ -143,7 +143,7 @@ public final class LinkLayer implements Loop {
    */
   public boolean tryAdmitRequest(int slot, int length, long flow) {
     if (routed.willRoute(slot, length)) {
-      return routed.hasCapacity(slot) && !isNodeBacklogged();
+      return routed.tryAdmitRequest(slot) && !isNodeBacklogged();
     }
     Link link = table.findLink(slot);
     SendQueue queue = link == null ? null : link.queue;

@@ -8,7 +8,7 @@ package io.kinetra.core.data.link;
  * score if it was delayed and lowers it otherwise, which holds the median delay near a target.
  */
 final class LoadShedder {
-  /** Links that hold more are controlled by their window. */
+  /** Links that hold more are controlled by their window, unless they carry others' messages. */
   static final int MAX_SPARSE_BYTES = PathEstimator.MIN_WINDOW_BYTES;
 
   /** Well below the failure detector's retry interval, and above a busy machine's scheduling. */
@@ -51,7 +51,9 @@ final class LoadShedder {
     return baseRttTicks + refusalCredit;
   }
 
-  boolean tryAdmit(long nowNanos) {
+  boolean isShedding(long nowNanos) { applyDecay(nowNanos); return score > TOLERATED_SCORE; }
+
+ boolean tryAdmit(long nowNanos) {
     if (score <= TOLERATED_SCORE) {
       return true;
     }

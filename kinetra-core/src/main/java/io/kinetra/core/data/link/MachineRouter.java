@@ -151,7 +151,7 @@ final class MachineRouter {
     trunk.nextDelayCheckNanos = table.nowNanos + DELAY_CHECK_INTERVAL_NANOS;
     trunk.isCongested =
         unsentBytes * roundTripNanos / outgoing.getWindowBytes(hop) > MAX_QUEUEING_NANOS
-            || unsentBytes > MAX_HOP_QUEUE_BYTES / 2;
+            || unsentBytes > MAX_HOP_QUEUE_BYTES / 2 || hop.budget.shedder.isShedding(table.nowNanos);
     trunk.uninformedAliases =
         trunk.isCongested || roundTripNanos > REPORTED_ROUND_TRIP_NANOS ? -1 : 0;
   }

@@ -189,7 +189,7 @@ final class PathRouter {
 
   private WireWriter writeEnvelope(WireWriter writer, int slot, DatagramKind kind) {
     ClusterState state = table.getState();
-    DatagramHeader.write(writer.clear(), state.clusterId(), state.generation(), state.refutation());
+    DatagramHeader.write(writer.clear(), state.view().getWireVersion(), state.clusterId(), state.generation(), state.refutation());
     return writer.writeVarLong(state.view().getGeneration(slot)).writeByte(kind.code);
   }
 

@@ -111,9 +111,7 @@ final class RoutedStreams implements MachineRouter.Listener {
   }
 
   /** Returns whether the routers on the way to {@code slot} can take a new request. */
-  boolean hasCapacity(int slot) {
-    return MachineRouter.isOpen(selector.findFirstHop(slot))
-        && (table.nowNanos >= lastCongestionEndNanos
+  boolean tryAdmitRequest(int slot) { Link hop = selector.findFirstHop(slot); return hop != null && MachineRouter.isOpen(hop) && hop.budget.shedder.tryAdmit(table.nowNanos) && (table.nowNanos >= lastCongestionEndNanos
             || table.nowNanos
                 >= congestionEndsByMachineId.get(table.getState().view().getMachineId(slot)));
   }

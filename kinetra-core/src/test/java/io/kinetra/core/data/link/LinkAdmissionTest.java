@@ -23,7 +23,7 @@ class LinkAdmissionTest {
   void rejectsForeignIncompatibleAndTruncatedDatagrams() {
     byte[] datagram = captureDatagram(new byte[10]);
     byte[] incompatible = datagram.clone();
-    incompatible[0]++;
+    incompatible[0] = 99;
     byte[] foreign = datagram.clone();
     foreign[1]++;
 
