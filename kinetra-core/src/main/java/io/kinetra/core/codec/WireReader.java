@@ -103,7 +103,8 @@ public final class WireReader {
   /** Decodes up to eight bytes at once, since a loop over them would mispredict its end. */
   private long readLongVarLong(int first) {
     int start = position - 1;
-    long word = buffer.length - start >= Long.BYTES ? (long) WireWriter.LONG.get(buffer, start) : -1;
+    long word =
+        buffer.length - start >= Long.BYTES ? (long) WireWriter.LONG.get(buffer, start) : -1;
     long endBits = ~word & WireWriter.CONTINUATION_BITS;
     int end = start + 1 + Long.numberOfTrailingZeros(endBits) / Byte.SIZE;
     if (endBits == 0 || end > limit) {

@@ -95,7 +95,8 @@ public class WireWriter {
     groups = groups & 0x007F_007F_007F_007FL | (groups & 0x3F80_3F80_3F80_3F80L) << 1;
     int byteCount = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value)) / 7;
     int continuedCount = Math.min(byteCount - 1, Long.BYTES);
-    LONG.set(buffer, length, groups | CONTINUATION_BITS >>> Byte.SIZE * (Long.BYTES - continuedCount));
+    LONG.set(
+        buffer, length, groups | CONTINUATION_BITS >>> Byte.SIZE * (Long.BYTES - continuedCount));
     if (byteCount > Long.BYTES) {
       buffer[length + Long.BYTES] = (byte) (value >>> 56);
       buffer[length + Long.BYTES + 1] = 1;

@@ -74,7 +74,14 @@ public record ControlConfig(
           "The newest wire version that the node supports. Version 3 exists only to test upgrades.");
 
   public static final List<ConfigKey<?>> KEYS =
-      List.of(POLICY, LEASE_DURATION, MAX_DRIFT_PPM, EVICTION_TIMEOUT, SEND_RATE, STUCK_TIMEOUT);
+      List.of(
+          POLICY,
+          LEASE_DURATION,
+          MAX_DRIFT_PPM,
+          EVICTION_TIMEOUT,
+          SEND_RATE,
+          STUCK_TIMEOUT,
+          MAX_WIRE_VERSION);
 
   public static ControlConfig from(Config config) {
     return new ControlConfig(

@@ -1,9 +1,9 @@
 package io.kinetra.core.codec;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -65,7 +65,8 @@ class WireFormatTest {
         WireReader reader = new WireReader().wrap(padded);
         assertThat(reader.readVarLong()).isEqualTo(value);
         assertThat(reader.getRemaining()).isEqualTo(spareLength);
-        assertThatThrownBy(reader.wrap(padded, 0, bytes.length - 1)::readVarLong).isInstanceOf(MalformedMessageException.class);
+        assertThatThrownBy(reader.wrap(padded, 0, bytes.length - 1)::readVarLong)
+            .isInstanceOf(MalformedMessageException.class);
       }
     }
   }

@@ -23,9 +23,9 @@ final class BatchPolicy {
   private static final double MIN_DATAGRAMS_PER_INTERVAL = 0.5;
 
   /** More than callers that wait for each reply produce while the loop batches. */
- private static final double MIN_BUSY_DATAGRAMS_PER_INTERVAL = 3;
+  private static final double MIN_BUSY_DATAGRAMS_PER_INTERVAL = 3;
 
- /** Heavier traffic shortens the interval, since it fills a batch sooner. */
+  /** Heavier traffic shortens the interval, since it fills a batch sooner. */
   private static final long TARGET_BATCH_BYTES = 1_024;
 
   private static final long MIN_INTERVAL_NANOS = 250_000;
@@ -57,7 +57,8 @@ final class BatchPolicy {
    */
   void setNodesPerCore(double ratio) {
     nodesPerCore = Math.max(1, ratio);
-    maxIntervalNanos = Math.min((long) (configuredIntervalNanos * nodesPerCore), MAX_CROWDED_INTERVAL_NANOS);
+    maxIntervalNanos =
+        Math.min((long) (configuredIntervalNanos * nodesPerCore), MAX_CROWDED_INTERVAL_NANOS);
   }
 
   void addDatagram(int length) {
@@ -86,8 +87,11 @@ final class BatchPolicy {
   private void finishEpoch(long elapsedNanos) {
     double bytesPerNano = (double) byteCount / elapsedNanos;
     boolean isHalved = bytesPerNano < unbatchedBytesPerNano / 2;
-    boolean isBatching; boolean isCycleComplete;
-    if (nodesPerCore > 1 && datagramCount >= MIN_BUSY_DATAGRAMS_PER_INTERVAL * elapsedNanos / maxIntervalNanos && maxIntervalNanos > 0) {
+    boolean isBatching;
+    boolean isCycleComplete;
+    if (nodesPerCore > 1
+        && datagramCount >= MIN_BUSY_DATAGRAMS_PER_INTERVAL * elapsedNanos / maxIntervalNanos
+        && maxIntervalNanos > 0) {
       // On a busy machine an epoch without batching would itself cause a backlog.
       epochIndex = 0;
       unbatchedBytesPerNano = 0;

@@ -1,8 +1,5 @@
 package io.kinetra.node.loop;
 
-import io.kinetra.core.model.NodeAddress;
-import java.util.stream.IntStream;
-import io.kinetra.core.model.View;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.DataStatus;
@@ -17,7 +14,9 @@ import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.View;
 import io.kinetra.node.DaemonThreads;
 import java.io.IOException;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,8 @@ public final class DataDriver {
   private final Owner owner;
   private final HeapMonitor heap;
   private final ActorThreads threads;
-  private final DataLoop loop; private int crowdingViewNumber;
+  private final DataLoop loop;
+  private int crowdingViewNumber;
 
   public DataDriver(
       ChannelStack stack,
@@ -121,15 +122,25 @@ public final class DataDriver {
 
   /** Queues {@code state} from any thread; it is never dropped. */
   public void submitClusterState(ClusterState state) {
-    submitInput(nowNanos -> { loop.handleClusterState(nowNanos, state); updateCrowding(state); }); }
+    submitInput(
+        nowNanos -> {
+          loop.handleClusterState(nowNanos, state);
+          updateCrowding(state);
+        });
+  }
 
   private void updateCrowding(ClusterState state) {
     View view = state.view();
     if (state.isMember() && view.getNumber() != crowdingViewNumber) {
       crowdingViewNumber = view.getNumber();
       NodeAddress address = view.getAddress(state.selfSlot());
-      long nodeCount = IntStream.range(0, view.getSlotCount()).filter(slot -> view.getAddress(slot).hasSameHost(address)).count();
-      stack.getEventLoop().setNodesPerCore((double) nodeCount / Runtime.getRuntime().availableProcessors());
+      long nodeCount =
+          IntStream.range(0, view.getSlotCount())
+              .filter(slot -> view.getAddress(slot).hasSameHost(address))
+              .count();
+      stack
+          .getEventLoop()
+          .setNodesPerCore((double) nodeCount / Runtime.getRuntime().availableProcessors());
     }
   }
 

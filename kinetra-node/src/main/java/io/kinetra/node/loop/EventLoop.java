@@ -100,7 +100,9 @@ public final class EventLoop {
   }
 
   /** Tells the loop how crowded its host is; it must be called on the loop's thread. */
-  void setNodesPerCore(double ratio) { batchPolicy.setNodesPerCore(ratio); }
+  void setNodesPerCore(double ratio) {
+    batchPolicy.setNodesPerCore(ratio);
+  }
 
   /** Drives {@code loop} on the calling thread until {@link #stop}. */
   public void run(Loop loop) throws IOException {

@@ -37,7 +37,19 @@ class SeedListTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"", ":1", "a:0", "a:65535", "a:b", "::1", "[::1::2]:7400", "[1:2:3]:7400", "1.2.3:4", "1.2.3.256:4", "7400"})
+      strings = {
+        "",
+        ":1",
+        "a:0",
+        "a:65535",
+        "a:b",
+        "::1",
+        "[::1::2]:7400",
+        "[1:2:3]:7400",
+        "1.2.3:4",
+        "1.2.3.256:4",
+        "7400"
+      })
   void rejectsMalformedAddresses(String text) {
     assertThatThrownBy(() -> HostPort.parse(text)).isInstanceOf(IllegalArgumentException.class);
   }

@@ -49,11 +49,17 @@ final class DatagramAssembler {
         datagramCount++;
       } else {
         outgoing.handleTimeout(nowNanos, link, link.queue);
-  // The budget protects a machine from the probes of thousands of sparse links over the network.
-  if (link.isHop || router.isSharingMemory(link)) { sendProbe(nowNanos, link, link.queue, /* hasRelayCopy= */ link.isStalled); datagramCount++; } }
+        // The budget protects a machine from the probes of thousands of sparse links over the
+        // network.
+        if (link.isHop || router.isSharingMemory(link)) {
+          sendProbe(nowNanos, link, link.queue, /* hasRelayCopy= */ link.isStalled);
+          datagramCount++;
+        }
+      }
     }
     if (link.queue != null && getGrantNanos(nowNanos, link) == nowNanos) {
-      sendProbe(nowNanos, link, link.queue, link.budget.spendProbe(nowNanos, link.isStalled)); datagramCount++;
+      sendProbe(nowNanos, link, link.queue, link.budget.spendProbe(nowNanos, link.isStalled));
+      datagramCount++;
     }
     while (hasSendableSegment(link) || (isAckDue && datagramCount == 0)) {
       if (datagramCount == TURN_DATAGRAM_COUNT) {

@@ -20,16 +20,17 @@ final class Link {
   @Nullable Trunk trunk;
 
   /** Whether the link has carried frames to or from a router. */
- boolean isHop;
+  boolean isHop;
 
- boolean isDropped;
+  boolean isDropped;
   boolean isFlushScheduled;
   boolean hasNearTimer;
   long farTimerNanos = NEVER;
 
   // The outgoing stream.
   @Nullable SendQueue queue;
-  int firstUnackedSequence; long holdEndNanos;
+  int firstUnackedSequence;
+  long holdEndNanos;
   long ackedBytes;
 
   /** The position after this node's last message to the peer; routers' frames do not move it. */

@@ -51,9 +51,12 @@ final class LoadShedder {
     return baseRttTicks + refusalCredit;
   }
 
-  boolean isShedding(long nowNanos) { applyDecay(nowNanos); return score > TOLERATED_SCORE; }
+  boolean isShedding(long nowNanos) {
+    applyDecay(nowNanos);
+    return score > TOLERATED_SCORE;
+  }
 
- boolean tryAdmit(long nowNanos) {
+  boolean tryAdmit(long nowNanos) {
     if (score <= TOLERATED_SCORE) {
       return true;
     }

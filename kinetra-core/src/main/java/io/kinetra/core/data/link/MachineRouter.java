@@ -33,20 +33,16 @@ final class MachineRouter {
   private final OutgoingStreams outgoing;
   private final RouterSelector selector;
   private final Listener listener;
-  
+
   private final WireWriter header = new WireWriter(64);
 
   MachineRouter(
-      LinkTable table,
-      OutgoingStreams outgoing,
-      RouterSelector selector,
-      
-      Listener listener) {
+      LinkTable table, OutgoingStreams outgoing, RouterSelector selector, Listener listener) {
+
     this.table = table;
     this.outgoing = outgoing;
     this.selector = selector;
     this.listener = listener;
-    
   }
 
   /** Handles one frame that {@code link} has delivered. */
@@ -77,7 +73,8 @@ final class MachineRouter {
    * Starts a frame on {@code hop}. The caller may append the start of the body to the result, and
    * then calls {@link #finishFrame}.
    */
-  WireWriter beginFrame(Link hop, long source, long destination) { hop.isHop = true;
+  WireWriter beginFrame(Link hop, long source, long destination) {
+    hop.isHop = true;
     if (selector.isOnOwnMachine(hop.slot)) {
       return beginAddressedFrame(source, destination);
     }
@@ -151,7 +148,8 @@ final class MachineRouter {
     trunk.nextDelayCheckNanos = table.nowNanos + DELAY_CHECK_INTERVAL_NANOS;
     trunk.isCongested =
         unsentBytes * roundTripNanos / outgoing.getWindowBytes(hop) > MAX_QUEUEING_NANOS
-            || unsentBytes > MAX_HOP_QUEUE_BYTES / 2 || hop.budget.shedder.isShedding(table.nowNanos);
+            || unsentBytes > MAX_HOP_QUEUE_BYTES / 2
+            || hop.budget.shedder.isShedding(table.nowNanos);
     trunk.uninformedAliases =
         trunk.isCongested || roundTripNanos > REPORTED_ROUND_TRIP_NANOS ? -1 : 0;
   }
@@ -165,7 +163,13 @@ final class MachineRouter {
     } else if (selector.isOnOwnMachine(sourceSlot)) {
       header.clear().writeByte(Frames.DELAY_NOTICE).writeInt(machineId);
       header.writeVarLong(roundTripNanos).writeBoolean(trunk.isCongested);
-      outgoing.enqueueFrame(table.getOrCreateLink(sourceSlot), header, header.getBuffer(), 0, 0, /* canWait= */ false);
+      outgoing.enqueueFrame(
+          table.getOrCreateLink(sourceSlot),
+          header,
+          header.getBuffer(),
+          0,
+          0,
+          /* canWait= */ false);
     }
   }
 }

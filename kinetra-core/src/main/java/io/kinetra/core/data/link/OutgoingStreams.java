@@ -16,8 +16,11 @@ final class OutgoingStreams {
 
   private static final long MAX_PROBE_INTERVAL_NANOS = 1_000_000_000L;
   private static final long STALL_REPORT_INTERVAL_NANOS = 1_000_000_000L;
-  
-  /** On a hop the next datagram reveals a loss, so silence usually means that the peer waits for a core. */
+
+  /**
+   * On a hop the next datagram reveals a loss, so silence usually means that the peer waits for a
+   * core.
+   */
   private static final long MIN_HOP_TIMEOUT_NANOS = 40_000_000;
 
   private static final int MAX_SPARE_QUEUE_COUNT = 64;
@@ -61,7 +64,9 @@ final class OutgoingStreams {
 
   /** Returns whether the unsent records wait for more. */
   boolean isHeld(Link link, SendQueue queue) {
-    return queue.canWait && table.nowNanos < link.holdEndNanos && queue.getUnsentBytes() <= Records.getMaxPayloadLength(link.getMaxBodyLength());
+    return queue.canWait
+        && table.nowNanos < link.holdEndNanos
+        && queue.getUnsentBytes() <= Records.getMaxPayloadLength(link.getMaxBodyLength());
   }
 
   /** Notes a new segment. A trunk's next datagram is then either full or a flush delay later. */
@@ -237,7 +242,8 @@ final class OutgoingStreams {
   }
 
   private long getTimeoutNanos(Link link) {
-    long timeoutNanos = link.path.getRetransmissionTimeoutNanos(config.ackDelayNanos()); return link.isHop ? Math.max(timeoutNanos, MIN_HOP_TIMEOUT_NANOS) : timeoutNanos;
+    long timeoutNanos = link.path.getRetransmissionTimeoutNanos(config.ackDelayNanos());
+    return link.isHop ? Math.max(timeoutNanos, MIN_HOP_TIMEOUT_NANOS) : timeoutNanos;
   }
 
   private void removeAckedSegments(long nowNanos, Link link, SendQueue queue, int ackedCount) {

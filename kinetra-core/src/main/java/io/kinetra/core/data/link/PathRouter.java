@@ -56,9 +56,11 @@ final class PathRouter {
     this.isRelayEnabled = isRelayEnabled;
   }
 
-  boolean isSharingMemory(Link link) { return transport.isSharingMemory(table.getState().view().getAddress(link.slot)); }
+  boolean isSharingMemory(Link link) {
+    return transport.isSharingMemory(table.getState().view().getAddress(link.slot));
+  }
 
- /** Returns the writer, after the envelope, whose content {@link #sendStream} sends. */
+  /** Returns the writer, after the envelope, whose content {@link #sendStream} sends. */
   WireWriter beginStream(Link link) {
     return writeEnvelope(streamWriter, link.slot, DatagramKind.STREAM);
   }
@@ -184,12 +186,18 @@ final class PathRouter {
       return false;
     }
     Link link = table.findLink(slot);
-    return (link == null || (!link.isStalled && !link.hasRelay())) && !table.getState().deadSlots().contains(slot);
+    return (link == null || (!link.isStalled && !link.hasRelay()))
+        && !table.getState().deadSlots().contains(slot);
   }
 
   private WireWriter writeEnvelope(WireWriter writer, int slot, DatagramKind kind) {
     ClusterState state = table.getState();
-    DatagramHeader.write(writer.clear(), state.view().getWireVersion(), state.clusterId(), state.generation(), state.refutation());
+    DatagramHeader.write(
+        writer.clear(),
+        state.view().getWireVersion(),
+        state.clusterId(),
+        state.generation(),
+        state.refutation());
     return writer.writeVarLong(state.view().getGeneration(slot)).writeByte(kind.code);
   }
 

@@ -1,8 +1,8 @@
 package io.kinetra.core.data.link;
 
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.ClusterState;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,19 +30,29 @@ final class RoutedSender {
 
   private BitSet dueAckSlots = new BitSet();
   private final ObjectArrayList<RoutedStream> returningStreams = new ObjectArrayList<>();
-  private final LinkTable table; private final OutgoingStreams outgoing;
+  private final LinkTable table;
+  private final OutgoingStreams outgoing;
   private final RouterSelector selector;
-  private final MachineRouter router; private final Runnable tickStarter;
+  private final MachineRouter router;
+  private final Runnable tickStarter;
 
-  RoutedSender(LinkTable table, OutgoingStreams outgoing, RouterSelector selector, MachineRouter router, Runnable tickStarter) { this.tickStarter = tickStarter;
-    this.table = table; this.outgoing = outgoing;
+  RoutedSender(
+      LinkTable table,
+      OutgoingStreams outgoing,
+      RouterSelector selector,
+      MachineRouter router,
+      Runnable tickStarter) {
+    this.tickStarter = tickStarter;
+    this.table = table;
+    this.outgoing = outgoing;
     this.selector = selector;
     this.router = router;
   }
 
   /**
    * Returns whether a new message may go through routers. If it would overtake a direct one, it
-   * waits for that; a busy link is never empty by itself, so otherwise the stream could never return.
+   * waits for that; a busy link is never empty by itself, so otherwise the stream could never
+   * return.
    */
   boolean canRoute(RoutedStream stream) {
     if (!stream.isDirect || stream.recovery != null) {
@@ -50,7 +60,9 @@ final class RoutedSender {
     }
     Link link = table.findLink(stream.getSlot());
     return table.nowNanos >= stream.directEndNanos
-        && (link == null || table.hasDeliveredMessages(link.slot) || (table.nowNanos >= stream.nextReturnNanos && !link.isStalled));
+        && (link == null
+            || table.hasDeliveredMessages(link.slot)
+            || (table.nowNanos >= stream.nextReturnNanos && !link.isStalled));
   }
 
   /** Sends or retains a message; returns false if it must go over the stream's own link. */
@@ -202,7 +214,8 @@ final class RoutedSender {
 
   private void transmitMessage(
       RoutedStream stream, long sequence, byte[] buffer, int offset, int length) {
-    log.append(stream, sequence, buffer, offset, length); tickStarter.run();
+    log.append(stream, sequence, buffer, offset, length);
+    tickStarter.run();
     Link hop = findOpenHop(stream);
     if (hop != null) {
       beginBody(router.beginFrame(hop, getSource(), stream.endpoint), stream, Frames.MESSAGE)

@@ -33,8 +33,8 @@ final class RoutedStream {
   /** The time before which the stream stays direct, because routers have failed it. */
   long directEndNanos;
 
- /** The time before which no message waits for direct ones again. */
- long nextReturnNanos;
+  /** The time before which no message waits for direct ones again. */
+  long nextReturnNanos;
 
   /** The link's position after the unacknowledged routed messages that it last took over. */
   long takeoverEndPosition;

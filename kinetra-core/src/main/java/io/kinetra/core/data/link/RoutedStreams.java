@@ -111,7 +111,12 @@ final class RoutedStreams implements MachineRouter.Listener {
   }
 
   /** Returns whether the routers on the way to {@code slot} can take a new request. */
-  boolean tryAdmitRequest(int slot) { Link hop = selector.findFirstHop(slot); return hop != null && MachineRouter.isOpen(hop) && hop.budget.shedder.tryAdmit(table.nowNanos) && (table.nowNanos >= lastCongestionEndNanos
+  boolean tryAdmitRequest(int slot) {
+    Link hop = selector.findFirstHop(slot);
+    return hop != null
+        && MachineRouter.isOpen(hop)
+        && hop.budget.shedder.tryAdmit(table.nowNanos)
+        && (table.nowNanos >= lastCongestionEndNanos
             || table.nowNanos
                 >= congestionEndsByMachineId.get(table.getState().view().getMachineId(slot)));
   }
@@ -151,7 +156,8 @@ final class RoutedStreams implements MachineRouter.Listener {
     return nextTickNanos;
   }
 
-  void poll() { sender.finishReturns();
+  void poll() {
+    sender.finishReturns();
     if (table.nowNanos < nextTickNanos) {
       return;
     }
@@ -217,7 +223,9 @@ final class RoutedStreams implements MachineRouter.Listener {
       return;
     }
     stream.ackedSequence = ackSequence;
-    if (!stream.isDirect && (isRepeatRequest || (stream.recovery != null && ackSequence >= stream.recovery.sentEndSequence))) {
+    if (!stream.isDirect
+        && (isRepeatRequest
+            || (stream.recovery != null && ackSequence >= stream.recovery.sentEndSequence))) {
       sender.repeatMessages(stream);
     }
   }

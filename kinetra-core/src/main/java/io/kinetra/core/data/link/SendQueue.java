@@ -31,7 +31,7 @@ final class SendQueue {
   long nextStallReportNanos;
 
   /** Whether the unsent records are only a trunk's frames, which may wait for more. */
- boolean canWait;
+  boolean canWait;
 
   /** The number of probes since the last cumulative ack. */
   int probeCount;

@@ -189,7 +189,8 @@ class RoutedDeliveryTest {
     assertThat(traffic.sumCounter(LinkStatus::routedMessageCount)).isEqualTo(1_000);
   }
 
-  @Test void usesTheDirectLinkWhenNoRouterReachesThePeer() {
+  @Test
+  void usesTheDirectLinkWhenNoRouterReachesThePeer() {
     Traffic traffic = new Traffic(1, ALWAYS_ROUTED.with(LinkConfig.RELAY, "false"));
     traffic.network.dropRule = (from, to, length) -> to == RECEIVER && from != SENDER;
 
