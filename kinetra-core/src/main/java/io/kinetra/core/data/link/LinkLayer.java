@@ -10,6 +10,8 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
  * One reliable FIFO stream of messages per pair of generations; peers are named by view slot.
@@ -262,11 +264,15 @@ public final class LinkLayer implements Loop {
   }
 
   private void dropLinks(View previousView, View view) {
+    IntSet changedMachineIds = new IntOpenHashSet(0);
     for (int slot = 0; slot < table.getSlotCount(); slot++) {
       if (view.getGeneration(slot) == previousView.getGeneration(slot)
           && (!view.isOccupied(slot)
               || view.getAddress(slot).equals(previousView.getAddress(slot)))) {
         continue;
+      }
+      if (previousView.isOccupied(slot)) {
+        changedMachineIds.add(previousView.getMachineId(slot));
       }
       routed.dropStream(slot);
       Link link = table.findLink(slot);
@@ -275,6 +281,9 @@ public final class LinkLayer implements Loop {
         incoming.discardBuffers(link);
         table.removeLink(link);
       }
+    }
+    if (!changedMachineIds.isEmpty() && view.getMemberCount() > 0) {
+      routed.probeAfterRemoval(changedMachineIds);
     }
   }
 }

@@ -6,6 +6,7 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Transport;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,20 @@ final class RoutedStreams implements MachineRouter.Listener {
 
   void handleClusterState() {
     selector.handleClusterState();
+  }
+
+  /** Asks at once which messages were lost with a member that has left {@code machineIds}. */
+  void probeAfterRemoval(IntSet machineIds) {
+    ClusterState state = table.getState();
+    boolean isOwnMachine = machineIds.contains(state.view().getMachineId(state.selfSlot()));
+    for (RoutedStream stream : streams) {
+      if (stream != null
+          && !stream.isDirect
+          && stream.ackedSequence < stream.nextSendSequence
+          && (isOwnMachine || machineIds.contains(state.view().getMachineId(stream.getSlot())))) {
+        sender.sendControlFrame(stream, Frames.PROBE);
+      }
+    }
   }
 
   void dropStream(int slot) {

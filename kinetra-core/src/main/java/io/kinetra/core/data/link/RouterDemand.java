@@ -7,7 +7,7 @@ package io.kinetra.core.data.link;
 final class RouterDemand {
   private static final int EPOCHS_PER_SECOND = 10;
   private static final long EPOCH_NANOS = 1_000_000_000 / EPOCHS_PER_SECOND;
-  private static final long ACTIVE_NANOS = 1_000_000_000;
+  private static final long ACTIVE_NANOS = 2 * EPOCH_NANOS;
   private static final int MIN_LOCAL_MEMBER_COUNT = 4;
 
   /** One message to each peer in each millisecond, which its own link begins to batch. */

@@ -105,22 +105,24 @@ final class RouterSelector {
     IntArrayList slots = getMachines().getSlots(machine);
     int routerCount = (slots.size() - 1) / nodesPerRouter + 1;
     int firstIndex = (machine + otherMachine) % routerCount;
+    int drainingSlot = NO_ROUTER;
     for (int attempt = 0; attempt <= slots.size(); attempt++) {
       int index =
           attempt == 0 ? firstIndex : (routerCount + firstIndex + attempt - 1) % slots.size();
       int slot = slots.getInt(index);
       if (isResponsive(slot) && (machine != ownMachine || isLocal(slot))) {
-        return slot;
+        if (!view.isDraining(slot)) {
+          return slot;
+        }
+        drainingSlot = drainingSlot == NO_ROUTER ? slot : drainingSlot;
       }
     }
-    return NO_ROUTER;
+    return drainingSlot;
   }
 
   private boolean isResponsive(int slot) {
     Link link = table.findLink(slot);
-    return (link == null || !link.isStalled)
-        && !view.isDraining(slot)
-        && !table.getState().deadSlots().contains(slot);
+    return (link == null || !link.isStalled) && !table.getState().deadSlots().contains(slot);
   }
 
   private boolean isLocal(int slot) {
