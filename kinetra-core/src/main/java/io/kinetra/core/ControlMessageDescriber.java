@@ -1,10 +1,8 @@
 package io.kinetra.core;
 
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.control.ControlMessage;
-import io.kinetra.core.control.MessageType;
-import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.ControlMessage;
 import java.lang.reflect.RecordComponent;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,15 +19,11 @@ public final class ControlMessageDescriber {
    * @throws io.kinetra.core.codec.MalformedMessageException if the message is malformed
    */
   public static void describeMessages(WireReader reader, List<Map<String, Object>> messages) {
-    int type = reader.readUnsignedByte();
+    ControlMessage message = ControlMessage.read(reader);
     Map<String, Object> fields = new LinkedHashMap<>();
-    if (Membership.isMembershipMessage(type)) {
-      Membership.describeMessage(type, reader, fields);
-    } else {
-      ControlMessage message = MessageType.readMessage(type, reader);
-      fields.put("type", describeValue("type", message.getType()));
-      fields.putAll(describeRecord(message));
-    }
+
+    fields.put("type", describeValue("type", message.getType()));
+    fields.putAll(describeRecord(message));
     messages.add(fields);
   }
 

@@ -1,10 +1,10 @@
 package io.kinetra.core.control;
 
-import io.kinetra.core.control.JoinMessages.ViewNotice;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
+import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /**

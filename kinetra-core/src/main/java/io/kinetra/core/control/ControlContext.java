@@ -5,6 +5,7 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.ControlMessage;
 
 /** The collaborators that all parts of one control loop share. */
 public record ControlContext(

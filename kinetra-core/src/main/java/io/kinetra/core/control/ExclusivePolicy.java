@@ -1,9 +1,9 @@
 package io.kinetra.core.control;
 
-import io.kinetra.core.control.JoinMessages.ViewNotice;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
+import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /** Only a quorum issues leases and decides views, so the views form one sequence. */

@@ -6,6 +6,9 @@ import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.Fragment;
+import io.kinetra.core.wire.ViewMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -118,7 +121,7 @@ public final class Messenger {
         hasIncarnation ? generation : 0,
         hasIncarnation ? membership.getOwnRefutation() : 0);
     int headerLength = writer.getLength();
-    message.write(writer.writeByte(message.getType().getCode()));
+    message.writeWithType(writer);
     return headerLength;
   }
 }

@@ -5,6 +5,8 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.Fragment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,6 @@ public final class Reassembler {
       body.writeRawBytes(part, 0, part.length);
     }
     WireReader reader = new WireReader().wrap(body.getBuffer(), 0, body.getLength());
-    return MessageType.readMessage(reader.readUnsignedByte(), reader);
+    return ControlMessage.read(reader);
   }
 }

@@ -1,2 +1,2 @@
-/** The messages between data loops: one type for each, with an explicit code. */
+/** The messages between nodes: one type for each, with an explicit code. */
 package io.kinetra.core.wire;

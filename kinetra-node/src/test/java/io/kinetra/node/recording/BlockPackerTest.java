@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.control.ControlMessage;
-import io.kinetra.core.control.LeaseMessages.Renewal;
-import io.kinetra.core.control.LeaseMessages.RenewalAck;
-import io.kinetra.core.control.Report;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.ViewRef;
 import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.LeaseMessages.Renewal;
+import io.kinetra.core.wire.LeaseMessages.RenewalAck;
+import io.kinetra.core.wire.Report;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -118,7 +118,7 @@ class BlockPackerTest {
     WireWriter payload =
         NodeAddress.parse("10.0.0.1:" + (7_400 + 2 * member)).write(new WireWriter());
     DatagramHeader.write(payload, 0x1234_8765_00FF_80AAL, generation, 0);
-    message.write(payload.writeByte(message.getType().ordinal()));
+    message.writeWithType(payload);
     return payload;
   }
 

@@ -1,10 +1,10 @@
 package io.kinetra.core.control.consensus;
 
-import io.kinetra.core.control.ConsensusMessages.CatchUpRequest;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.ConsensusMessages.CatchUpRequest;
 
 /** Pulls the decisions that this member has missed, one view at a time. */
 final class CatchUp {

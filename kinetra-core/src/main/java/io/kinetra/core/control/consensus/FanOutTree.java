@@ -1,8 +1,8 @@
 package io.kinetra.core.control.consensus;
 
-import io.kinetra.core.control.ConsensusMessages.Accept;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.ConsensusMessages.Accept;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;

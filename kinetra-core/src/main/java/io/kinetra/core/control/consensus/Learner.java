@@ -1,15 +1,15 @@
 package io.kinetra.core.control.consensus;
 
 import io.kinetra.core.control.Broadcast;
-import io.kinetra.core.control.ConsensusMessages.Decision;
 import io.kinetra.core.control.ControlContext;
-import io.kinetra.core.control.MessageType;
-import io.kinetra.core.control.ViewMessage;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewRef;
+import io.kinetra.core.wire.ConsensusMessages.Decision;
+import io.kinetra.core.wire.ControlMessageType;
+import io.kinetra.core.wire.ViewMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,10 +118,10 @@ public final class Learner {
   }
 
   /** Replies that arrive just after a decision are normal, and need no answer. */
-  private static boolean isRequest(MessageType type) {
-    return type != MessageType.PROMISE
-        && type != MessageType.ACCEPTED
-        && type != MessageType.RENEWAL_ACK;
+  private static boolean isRequest(ControlMessageType type) {
+    return type != ControlMessageType.PROMISE
+        && type != ControlMessageType.ACCEPTED
+        && type != ControlMessageType.RENEWAL_ACK;
   }
 
   private Decision createDecision(

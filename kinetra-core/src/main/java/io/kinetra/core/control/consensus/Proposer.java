@@ -1,13 +1,13 @@
 package io.kinetra.core.control.consensus;
 
 import io.kinetra.core.control.Broadcast;
-import io.kinetra.core.control.ConsensusMessages.Accept;
-import io.kinetra.core.control.ConsensusMessages.Accepted;
-import io.kinetra.core.control.ConsensusMessages.Prepare;
-import io.kinetra.core.control.ConsensusMessages.Promise;
 import io.kinetra.core.control.Messenger;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.wire.ConsensusMessages.Accept;
+import io.kinetra.core.wire.ConsensusMessages.Accepted;
+import io.kinetra.core.wire.ConsensusMessages.Prepare;
+import io.kinetra.core.wire.ConsensusMessages.Promise;
 import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 

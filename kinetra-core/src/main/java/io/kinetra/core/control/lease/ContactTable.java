@@ -1,8 +1,8 @@
 package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.ControlConfig;
-import io.kinetra.core.control.LeaseMessages.Renewal;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.LeaseMessages.Renewal;
 import java.util.Arrays;
 import java.util.BitSet;
 

@@ -1,9 +1,9 @@
 package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.ControlContext;
-import io.kinetra.core.control.LeaseMessages.Relayable;
-import io.kinetra.core.control.LeaseMessages.Relayed;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.LeaseMessages.Relayable;
+import io.kinetra.core.wire.LeaseMessages.Relayed;
 
 /** Sends lease messages to the members of the current view, directly or through a relay. */
 final class LeaseSender {

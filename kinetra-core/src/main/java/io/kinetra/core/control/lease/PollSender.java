@@ -1,10 +1,10 @@
 package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.Broadcast;
-import io.kinetra.core.control.LeaseMessages.Poll;
-import io.kinetra.core.control.LeaseMessages.PollRequest;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.LeaseMessages.Poll;
+import io.kinetra.core.wire.LeaseMessages.PollRequest;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;

@@ -2,12 +2,12 @@ package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.LeaseMessages.Poll;
-import io.kinetra.core.control.LeaseMessages.Renewal;
-import io.kinetra.core.control.LeaseMessages.RenewalAck;
-import io.kinetra.core.control.Report;
-import io.kinetra.core.control.Timestamps;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.LeaseMessages.Poll;
+import io.kinetra.core.wire.LeaseMessages.Renewal;
+import io.kinetra.core.wire.LeaseMessages.RenewalAck;
+import io.kinetra.core.wire.Report;
+import io.kinetra.core.wire.Timestamps;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.Broadcast;
-import io.kinetra.core.control.LeaseMessages.ViewSettled;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.LeaseMessages.ViewSettled;
 import java.util.Arrays;
 
 /** Finds the highest view that all members of one view report as completed, and announces it. */

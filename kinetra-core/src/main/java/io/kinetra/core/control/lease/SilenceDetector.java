@@ -1,9 +1,9 @@
 package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.ControlConfig;
-import io.kinetra.core.control.Timestamps;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.Timestamps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 

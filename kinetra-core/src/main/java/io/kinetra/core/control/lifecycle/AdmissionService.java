@@ -1,10 +1,6 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
-import io.kinetra.core.control.JoinMessages.JoinRequest;
-import io.kinetra.core.control.JoinMessages.SnapshotPage;
-import io.kinetra.core.control.JoinMessages.SnapshotRequest;
-import io.kinetra.core.control.JoinMessages.Welcome;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -12,6 +8,10 @@ import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewHistory.FencedView;
 import io.kinetra.core.model.ViewRef;
+import io.kinetra.core.wire.JoinMessages.JoinRequest;
+import io.kinetra.core.wire.JoinMessages.SnapshotPage;
+import io.kinetra.core.wire.JoinMessages.SnapshotRequest;
+import io.kinetra.core.wire.JoinMessages.Welcome;
 import org.jspecify.annotations.Nullable;
 
 /** A member's side of joining: it answers requests, welcomes joiners and serves snapshots. */
@@ -44,7 +44,7 @@ final class AdmissionService {
     } else if (admittingView != null && isFoundingView(history.findView(admittingView))) {
       context.send(request.address(), new Welcome(admittingView, request.joinId(), 0, 0, 1));
     } else if (!isAdmitted) {
-      notices.send(nowNanos, request.address(), request.isPadded());
+      notices.answer(nowNanos, request);
     }
   }
 

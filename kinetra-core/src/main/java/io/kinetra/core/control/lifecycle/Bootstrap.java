@@ -1,14 +1,14 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
-import io.kinetra.core.control.ControlMessage;
-import io.kinetra.core.control.JoinMessages.ViewNotice;
-import io.kinetra.core.control.RecoveryMessages.DiscoveryReply;
-import io.kinetra.core.control.RecoveryMessages.DiscoveryRequest;
-import io.kinetra.core.control.RecoveryMessages.Purpose;
-import io.kinetra.core.control.RecoveryMessages.StateReport;
-import io.kinetra.core.control.RecoveryMessages.StateRequest;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.JoinMessages.ViewNotice;
+import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
+import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
+import io.kinetra.core.wire.RecoveryMessages.Purpose;
+import io.kinetra.core.wire.RecoveryMessages.StateReport;
+import io.kinetra.core.wire.RecoveryMessages.StateRequest;
 import java.util.stream.Stream;
 
 /** The roles that give a process a cluster to join: selecting, founding or recovering one. */

@@ -1,14 +1,14 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.JoinMessages.JoinRequest;
-import io.kinetra.core.control.Report.Intent;
-import io.kinetra.core.control.ViewRequest;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewDelta.Admission;
+import io.kinetra.core.wire.JoinMessages.JoinRequest;
+import io.kinetra.core.wire.Report.Intent;
+import io.kinetra.core.wire.ViewRequest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;

@@ -1,9 +1,9 @@
 package io.kinetra.core.control.lifecycle;
 
-import io.kinetra.core.control.ConsensusMessages.Decision;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.ViewRef;
+import io.kinetra.core.wire.ConsensusMessages.Decision;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectList;

@@ -2,9 +2,9 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.RecoveryMessages.DiscoveryRequest;
-import io.kinetra.core.control.RecoveryMessages.PeerInfo;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
+import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;

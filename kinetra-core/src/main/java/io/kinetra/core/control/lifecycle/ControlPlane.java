@@ -1,7 +1,6 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
-import io.kinetra.core.control.Report.Intent;
 import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -11,6 +10,7 @@ import io.kinetra.core.model.NodePhase;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.core.transport.Loop;
+import io.kinetra.core.wire.Report.Intent;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,10 +2,10 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.RecoveryMessages.DiscoveryReply;
-import io.kinetra.core.control.RecoveryMessages.DiscoveryRequest;
-import io.kinetra.core.control.RecoveryMessages.PeerInfo;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
+import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
+import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.List;

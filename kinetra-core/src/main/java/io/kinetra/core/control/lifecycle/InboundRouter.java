@@ -2,26 +2,27 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.control.ConsensusMessages.CatchUpRequest;
-import io.kinetra.core.control.ConsensusMessages.Decision;
 import io.kinetra.core.control.ControlContext;
-import io.kinetra.core.control.ControlMessage;
-import io.kinetra.core.control.Fragment;
-import io.kinetra.core.control.JoinMessages.JoinRequest;
-import io.kinetra.core.control.JoinMessages.SnapshotPage;
-import io.kinetra.core.control.JoinMessages.SnapshotRequest;
-import io.kinetra.core.control.JoinMessages.ViewNotice;
-import io.kinetra.core.control.JoinMessages.Welcome;
-import io.kinetra.core.control.MessageType;
 import io.kinetra.core.control.Reassembler;
-import io.kinetra.core.control.ViewMessage;
-import io.kinetra.core.control.ViewRequest;
 import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.wire.ConsensusMessages.CatchUpRequest;
+import io.kinetra.core.wire.ConsensusMessages.Decision;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.ControlMessageType;
+import io.kinetra.core.wire.Fragment;
+import io.kinetra.core.wire.JoinMessages.JoinRequest;
+import io.kinetra.core.wire.JoinMessages.SnapshotPage;
+import io.kinetra.core.wire.JoinMessages.SnapshotRequest;
+import io.kinetra.core.wire.JoinMessages.ViewNotice;
+import io.kinetra.core.wire.JoinMessages.Welcome;
+import io.kinetra.core.wire.MembershipMessages.Ping;
+import io.kinetra.core.wire.ViewMessage;
+import io.kinetra.core.wire.ViewRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,9 +73,8 @@ final class InboundRouter {
   }
 
   private @Nullable RejectReason route(long nowNanos, NodeAddress source) {
-    int type = reader.readUnsignedByte();
-    if (Membership.isMembershipMessage(type)
-        && (header.getGeneration() == 0 || lifecycle.getSession() == null)) {
+    ControlMessageType type = ControlMessageType.read(reader);
+    if (type.isMembership() && (header.getGeneration() == 0 || lifecycle.getSession() == null)) {
       return routeNonMemberProbe(nowNanos, source, type);
     }
     if (header.getGeneration() == 0) {
@@ -92,7 +92,7 @@ final class InboundRouter {
     int slot = view.findSlot(source);
     if (view.getGeneration(slot) != header.getGeneration()
         || source.equals(context.selfAddress())) {
-      if (Membership.isMembershipMessage(type)) {
+      if (type.isMembership()) {
         // The sender's view may contain this node. Without an ack, it would mark a live node dead.
         RejectReason unused = routeNonMemberProbe(nowNanos, source, type);
       }
@@ -100,8 +100,8 @@ final class InboundRouter {
       return RejectReason.NOT_A_MEMBER;
     }
     Membership membership = context.membership();
-    if (Membership.isMembershipMessage(type)) {
-      membership.handleMessage(nowNanos, slot, header.getRefutation(), type, reader);
+    if (type.isMembership()) {
+      membership.handleMessage(nowNanos, slot, header.getRefutation(), type.readBody(reader));
     } else if (!membership.noteContact(nowNanos, slot, header.getRefutation())) {
       rejectedCount++;
     } else if (readMessage(source, type) instanceof ViewMessage message) {
@@ -111,19 +111,20 @@ final class InboundRouter {
   }
 
   /** A node that has lost its membership still pings the members of its last view. */
-  private @Nullable RejectReason routeNonMemberProbe(long nowNanos, NodeAddress source, int type) {
+  private @Nullable RejectReason routeNonMemberProbe(
+      long nowNanos, NodeAddress source, ControlMessageType type) {
     if (memory.getClusterId() != 0 && header.getClusterId() != memory.getClusterId()) {
       return RejectReason.FOREIGN_CLUSTER;
     }
     Joiner joiner = lifecycle.getJoiner();
-    if (joiner != null && Membership.isPing(type)) {
-      int pingedGeneration =
-          context
-              .membership()
-              .answerPingAsJoiner(
-                  memory.getClusterId(), source, joiner.getAdmittedGeneration(nowNanos), reader);
+    ControlMessage message = type.readBody(reader);
+    if (joiner != null && message instanceof Ping ping) {
+      context
+          .membership()
+          .answerPingAsJoiner(
+              memory.getClusterId(), source, joiner.getAdmittedGeneration(nowNanos), ping);
       if (header.getGeneration() != 0) {
-        joiner.handlePing(nowNanos, source, pingedGeneration);
+        joiner.handlePing(nowNanos, source, ping.target().generation());
       }
       return RejectReason.WRONG_GENERATION;
     }
@@ -131,13 +132,13 @@ final class InboundRouter {
         context
             .membership()
             .handleNonMemberMessage(
-                nowNanos, source, header.getGeneration(), header.getRefutation(), type, reader);
+                nowNanos, source, header.getGeneration(), header.getRefutation(), message);
     return isAccepted ? null : RejectReason.WRONG_GENERATION;
   }
 
   /** Returns the message, or null if it is a fragment of one that is still incomplete. */
-  private @Nullable ControlMessage readMessage(NodeAddress source, int type) {
-    ControlMessage message = MessageType.readMessage(type, reader);
+  private @Nullable ControlMessage readMessage(NodeAddress source, ControlMessageType type) {
+    ControlMessage message = type.readBody(reader);
     if (message instanceof Fragment fragment) {
       message = reassembler.add(source, header.getGeneration(), fragment);
     }
@@ -163,7 +164,7 @@ final class InboundRouter {
     if (!isCompatible(message)) {
       // The notice lets the joiner report the mismatch too.
       if (message instanceof JoinRequest && lifecycle.getSession() != null) {
-        lifecycle.getSession().getNotices().send(nowNanos, source, /* isPadded= */ false);
+        lifecycle.getSession().getNotices().send(nowNanos, source);
       }
       return RejectReason.INCOMPATIBLE_VERSION;
     }

@@ -2,11 +2,11 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.RecoveryMessages.PeerInfo;
-import io.kinetra.core.control.RecoveryMessages.Purpose;
-import io.kinetra.core.control.RecoveryMessages.StateReport;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
+import io.kinetra.core.wire.RecoveryMessages.Purpose;
+import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

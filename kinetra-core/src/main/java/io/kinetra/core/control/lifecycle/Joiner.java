@@ -1,13 +1,7 @@
 package io.kinetra.core.control.lifecycle;
 
-import io.kinetra.core.control.ConsensusMessages.Decision;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.JoinMessages.JoinRequest;
-import io.kinetra.core.control.JoinMessages.SnapshotPage;
-import io.kinetra.core.control.JoinMessages.SnapshotRequest;
-import io.kinetra.core.control.JoinMessages.ViewNotice;
-import io.kinetra.core.control.JoinMessages.Welcome;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
@@ -17,6 +11,12 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewHistory.FencedView;
 import io.kinetra.core.model.ViewRef;
+import io.kinetra.core.wire.ConsensusMessages.Decision;
+import io.kinetra.core.wire.JoinMessages.JoinRequest;
+import io.kinetra.core.wire.JoinMessages.SnapshotPage;
+import io.kinetra.core.wire.JoinMessages.SnapshotRequest;
+import io.kinetra.core.wire.JoinMessages.ViewNotice;
+import io.kinetra.core.wire.JoinMessages.Welcome;
 import it.unimi.dsi.fastutil.objects.ObjectList;
 import org.jspecify.annotations.Nullable;
 
@@ -180,11 +180,17 @@ final class Joiner {
     int requiredViewNumber =
         Math.max(1, isRemoved ? notice.removalViewNumber() : notice.subjectGeneration());
     boolean wasRefused = seenViewNumber < requiredViewNumber;
-    // Only a full-size exchange qualifies, or a node behind a small MTU would join and be evicted.
-    if (notice.isPadded() || seenViewNumber > 0) {
+    // Only a timely exchange qualifies, the first of full size. Others would end in an eviction.
+    boolean isTimely =
+        notice.echoNanos() != 0
+            && nowNanos - notice.echoNanos() < context.config().evictionTimeoutNanos() / 2;
+    if (isTimely && (notice.isPadded() || seenViewNumber > 0)) {
       seenViewNumber = Math.max(seenViewNumber, viewNumber);
     }
-    if (wasRefused && (seenViewNumber > 0 || !hasContactAnswered || !source.equals(contact))) {
+    if (wasRefused
+        && (seenViewNumber >= requiredViewNumber
+            || !hasContactAnswered
+            || !source.equals(contact))) {
       sendRequest(nowNanos, source);
       deadlineNanos = Math.min(deadlineNanos, nowNanos + FAST_REQUEST_INTERVAL_NANOS);
     }
@@ -325,6 +331,7 @@ final class Joiner {
                 context.config().getFingerprint(),
                 seenNumber,
                 memory.getStore().getHighestViewNumber(),
+                nowNanos,
                 seenNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
                 /* isPadded= */ seenNumber == 0));
   }

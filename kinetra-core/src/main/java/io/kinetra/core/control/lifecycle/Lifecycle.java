@@ -2,8 +2,6 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.RecoveryMessages.StateReport;
-import io.kinetra.core.control.Report.Intent;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
@@ -16,6 +14,8 @@ import io.kinetra.core.model.ViewDelta.Admission;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewHistory.FencedView;
 import io.kinetra.core.model.ViewNumbers;
+import io.kinetra.core.wire.RecoveryMessages.StateReport;
+import io.kinetra.core.wire.Report.Intent;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectSet;

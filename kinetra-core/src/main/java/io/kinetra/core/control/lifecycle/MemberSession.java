@@ -1,20 +1,9 @@
 package io.kinetra.core.control.lifecycle;
 
-import io.kinetra.core.control.ConsensusMessages.Accept;
-import io.kinetra.core.control.ConsensusMessages.Accepted;
-import io.kinetra.core.control.ConsensusMessages.Decision;
-import io.kinetra.core.control.ConsensusMessages.Prepare;
-import io.kinetra.core.control.ConsensusMessages.Promise;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.JoinMessages.JoinRequest;
-import io.kinetra.core.control.JoinMessages.ViewNotice;
-import io.kinetra.core.control.Report;
-import io.kinetra.core.control.Report.Intent;
 import io.kinetra.core.control.SplitPolicy;
 import io.kinetra.core.control.SplitPolicy.Reaction;
-import io.kinetra.core.control.ViewMessage;
-import io.kinetra.core.control.ViewRequest;
 import io.kinetra.core.control.consensus.Acceptor;
 import io.kinetra.core.control.consensus.FanOutTree;
 import io.kinetra.core.control.consensus.Learner;
@@ -27,6 +16,17 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewHistory.FencedView;
+import io.kinetra.core.wire.ConsensusMessages.Accept;
+import io.kinetra.core.wire.ConsensusMessages.Accepted;
+import io.kinetra.core.wire.ConsensusMessages.Decision;
+import io.kinetra.core.wire.ConsensusMessages.Prepare;
+import io.kinetra.core.wire.ConsensusMessages.Promise;
+import io.kinetra.core.wire.JoinMessages.JoinRequest;
+import io.kinetra.core.wire.JoinMessages.ViewNotice;
+import io.kinetra.core.wire.Report;
+import io.kinetra.core.wire.Report.Intent;
+import io.kinetra.core.wire.ViewMessage;
+import io.kinetra.core.wire.ViewRequest;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectSet;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +142,7 @@ final class MemberSession {
       learner.noteNewerView(nowNanos, source, generation);
     }
     if (generation <= getView().getNumber() || !policy.hasOneHistory()) {
-      notices.send(nowNanos, source, /* isPadded= */ false);
+      notices.send(nowNanos, source);
     }
   }
 

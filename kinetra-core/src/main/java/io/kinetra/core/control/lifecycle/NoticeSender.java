@@ -2,11 +2,12 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.JoinMessages.ViewNotice;
 import io.kinetra.core.control.lease.Lease;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
+import io.kinetra.core.wire.JoinMessages.JoinRequest;
+import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import it.unimi.dsi.fastutil.objects.ObjectList;
 
 /** Describes this member's view to nodes outside it, and keeps looking for lost ones. */
@@ -40,8 +41,15 @@ final class NoticeSender {
     this.memory = memory;
   }
 
-  void send(long nowNanos, NodeAddress address, boolean isPadded) {
-    context.send(address, createNotice(nowNanos, address, 0, 0, isPadded));
+  void send(long nowNanos, NodeAddress address) {
+    sendChallenge(nowNanos, address, 0, 0);
+  }
+
+  /** Answers {@code request} with a notice of the same size, which shows the joiner its delay. */
+  void answer(long nowNanos, JoinRequest request) {
+    context.send(
+        request.address(),
+        createNotice(nowNanos, request.address(), 0, request.sentNanos(), request.isPadded()));
   }
 
   /** Sends a notice that challenges {@code address}, answers its challenge, or both. */
@@ -68,7 +76,7 @@ final class NoticeSender {
     for (int i = 0; i < seeds.size(); i++) {
       seedCursor = (seedCursor + 1) % seeds.size();
       if (history.getView().findSlot(seeds.get(seedCursor)) < 0) {
-        send(nowNanos, seeds.get(seedCursor), /* isPadded= */ false);
+        send(nowNanos, seeds.get(seedCursor));
         return;
       }
     }
@@ -94,7 +102,7 @@ final class NoticeSender {
     for (int i = 0; i < view.getSlotCount() && remainingCount > 0; i++) {
       lostCursor = (lostCursor + 1) % view.getSlotCount();
       if (!view.getEvictedAddress(lostCursor).isNone()) {
-        send(nowNanos, view.getEvictedAddress(lostCursor), /* isPadded= */ false);
+        send(nowNanos, view.getEvictedAddress(lostCursor));
         remainingCount--;
       }
     }

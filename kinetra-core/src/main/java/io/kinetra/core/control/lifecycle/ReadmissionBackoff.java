@@ -2,8 +2,8 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.JoinMessages.JoinRequest;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.JoinMessages.JoinRequest;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 
 /**
@@ -50,6 +50,7 @@ final class ReadmissionBackoff {
     long silenceNanos = nowNanos - Math.max(heardNanos, removals.lastRemovalNanos);
     removals.silenceNanos += Math.min(evictionTimeoutNanos, silenceNanos);
     removals.lastRemovalNanos = nowNanos;
+    removals.firstRequestNanos = Durations.DISTANT_PAST;
     removalsByAddress.putAndMoveToLast(address, removals);
   }
 

@@ -2,14 +2,14 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.RecoveryMessages.Purpose;
-import io.kinetra.core.control.RecoveryMessages.StateReport;
-import io.kinetra.core.control.RecoveryMessages.StateRequest;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
+import io.kinetra.core.wire.RecoveryMessages.Purpose;
+import io.kinetra.core.wire.RecoveryMessages.StateReport;
+import io.kinetra.core.wire.RecoveryMessages.StateRequest;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;

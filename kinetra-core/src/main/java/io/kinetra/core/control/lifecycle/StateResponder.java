@@ -2,13 +2,13 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.RecoveryMessages.Purpose;
-import io.kinetra.core.control.RecoveryMessages.StateReport;
-import io.kinetra.core.control.RecoveryMessages.StateRequest;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.RecoveryMessages.Purpose;
+import io.kinetra.core.wire.RecoveryMessages.StateReport;
+import io.kinetra.core.wire.RecoveryMessages.StateRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,13 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
-import io.kinetra.core.control.RecoveryMessages.PeerInfo;
 import io.kinetra.core.control.consensus.ProposalLog;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewNumbers;
+import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.ViewRequest;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.ViewRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the leader for a higher view number or wire version, until a view has it. */

@@ -1,9 +1,10 @@
 package io.kinetra.core.control.membership;
 
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.MemberEntry;
+import io.kinetra.core.wire.MembershipMessages.SyncReply;
+import io.kinetra.core.wire.MembershipMessages.SyncRequest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -45,33 +46,32 @@ final class AntiEntropy {
       return;
     }
     nextRequestNanos = nowNanos + intervalNanos;
-    WireWriter writer = sender.begin(MessageType.SYNC_REQUEST);
+    IntList digests = new IntArrayList();
     for (int bucket = 0; bucket < table.getBucketCount(); bucket++) {
-      writer.writeInt(table.getBucketDigest(bucket));
+      digests.add(table.getBucketDigest(bucket));
     }
-    sender.send(peerSlot);
+    sender.send(peerSlot, new SyncRequest(digests));
   }
 
-  void handleRequest(long nowNanos, int peerSlot, WireReader reader) {
+  void handleRequest(long nowNanos, int peerSlot, SyncRequest request) {
     if (nowNanos < nextReplyNanos) {
       return;
     }
-    IntList buckets = findDifferingBuckets(reader);
+    IntList buckets = findDifferingBuckets(request.bucketDigests());
     nextReplyNanos = nowNanos + intervalNanos / 4;
-    List<Entry> entries = new ArrayList<>();
+    List<MemberEntry> entries = new ArrayList<>();
     // A random start lets successive truncated replies cover all buckets.
     int startIndex = buckets.isEmpty() ? 0 : random.nextInt(buckets.size());
     for (int i = 0; i < buckets.size() && entries.size() < REPLY_ENTRY_LIMIT; i++) {
       exportBucket(nowNanos, buckets.getInt((startIndex + i) % buckets.size()), entries);
     }
-    sender.begin(MessageType.SYNC_REPLY);
-    sender.sendEntries(IntList.of(peerSlot), entries);
+    MessageSender.splitEntries(entries).forEach(part -> sender.send(peerSlot, new SyncReply(part)));
   }
 
-  private IntList findDifferingBuckets(WireReader peerDigests) {
+  private IntList findDifferingBuckets(IntList peerDigests) {
     IntList buckets = new IntArrayList();
     for (int bucket = 0; bucket < table.getBucketCount(); bucket++) {
-      int peerDigest = peerDigests.getRemaining() == 0 ? 0 : peerDigests.readInt();
+      int peerDigest = bucket < peerDigests.size() ? peerDigests.getInt(bucket) : 0;
       if (peerDigest != table.getBucketDigest(bucket)) {
         buckets.add(bucket);
       }
@@ -79,10 +79,10 @@ final class AntiEntropy {
     return buckets;
   }
 
-  private void exportBucket(long nowNanos, int bucket, List<Entry> entries) {
+  private void exportBucket(long nowNanos, int bucket, List<MemberEntry> entries) {
     int firstSlot = bucket * MemberTable.BUCKET_SIZE;
     for (int slot = firstSlot; slot < firstSlot + MemberTable.BUCKET_SIZE; slot++) {
-      Entry entry = table.isModified(slot) ? exporter.export(nowNanos, slot) : null;
+      MemberEntry entry = table.isModified(slot) ? exporter.export(nowNanos, slot) : null;
       if (entry != null) {
         entries.add(entry);
       }

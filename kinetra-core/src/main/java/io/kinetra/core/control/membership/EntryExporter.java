@@ -1,5 +1,6 @@
 package io.kinetra.core.control.membership;
 
+import io.kinetra.core.wire.MemberEntry;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what this node tells others about a member, in gossip and in anti-entropy alike. */
@@ -18,7 +19,7 @@ final class EntryExporter {
    * Returns the entry for an occupied {@code slot}, or null for an accusation that must not spread:
    * one formed while this node was isolated or lossy, or one that predates a heal.
    */
-  @Nullable Entry export(long nowNanos, int slot) {
+  @Nullable MemberEntry export(long nowNanos, int slot) {
     if (table.isAlive(slot)) {
       return table.getEntry(slot, false);
     }
@@ -38,8 +39,8 @@ final class EntryExporter {
         : createAccusation(slot, probe.firstReporter, probe.secondReporter);
   }
 
-  private Entry createAccusation(int slot, int firstReporter, int secondReporter) {
-    return new Entry(
+  private MemberEntry createAccusation(int slot, int firstReporter, int secondReporter) {
+    return new MemberEntry(
         slot,
         table.getView().getGeneration(slot),
         table.getRefutation(slot),

@@ -3,6 +3,7 @@ package io.kinetra.core.control.membership;
 import io.kinetra.core.control.membership.Probe.Trigger;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.wire.MemberEntry;
 
 /**
  * Merges what other nodes say into the table. Entries are ordered by refutation, then alive before
@@ -25,7 +26,7 @@ final class EntryMerger {
    *
    * @param isNews whether the entry is being gossiped, as opposed to being sent as a repair
    */
-  void merge(long nowNanos, Entry entry, int senderSlot, boolean isNews) {
+  void merge(long nowNanos, MemberEntry entry, int senderSlot, boolean isNews) {
     if (!table.contains(entry) || entry.refutation() < table.getRefutation(entry.slot())) {
       return;
     }
@@ -49,7 +50,7 @@ final class EntryMerger {
    * Merges an entry of gossip or anti-entropy. Such an entry may be older than a crash, so for a
    * member that is dead it only starts a probe, whose ack then shows the refutation.
    */
-  void mergeReport(long nowNanos, Entry entry, int senderSlot, boolean isNews) {
+  void mergeReport(long nowNanos, MemberEntry entry, int senderSlot, boolean isNews) {
     if (!table.contains(entry)) {
       return;
     }
@@ -94,8 +95,8 @@ final class EntryMerger {
     }
   }
 
-  private void refute(long nowNanos, Entry entry, int senderSlot) {
-    if (entry.isAccused() && entry.refutation() < Entry.MAX_REFUTATION) {
+  private void refute(long nowNanos, MemberEntry entry, int senderSlot) {
+    if (entry.isAccused() && entry.refutation() < MemberEntry.MAX_REFUTATION) {
       table.update(
           nowNanos,
           entry.slot(),
@@ -107,7 +108,7 @@ final class EntryMerger {
     }
   }
 
-  private void mergeAccusation(long nowNanos, Entry entry, int senderSlot) {
+  private void mergeAccusation(long nowNanos, MemberEntry entry, int senderSlot) {
     int slot = entry.slot();
     boolean isNewIncarnation = entry.refutation() > table.getRefutation(slot);
     if (!isNewIncarnation && table.isDead(slot)) {

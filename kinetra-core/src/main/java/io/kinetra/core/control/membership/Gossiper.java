@@ -1,11 +1,14 @@
 package io.kinetra.core.control.membership;
 
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.MemberEntry;
+import io.kinetra.core.wire.MembershipMessages.Gossip;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Gossiper {
   private static final int MIN_DATAGRAM_LENGTH =
-      DatagramHeader.MAX_LENGTH + 1 + 2 * Entry.MAX_LENGTH;
+      DatagramHeader.MAX_LENGTH + 1 + 2 * MemberEntry.MAX_LENGTH;
   private static final int MIN_SEND_COUNT = 2;
 
   private final MemberTable table;
@@ -58,31 +61,36 @@ final class Gossiper {
       return;
     }
     nextSendNanos = nowNanos + intervalNanos;
-    WireWriter writer = sender.begin(MessageType.GOSSIP);
-    int prefixLength = writer.getLength();
-    int accusationShare = Math.max(Entry.MAX_LENGTH, lengthLimit / 4);
-    int reservedLength = Math.min(accusationShare, queue.accusations.size() * Entry.MAX_LENGTH);
-    appendUpdates(nowNanos, queue.refutations, writer, lengthLimit - reservedLength);
-    appendUpdates(nowNanos, queue.accusations, writer, lengthLimit);
-    if (writer.getLength() > prefixLength) {
-      sender.sendToAll(table.selectAlivePeers(random, fanout));
+    List<MemberEntry> entries = new ArrayList<>();
+    int roomLength = lengthLimit - DatagramHeader.MAX_LENGTH - 1;
+    int accusationShare = Math.max(MemberEntry.MAX_LENGTH, lengthLimit / 4);
+    int reservedLength =
+        Math.min(accusationShare, queue.accusations.size() * MemberEntry.MAX_LENGTH);
+    roomLength -= appendUpdates(nowNanos, queue.refutations, entries, roomLength - reservedLength);
+    int unused = appendUpdates(nowNanos, queue.accusations, entries, roomLength);
+    if (!entries.isEmpty()) {
+      sender.sendToAll(table.selectAlivePeers(random, fanout), new Gossip(entries));
     }
   }
 
-  private void appendUpdates(
-      long nowNanos, Int2IntLinkedOpenHashMap updates, WireWriter writer, int endLength) {
+  /** Adds updates of at most {@code roomLength} bytes, and returns their length. */
+  private int appendUpdates(
+      long nowNanos, Int2IntLinkedOpenHashMap updates, List<MemberEntry> entries, int roomLength) {
+    int length = 0;
     int sendCountLimit = getSendCountLimit();
-    for (int i = updates.size(); i > 0 && writer.getLength() + Entry.MAX_LENGTH <= endLength; i--) {
+    for (int i = updates.size(); i > 0 && length + MemberEntry.MAX_LENGTH <= roomLength; i--) {
       int slot = updates.firstIntKey();
       int sendCount = updates.removeFirstInt() + 1;
-      Entry entry = exporter.export(nowNanos, slot);
+      MemberEntry entry = exporter.export(nowNanos, slot);
       if (entry != null) {
-        entry.write(writer);
+        entries.add(entry);
+        length += entry.getLength();
         if (sendCount < sendCountLimit) {
           updates.put(slot, sendCount);
         }
       }
     }
+    return length;
   }
 
   /** With log2(n) + 2 recipients per update and relay, a member misses it with odds below 1/n. */

@@ -6,6 +6,7 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.MemberEntry;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -156,7 +157,7 @@ final class MemberTable {
   }
 
   /** Returns whether {@code entry} names this node's generation. */
-  boolean isSelf(Entry entry) {
+  boolean isSelf(MemberEntry entry) {
     return entry.slot() == selfSlot && contains(entry);
   }
 
@@ -166,7 +167,7 @@ final class MemberTable {
   }
 
   /** Returns whether {@code entry} names a generation of the current view. */
-  boolean contains(Entry entry) {
+  boolean contains(MemberEntry entry) {
     return entry.generation() != 0 && view.getGeneration(entry.slot()) == entry.generation();
   }
 
@@ -174,8 +175,8 @@ final class MemberTable {
     return slot >= 0 && slot < refutations.length ? refutations[slot] : 0;
   }
 
-  Entry getEntry(int slot, boolean isAccused) {
-    return new Entry(slot, view.getGeneration(slot), refutations[slot], isAccused);
+  MemberEntry getEntry(int slot, boolean isAccused) {
+    return new MemberEntry(slot, view.getGeneration(slot), refutations[slot], isAccused);
   }
 
   /** Returns whether the incarnation was ever marked dead, also if a higher one is alive now. */

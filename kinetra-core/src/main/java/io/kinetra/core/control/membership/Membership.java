@@ -1,6 +1,5 @@
 package io.kinetra.core.control.membership;
 
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.membership.Probe.Trigger;
 import io.kinetra.core.event.EventSink;
@@ -10,11 +9,16 @@ import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.MembershipMessages.Ack;
+import io.kinetra.core.wire.MembershipMessages.Ping;
+import io.kinetra.core.wire.MembershipMessages.StallReport;
+import io.kinetra.core.wire.PathMessages.PathProbe;
+import io.kinetra.core.wire.PathMessages.PathProbeAck;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ObjectSet;
-import java.util.Map;
 
 /**
  * The failure detector for the members of the current view, as a part of the control loop.
@@ -82,20 +86,6 @@ public final class Membership {
     latenessThresholdNanos = config.get(MembershipConfig.RETRY_INTERVAL);
   }
 
-  /** Returns whether {@code type}, the first byte after the datagram header, is for this class. */
-  public static boolean isMembershipMessage(int type) {
-    return type >= 1 && type <= MessageType.MAX_CODE;
-  }
-
-  public static boolean isPing(int type) {
-    return type == MessageType.PING.getCode();
-  }
-
-  /** Decodes the rest of a datagram for a trace; throws {@code MalformedMessageException}. */
-  public static void describeMessage(int type, WireReader body, Map<String, Object> fields) {
-    MessageDescriber.describe(MessageType.fromCode(type), body, fields);
-  }
-
   /**
    * Installs {@code view}, which need not be the successor of the previous one.
    *
@@ -131,20 +121,18 @@ public final class Membership {
 
   /**
    * Handles a message whose cluster id, source address and generation the caller has matched to
-   * {@code senderSlot}. Throws {@code MalformedMessageException} if {@code body} cannot be decoded.
+   * {@code senderSlot}.
    */
   public void handleMessage(
-      long nowNanos, int senderSlot, int senderRefutation, int type, WireReader body) {
-    MessageType messageType = MessageType.fromCode(type);
+      long nowNanos, int senderSlot, int senderRefutation, ControlMessage message) {
     if (table.hasSelf() && table.isPeer(senderSlot)) {
       health.recordReceive(nowNanos);
-      handler.handle(nowNanos, senderSlot, senderRefutation, messageType, body);
+      handler.handle(nowNanos, senderSlot, senderRefutation, message);
     }
   }
 
   /**
    * Handles a message of this cluster of which either the sender or this node is not a member.
-   * Throws {@code MalformedMessageException} if {@code body} cannot be decoded.
    *
    * @return false if the caller must reject the datagram
    */
@@ -153,37 +141,34 @@ public final class Membership {
       NodeAddress source,
       int senderGeneration,
       int senderRefutation,
-      int type,
-      WireReader body) {
-    MessageType messageType = MessageType.fromCode(type);
-    if (messageType == MessageType.PATH_PROBE) {
-      pathMonitor.handleProbe(source, PathProbe.read(body));
+      ControlMessage message) {
+    if (message instanceof PathProbe probe) {
+      pathMonitor.handleProbe(source, probe);
       return true;
     }
-    if (messageType == MessageType.PATH_PROBE_ACK) {
-      pathMonitor.handleAck(nowNanos, source, PathProbeAck.read(body));
+    if (message instanceof PathProbeAck ack) {
+      pathMonitor.handleAck(nowNanos, source, ack);
       return true;
     }
     return table.hasSelf()
-        ? messageType == MessageType.PING && nonMemberProbing.answerPing(source, body)
-        : messageType == MessageType.ACK
+        ? message instanceof Ping ping && nonMemberProbing.answerPing(source, ping)
+        : message instanceof Ack ack
             && nonMemberProbing.handleAck(
-                nowNanos, source, senderGeneration, senderRefutation, body);
+                nowNanos, source, senderGeneration, senderRefutation, ack);
   }
 
   /**
    * Answers a ping of {@code admittedGeneration}, whose view this node has yet to install, so that
-   * the download does not count as silence. Returns the generation that the ping names.
+   * the download does not count as silence.
    *
    * @param admittedGeneration 0 if this node knows of no admission
    */
-  public int answerPingAsJoiner(
-      long clusterId, NodeAddress source, int admittedGeneration, WireReader body) {
-    Ping ping = Ping.read(body);
+  public void answerPingAsJoiner(
+      long clusterId, NodeAddress source, int admittedGeneration, Ping ping) {
     if (admittedGeneration != 0 && ping.target().generation() == admittedGeneration) {
-      sender.sendAckAsJoiner(clusterId, admittedGeneration, source, ping.envelope());
+      sender.sendAs(
+          clusterId, admittedGeneration, source, new Ack(ping.nonce(), ping.originSlot()));
     }
-    return ping.target().generation();
   }
 
   /**
@@ -213,8 +198,7 @@ public final class Membership {
         && table.isAlive(slot)
         && random.nextInt(table.getMemberCount()) < STALL_REPORTER_COUNT) {
       isLinkProbeAllowed = false;
-      sender.begin(MessageType.STALL_REPORT);
-      sender.send(slot);
+      sender.send(slot, new StallReport());
       if (table.getMemberCount() <= STALL_REPORTER_COUNT
           || random.nextInt(STALL_REPORTER_COUNT) < LINK_PROBER_COUNT) {
         prober.startProbe(slot, Trigger.REPORT);

@@ -1,10 +1,20 @@
 package io.kinetra.core.control.membership;
 
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.MemberEntry;
+import io.kinetra.core.wire.MembershipMessages.Ack;
+import io.kinetra.core.wire.MembershipMessages.DeathNotice;
+import io.kinetra.core.wire.MembershipMessages.Gossip;
+import io.kinetra.core.wire.MembershipMessages.IndirectAck;
+import io.kinetra.core.wire.MembershipMessages.Ping;
+import io.kinetra.core.wire.MembershipMessages.ProbeRequest;
+import io.kinetra.core.wire.MembershipMessages.StallReport;
+import io.kinetra.core.wire.MembershipMessages.SyncReply;
+import io.kinetra.core.wire.MembershipMessages.SyncRequest;
 
-/** Decodes and dispatches the messages of members of the view. */
+/** Handles the messages of members of the view. */
 final class MessageHandler {
   /** 50 notices per second, in bursts of up to 50. */
   private static final long NOTICE_INTERVAL_NANOS = 20_000_000;
@@ -42,39 +52,43 @@ final class MessageHandler {
     this.events = events;
   }
 
-  void handle(long nowNanos, int slot, int refutation, MessageType type, WireReader reader) {
-    if (type == MessageType.NOTICE) {
-      handleNotice(nowNanos, slot, refutation, reader.readBoolean(), Entry.read(reader));
-      return;
+  void handle(long nowNanos, int slot, int refutation, ControlMessage message) {
+    if (message instanceof DeathNotice notice) {
+      handleNotice(nowNanos, slot, refutation, notice.isReply(), notice.target());
+    } else if (message instanceof Ack ack) {
+      handleAck(nowNanos, slot, refutation, ack);
+    } else if (admit(nowNanos, slot, refutation, false)) {
+      handleAdmitted(nowNanos, slot, message);
     }
-    if (type == MessageType.ACK) {
-      handleAck(nowNanos, slot, refutation, Envelope.read(reader));
-      return;
-    }
-    if (!admit(nowNanos, slot, refutation, false)) {
-      return;
-    }
-    switch (type) {
-      case PING -> handlePing(nowNanos, slot, Ping.read(reader));
-      case PROBE_REQUEST -> handleProbeRequest(slot, Envelope.read(reader), reader);
-      case INDIRECT_ACK ->
-          handleIndirectAck(nowNanos, slot, Envelope.read(reader), Entry.read(reader));
-      case GOSSIP, SYNC_REPLY -> {
-        for (Entry entry : Entry.readAll(reader)) {
-          merger.mergeReport(nowNanos, entry, slot, type == MessageType.GOSSIP);
-        }
-      }
-      case SYNC_REQUEST -> antiEntropy.handleRequest(nowNanos, slot, reader);
-      case STALL_REPORT -> pathMonitor.requestCheck();
-      case PATH_PROBE, PATH_PROBE_ACK -> reject(nowNanos, slot, RejectReason.MALFORMED);
-      case NOTICE, ACK ->
-          throw new IllegalStateException("type=" + type + " has its own admission");
+  }
+
+  private void handleAdmitted(long nowNanos, int slot, ControlMessage message) {
+    if (message instanceof Ping ping) {
+      handlePing(nowNanos, slot, ping);
+    } else if (message instanceof ProbeRequest request) {
+      handleProbeRequest(slot, request);
+    } else if (message instanceof IndirectAck ack) {
+      handleIndirectAck(nowNanos, slot, ack.nonce(), ack.target());
+    } else if (message instanceof Gossip gossip) {
+      gossip
+          .entries()
+          .forEach(entry -> merger.mergeReport(nowNanos, entry, slot, /* isNews= */ true));
+    } else if (message instanceof SyncReply reply) {
+      reply
+          .entries()
+          .forEach(entry -> merger.mergeReport(nowNanos, entry, slot, /* isNews= */ false));
+    } else if (message instanceof SyncRequest request) {
+      antiEntropy.handleRequest(nowNanos, slot, request);
+    } else if (message instanceof StallReport) {
+      pathMonitor.requestCheck();
+    } else {
+      reject(nowNanos, slot, RejectReason.MALFORMED);
     }
   }
 
   /** Returns whether a datagram of the given incarnation may be used, and learns its refutation. */
   boolean admit(long nowNanos, int slot, int refutation, boolean isNotice) {
-    if (refutation > Entry.MAX_REFUTATION) {
+    if (refutation > MemberEntry.MAX_REFUTATION) {
       reject(nowNanos, slot, RejectReason.MALFORMED);
       return false;
     }
@@ -82,7 +96,7 @@ final class MessageHandler {
     if (table.isDeadIncarnation(slot, refutation)) {
       reject(nowNanos, slot, RejectReason.DEAD_INCARNATION);
       if (table.isDead(slot) && !isNotice && tryAcquireNotice(nowNanos)) {
-        sender.sendNotice(slot, false);
+        sender.send(slot, new DeathNotice(/* isReply= */ false, table.getEntry(slot, true)));
       }
       return false;
     }
@@ -93,16 +107,17 @@ final class MessageHandler {
    * Two nodes that have marked each other dead reject each other's datagrams. So a notice can make
    * its receiver refute even when it is rejected, and it changes nothing else.
    */
-  private void handleNotice(long nowNanos, int slot, int refutation, boolean isReply, Entry entry) {
+  private void handleNotice(
+      long nowNanos, int slot, int refutation, boolean isReply, MemberEntry entry) {
     boolean isAdmitted = admit(nowNanos, slot, refutation, true);
     if (!table.isSelf(entry)) {
       return;
     }
     merger.merge(nowNanos, entry, slot, true);
     if (isAdmitted) {
-      sender.sendAck(slot, Envelope.UNSOLICITED);
+      sender.send(slot, new Ack(Prober.NO_NONCE, -1));
     } else if (table.isDead(slot) && !isReply) {
-      sender.sendNotice(slot, true);
+      sender.send(slot, new DeathNotice(/* isReply= */ true, table.getEntry(slot, true)));
     }
   }
 
@@ -113,50 +128,51 @@ final class MessageHandler {
     }
 
     merger.merge(nowNanos, ping.target(), slot, true);
-    sender.sendAck(slot, ping.envelope());
+    sender.send(slot, new Ack(ping.nonce(), ping.originSlot()));
     if (ping.round() != 0) {
       schedule.observePeerRound(ping.round());
       antiEntropy.handleDigest(nowNanos, slot, ping.digest());
     }
   }
 
-  private void handleAck(long nowNanos, int slot, int refutation, Envelope envelope) {
-    if (envelope.originSlot() < 0
-        && refutation <= Entry.MAX_REFUTATION
-        && prober.isAnswer(slot, envelope.nonce())) {
+  private void handleAck(long nowNanos, int slot, int refutation, Ack ack) {
+    if (ack.originSlot() < 0
+        && refutation <= MemberEntry.MAX_REFUTATION
+        && prober.isAnswer(slot, ack.nonce())) {
       merger.mergeContact(nowNanos, slot, refutation, slot, /* isAnswer= */ true);
     }
     if (!admit(nowNanos, slot, refutation, false)) {
       return;
     }
-    if (envelope.originSlot() >= 0) {
-      if (table.isPeer(envelope.originSlot())) {
-        sender.sendIndirectAck(
-            envelope, new Entry(slot, table.getView().getGeneration(slot), refutation, false));
+    if (ack.originSlot() >= 0) {
+      if (table.isPeer(ack.originSlot())) {
+        MemberEntry target =
+            new MemberEntry(slot, table.getView().getGeneration(slot), refutation, false);
+        sender.send(ack.originSlot(), new IndirectAck(ack.nonce(), target));
       }
 
     } else {
-      prober.handleAck(nowNanos, slot, envelope.nonce(), -1);
+      prober.handleAck(nowNanos, slot, ack.nonce(), -1);
     }
   }
 
   /** A helper keeps no state: the origin's slot travels to the target and back. */
-  private void handleProbeRequest(int originSlot, Envelope envelope, WireReader reader) {
-    for (Entry target : Entry.readAll(reader)) {
+  private void handleProbeRequest(int originSlot, ProbeRequest request) {
+    for (MemberEntry target : request.entries()) {
       // Pinging a member that is silent for this node too would multiply the traffic of a split.
       if (table.contains(target)
           && table.isPeer(target.slot())
           && !prober.isSilent(target.slot())) {
-        sender.sendPing(new Ping(envelope.withOrigin(originSlot), target));
+        sender.send(target.slot(), new Ping(request.nonce(), originSlot, target));
       }
     }
   }
 
-  private void handleIndirectAck(long nowNanos, int helperSlot, Envelope envelope, Entry target) {
+  private void handleIndirectAck(long nowNanos, int helperSlot, long nonce, MemberEntry target) {
     if (table.contains(target) && table.isPeer(target.slot())) {
-      boolean isAnswer = prober.isAnswer(target.slot(), envelope.nonce());
+      boolean isAnswer = prober.isAnswer(target.slot(), nonce);
       merger.mergeContact(nowNanos, target.slot(), target.refutation(), helperSlot, isAnswer);
-      prober.handleAck(nowNanos, target.slot(), envelope.nonce(), helperSlot);
+      prober.handleAck(nowNanos, target.slot(), nonce, helperSlot);
     }
   }
 

@@ -1,7 +1,9 @@
 package io.kinetra.core.control.membership;
 
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.MemberEntry;
+import io.kinetra.core.wire.MembershipMessages.Ack;
+import io.kinetra.core.wire.MembershipMessages.Ping;
 
 /**
  * Keeps the table of a node that has lost its membership up to date until it is admitted again,
@@ -43,28 +45,25 @@ final class NonMemberProbing {
   }
 
   /** On a member: answers a ping that names its generation, and returns whether it did. */
-  boolean answerPing(NodeAddress source, WireReader reader) {
-    Ping ping = Ping.read(reader);
+  boolean answerPing(NodeAddress source, Ping ping) {
     // The slot is not compared: it can differ in a view of another history.
     if (ping.target().generation() != table.getView().getGeneration(table.getSelfSlot())) {
       return false;
     }
-    sender.sendAckToAddress(source, ping.envelope().withOrigin(-1));
+    sender.sendToAddress(source, new Ack(ping.nonce(), -1));
     return true;
   }
 
   /** On a non-member: handles an ack, and returns whether it came from a live incarnation. */
-  boolean handleAck(
-      long nowNanos, NodeAddress source, int generation, int refutation, WireReader reader) {
-    Envelope envelope = Envelope.read(reader);
+  boolean handleAck(long nowNanos, NodeAddress source, int generation, int refutation, Ack ack) {
     int slot = table.getView().findSlot(source);
-    if (!table.contains(new Entry(slot, generation, refutation, false))
-        || refutation > Entry.MAX_REFUTATION
+    if (!table.contains(new MemberEntry(slot, generation, refutation, false))
+        || refutation > MemberEntry.MAX_REFUTATION
         || table.isDeadIncarnation(slot, refutation)) {
       return false;
     }
-    merger.mergeContact(nowNanos, slot, refutation, slot, prober.isAnswer(slot, envelope.nonce()));
-    prober.handleAck(nowNanos, slot, envelope.nonce(), -1);
+    merger.mergeContact(nowNanos, slot, refutation, slot, prober.isAnswer(slot, ack.nonce()));
+    prober.handleAck(nowNanos, slot, ack.nonce(), -1);
     return true;
   }
 }

@@ -4,9 +4,11 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectList;
+import io.kinetra.core.wire.PathMessages.PathProbe;
+import io.kinetra.core.wire.PathMessages.PathProbeAck;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Decides whether this node can exchange data with enough members to serve. One statistic covers
@@ -29,23 +31,24 @@ final class PathMonitor {
 
   private static final int TRIALS_PER_TICK = 2;
   private static final int MAX_PENDING_COUNT = 64;
+  private static final int MAX_TRIAL_NUMBER = 1 << 20;
   private static final int SAMPLE_SIZE = 32;
   private static final long NOT_PENDING = Long.MIN_VALUE / 4;
 
   /** The number of a probe that only asks for a sample of the members. */
-  private static final long UNCOUNTED = 0;
+  private static final int UNCOUNTED = 0;
 
   private final MemberTable table;
   private final MessageSender sender;
   private final SeededRandom random;
-  private final Sweep order;
+  private final SlotCycle order;
   private final long checkPeriodNanos;
   private final long roundNanos;
   private final long tickNanos;
   private final long timeoutNanos;
   private final long[] startNanos = new long[MAX_PENDING_COUNT];
-  private ObjectList<NodeAddress> sample = new ObjectArrayList<>();
-  private long trialNumber;
+  private List<NodeAddress> sample = new ArrayList<>();
+  private int trialNumber;
   private long lastTrialNanos = NOT_PENDING;
   private long deadlineNanos = Long.MAX_VALUE;
   private int sum;
@@ -55,7 +58,7 @@ final class PathMonitor {
     this.table = table;
     this.sender = sender;
     this.random = random;
-    order = new Sweep(random);
+    order = new SlotCycle(random);
     checkPeriodNanos = config.get(MembershipConfig.PATH_CHECK_PERIOD);
     roundNanos = config.get(MembershipConfig.PROBE_PERIOD);
     tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
@@ -65,7 +68,7 @@ final class PathMonitor {
 
   /** Starts the periodic checks when this node becomes a member. */
   void start(long nowNanos) {
-    sample = new ObjectArrayList<>();
+    sample = new ArrayList<>();
     deadlineNanos = Math.min(deadlineNanos, nowNanos + random.nextLong(checkPeriodNanos));
   }
 
@@ -80,7 +83,7 @@ final class PathMonitor {
 
   /** Asks the member at {@code address} whom this node, which is not a member, should test. */
   void requestSample(NodeAddress address) {
-    sender.sendPathProbe(address, new PathProbe(UNCOUNTED, /* isFullSize= */ true));
+    sender.sendAnonymously(address, new PathProbe(UNCOUNTED, /* isPadded= */ true));
   }
 
   long getDeadlineNanos() {
@@ -100,25 +103,24 @@ final class PathMonitor {
   }
 
   void handleProbe(NodeAddress source, PathProbe probe) {
-    sender.sendPathProbeAck(
-        source,
-        new PathProbeAck(probe, probe.number() == UNCOUNTED ? drawSample() : ObjectList.of()));
+    List<NodeAddress> members = probe.number() == UNCOUNTED ? drawSample() : List.of();
+    sender.sendAnonymously(source, new PathProbeAck(probe.number(), members, probe.isPadded()));
   }
 
   void handleAck(long nowNanos, NodeAddress source, PathProbeAck ack) {
-    long number = ack.probe().number();
+    int number = ack.number();
     if (number == UNCOUNTED) {
       sample = table.hasSelf() || ack.members().isEmpty() ? sample : ack.members();
       return;
     }
-    int index = (int) (number % MAX_PENDING_COUNT);
+    int index = number % MAX_PENDING_COUNT;
     if (number > trialNumber
         || trialNumber - number >= MAX_PENDING_COUNT
         || nowNanos - startNanos[index] > timeoutNanos) {
       return;
     }
-    if (ack.probe().isFullSize()) {
-      sender.sendPathProbe(source, new PathProbe(number, /* isFullSize= */ false));
+    if (ack.isPadded()) {
+      sender.sendAnonymously(source, new PathProbe(number, /* isPadded= */ false));
     } else {
       startNanos[index] = NOT_PENDING;
       sum = Math.max(0, sum - PASS_CREDIT);
@@ -140,14 +142,15 @@ final class PathMonitor {
       return;
     }
     sum = Math.min(MAX_SUM, sum + 1);
-    startNanos[(int) (++trialNumber % MAX_PENDING_COUNT)] = nowNanos;
-    sender.sendPathProbe(address, new PathProbe(trialNumber, /* isFullSize= */ true));
+    trialNumber = trialNumber % MAX_TRIAL_NUMBER + 1;
+    startNanos[trialNumber % MAX_PENDING_COUNT] = nowNanos;
+    sender.sendAnonymously(address, new PathProbe(trialNumber, /* isPadded= */ true));
   }
 
   /** Members that are marked dead are tested too: they are in the view, and cannot be called. */
   private NodeAddress selectTarget() {
     if (!sample.isEmpty()) {
-      return sample.get((int) (trialNumber % sample.size()));
+      return sample.get(trialNumber % sample.size());
     }
     View view = table.getView();
     for (int i = 0; i < view.getSlotCount(); i++) {
@@ -159,8 +162,8 @@ final class PathMonitor {
     return NodeAddress.NONE;
   }
 
-  private ObjectList<NodeAddress> drawSample() {
-    ObjectList<NodeAddress> members = new ObjectArrayList<>();
+  private List<NodeAddress> drawSample() {
+    List<NodeAddress> members = new ArrayList<>();
     int memberCount = table.hasSelf() ? table.getMemberCount() : 0;
     int count = Math.min(SAMPLE_SIZE, memberCount);
     int offset = random.nextInt(Math.max(1, memberCount));

@@ -6,6 +6,9 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.MemberEntry;
+import io.kinetra.core.wire.MembershipMessages.Ping;
+import io.kinetra.core.wire.MembershipMessages.ProbeRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * earlier verdicts, then the sweep. No tick runs while nothing is outstanding.
  */
 final class Prober {
+  /** The nonce of a ping or ack that belongs to no probe. */
+  static final long NO_NONCE = 0;
+
   /** The limit on extra attempts that one probe makes because this node's timer was late. */
   private static final int MAX_DEFERRAL_COUNT = 4;
 
@@ -50,7 +56,7 @@ final class Prober {
   private final boolean isVerifying;
   private final Int2ObjectLinkedOpenHashMap<Probe> probes = new Int2ObjectLinkedOpenHashMap<>(4);
   private final RecontactQueue recontactSlots = new RecontactQueue();
-  private final List<Entry> indirectTargets = new ArrayList<>();
+  private final List<MemberEntry> indirectTargets = new ArrayList<>();
   private long tick;
   private long nextTickNanos;
   private int lastSuccessfulHelper = -1;
@@ -154,7 +160,7 @@ final class Prober {
 
   /** Handles an ack from {@code slot}; {@code helperSlot} is -1 if it came directly. */
   void handleAck(long nowNanos, int slot, long nonce, int helperSlot) {
-    boolean isLate = nonce != Envelope.UNSOLICITED.nonce() && !timeline.isTimely(tick - nonce);
+    boolean isLate = nonce != NO_NONCE && !timeline.isTimely(tick - nonce);
     if (isLate && helperSlot < 0) {
       health.raiseScore(1);
     }
@@ -190,7 +196,7 @@ final class Prober {
 
   /** Sends one ping that no probe tracks. */
   void sendSinglePing(long nowNanos, int slot) {
-    sender.sendPing(new Ping(Envelope.UNSOLICITED, createTarget(nowNanos, slot)));
+    sender.send(slot, new Ping(NO_NONCE, -1, createTarget(nowNanos, slot)));
   }
 
   long getDeadlineNanos() {
@@ -307,8 +313,8 @@ final class Prober {
       probe.firstTick = tick;
       probe.startNanos = nowNanos;
     }
-    Entry target = createTarget(nowNanos, probe.slot);
-    sender.sendPing(new Ping(new Envelope(tick, -1), target, probe.round, table.getDigest()));
+    MemberEntry target = createTarget(nowNanos, probe.slot);
+    sender.send(probe.slot, new Ping(tick, -1, target, probe.round, table.getDigest()));
     probe.round = 0;
     // An unhealthy node would only add the helpers' acks to its load.
     boolean isAffordable =
@@ -320,7 +326,7 @@ final class Prober {
     }
   }
 
-  private Entry createTarget(long nowNanos, int slot) {
+  private MemberEntry createTarget(long nowNanos, int slot) {
     return table.getEntry(
         slot, table.hasSelf() && !table.isAlive(slot) && health.mayAccuse(nowNanos));
   }
@@ -330,11 +336,13 @@ final class Prober {
     if (indirectTargets.isEmpty()) {
       return;
     }
-    Envelope envelope = new Envelope(tick, -1);
+
     boolean hasBridge =
         helperCount > 0 && table.isPeer(lastSuccessfulHelper) && !isSilent(lastSuccessfulHelper);
     if (hasBridge) {
-      sender.sendProbeRequests(IntList.of(lastSuccessfulHelper), envelope, indirectTargets);
+      for (List<MemberEntry> part : MessageSender.splitEntries(indirectTargets)) {
+        sender.send(lastSuccessfulHelper, new ProbeRequest(tick, part));
+      }
     }
     IntList helpers = new IntArrayList(helperCount);
     for (int slot : table.selectAlivePeers(random, 2 * helperCount)) {
@@ -345,7 +353,7 @@ final class Prober {
       }
     }
     int targetCount = Math.min(indirectTargets.size(), MAX_INDIRECT_TARGET_COUNT);
-    sender.sendProbeRequests(helpers, envelope, indirectTargets.subList(0, targetCount));
+    sender.sendToAll(helpers, new ProbeRequest(tick, indirectTargets.subList(0, targetCount)));
     indirectTargets.clear();
   }
 }

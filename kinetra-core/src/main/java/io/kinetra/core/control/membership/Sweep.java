@@ -11,14 +11,12 @@ import io.kinetra.core.random.SeededRandom;
  * finds the members that failed just after their first visit.
  */
 final class Sweep {
-  /** A prime above any slot count, so a cycle has every slot once and hops between machines. */
-  private static final long STRIDE = 1_000_003;
 
-  private long cursor;
+  private final SlotCycle order;
   private int credit;
 
   Sweep(SeededRandom random) {
-    cursor = random.nextInt(Integer.MAX_VALUE);
+    order = new SlotCycle(random);
   }
 
   boolean isActive() {
@@ -37,7 +35,6 @@ final class Sweep {
   /** Consumes one visit and returns its slot. */
   int takeSlot(int slotCount) {
     credit--;
-    cursor = (cursor + STRIDE) % slotCount;
-    return (int) cursor;
+    return order.takeSlot(slotCount);
   }
 }

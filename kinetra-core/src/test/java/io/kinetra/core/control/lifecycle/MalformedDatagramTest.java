@@ -8,14 +8,13 @@ import io.kinetra.core.DatagramDescriber;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
-import io.kinetra.core.control.ControlMessage;
-import io.kinetra.core.control.MessageType;
-import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.ControlMessageType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -57,15 +56,15 @@ class MalformedDatagramTest {
   void reencodesEveryMessageTypeAndDescribesItsMutants() {
     ControlCluster cluster = new ControlCluster(1, 200, Config.DEFAULT).withCompleteSeedList();
     cluster.lossRate = 0.05;
-    Set<MessageType> seenTypes = EnumSet.noneOf(MessageType.class);
+    Set<ControlMessageType> seenTypes = EnumSet.noneOf(ControlMessageType.class);
     cluster.rules.add(
         (from, to, datagram) -> {
           WireReader reader = new WireReader().wrap(datagram);
           assertThat(new DatagramHeader().tryRead(reader)).isTrue();
-          int type = reader.readUnsignedByte();
-          if (!Membership.isMembershipMessage(type)) {
+          ControlMessageType type = ControlMessageType.read(reader);
+          if (!type.isMembership()) {
             WireWriter writer = new WireWriter().writeRawBytes(datagram, 0, reader.getPosition());
-            ControlMessage message = MessageType.readMessage(type, reader);
+            ControlMessage message = type.readBody(reader);
             message.write(writer);
             assertThat(Arrays.equals(writer.toByteArray(), datagram)).as("%s", message).isTrue();
             seenTypes.add(message.getType());
@@ -78,7 +77,11 @@ class MalformedDatagramTest {
           return 0;
         });
     runEveryProtocol(cluster);
-    assertThat(seenTypes).containsExactlyInAnyOrder(MessageType.values());
+    assertThat(seenTypes)
+        .containsExactlyInAnyOrderElementsOf(
+            Arrays.stream(ControlMessageType.values())
+                .filter(type -> !type.isMembership())
+                .toList());
   }
 
   /**

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.MemberEntry;
+import io.kinetra.core.wire.MembershipMessages.Gossip;
+import io.kinetra.core.wire.MembershipMessages.Ping;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -100,8 +103,8 @@ class GossipTest {
 
     node.membership.poll(SECOND + 125 * MILLISECOND);
 
-    List<Entry> entries = Entry.readAll(transport.findBodies(MessageType.GOSSIP).get(0));
-    long accusationCount = entries.stream().filter(Entry::isAccused).count();
+    List<MemberEntry> entries = transport.findMessages(Gossip.class).get(0).entries();
+    long accusationCount = entries.stream().filter(MemberEntry::isAccused).count();
     assertThat(entries.get(0).isAccused()).isFalse();
     assertThat(accusationCount).isBetween(30L, entries.size() / 4L);
   }
@@ -117,9 +120,7 @@ class GossipTest {
     for (int tick = 0; tick < 33; tick++) {
       int previousCount = pingedSlots.size();
       node.membership.poll(SECOND + tick * 125 * MILLISECOND);
-      transport
-          .findBodies(MessageType.PING)
-          .forEach(body -> pingedSlots.add(Ping.read(body).target().slot()));
+      transport.findMessages(Ping.class).forEach(ping -> pingedSlots.add(ping.target().slot()));
       assertThat(pingedSlots.size() - previousCount).isLessThanOrEqualTo(2_000 / 32 + 1);
     }
 
@@ -128,14 +129,14 @@ class GossipTest {
         .allMatch(datagram -> datagram.length <= Transport.BASE_DATAGRAM_LENGTH);
   }
 
-  private static List<Entry> createEntries(
+  private static List<MemberEntry> createEntries(
       int startSlot, int endSlot, int refutation, boolean isAccused) {
     return IntStream.range(startSlot, endSlot)
-        .mapToObj(slot -> new Entry(slot, 1, refutation, isAccused))
+        .mapToObj(slot -> new MemberEntry(slot, 1, refutation, isAccused))
         .toList();
   }
 
-  private static void deliverGossip(TestNetwork network, int slot, List<Entry> entries) {
+  private static void deliverGossip(TestNetwork network, int slot, List<MemberEntry> entries) {
     network.nodes.get(slot).receiveGossip(network.nowNanos, 0, entries);
     network.pollNode(slot);
   }

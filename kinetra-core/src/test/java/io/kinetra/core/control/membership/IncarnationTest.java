@@ -8,11 +8,13 @@ import static io.kinetra.core.event.MemberStatus.LEFT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.MemberEntry;
+import io.kinetra.core.wire.MembershipMessages.Ack;
+import io.kinetra.core.wire.MembershipMessages.DeathNotice;
+import io.kinetra.core.wire.MembershipMessages.Ping;
 import it.unimi.dsi.fastutil.objects.ObjectSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,7 +31,7 @@ class IncarnationTest {
     node.applyView(nowNanos, TestNode.createView(1, 1, 1));
     node.applyView(nowNanos, TestNode.createView(1, 1, 2));
 
-    node.receiveGossip(nowNanos, 1, List.of(new Entry(2, 1, 9, true)));
+    node.receiveGossip(nowNanos, 1, List.of(new MemberEntry(2, 1, 9, true)));
 
     assertThat(node.changes).containsExactly(new TestNode.Change(nowNanos, 2, 1, 0, DEAD));
     assertThat(membership.getStatus(2)).isEqualTo(ALIVE);
@@ -39,7 +41,7 @@ class IncarnationTest {
   void restartedProcessDoesNotAnswerProbesOfItsPredecessor() {
     node.applyView(nowNanos, TestNode.createView(2, 1, 1));
 
-    receivePing(1, 0, new Entry(0, 1, 0, false));
+    receivePing(1, 0, new MemberEntry(0, 1, 0, false));
 
     assertThat(transport.datagrams).isEmpty();
     assertThat(node.rejections).containsExactly(RejectReason.WRONG_GENERATION);
@@ -48,7 +50,8 @@ class IncarnationTest {
   @Test
   void laggingPeerCannotRestoreRemovedMember() {
     node.applyView(nowNanos, TestNode.createView(1, 1, 1));
-    List<Entry> entries = List.of(new Entry(2, 1, 5, false), new Entry(2, 0, 6, false));
+    List<MemberEntry> entries =
+        List.of(new MemberEntry(2, 1, 5, false), new MemberEntry(2, 0, 6, false));
     node.receiveGossip(nowNanos, 1, entries);
     membership.applyView(
         nowNanos,
@@ -85,15 +88,15 @@ class IncarnationTest {
     assertThat(membership.getDeadSlots().toIntArray()).containsExactly(1);
     transport.datagrams.clear();
 
-    receivePing(1, 0, new Entry(0, 1, 0, false));
-    assertThat(transport.findBodies(MessageType.NOTICE)).hasSize(1);
-    receivePing(1, 1, new Entry(0, 1, 0, false));
+    receivePing(1, 0, new MemberEntry(0, 1, 0, false));
+    assertThat(transport.findMessages(DeathNotice.class)).hasSize(1);
+    receivePing(1, 1, new MemberEntry(0, 1, 0, false));
     answerProbe(1, 1);
-    receivePing(1, 0, new Entry(0, 1, 0, false));
+    receivePing(1, 0, new MemberEntry(0, 1, 0, false));
 
     assertThat(membership.getStatus(1)).isEqualTo(ALIVE);
     assertThat(membership.getDeadSlots().toIntArray()).isEmpty();
-    assertThat(transport.findBodies(MessageType.ACK)).hasSize(1);
+    assertThat(transport.findMessages(Ack.class)).hasSize(1);
     assertThat(node.rejections)
         .containsExactly(RejectReason.DEAD_INCARNATION, RejectReason.DEAD_INCARNATION);
   }
@@ -130,9 +133,7 @@ class IncarnationTest {
 
     for (int i = 0; i < 30; i++) {
       runFor(100 * MILLISECOND);
-      WireWriter body = new WireWriter();
-      Envelope.UNSOLICITED.write(body);
-      receive(1, 0, MessageType.ACK, body);
+      membership.handleMessage(nowNanos, 1, 0, new Ack(Prober.NO_NONCE, -1));
     }
 
     assertThat(membership.getStatus(1)).isNotEqualTo(ALIVE);
@@ -141,12 +142,9 @@ class IncarnationTest {
   /** Waits for a tick, and answers its ping of {@code slot} if there is one. */
   private void answerProbe(int slot, int refutation) {
     runFor(125 * MILLISECOND);
-    for (WireReader pingBody : transport.findBodies(MessageType.PING)) {
-      Ping ping = Ping.read(pingBody);
+    for (Ping ping : transport.findMessages(Ping.class)) {
       if (ping.target().slot() == slot) {
-        WireWriter body = new WireWriter();
-        ping.envelope().write(body);
-        receive(slot, refutation, MessageType.ACK, body);
+        membership.handleMessage(nowNanos, slot, refutation, new Ack(ping.nonce(), -1));
       }
     }
   }
@@ -160,18 +158,7 @@ class IncarnationTest {
     nowNanos = endNanos;
   }
 
-  private void receivePing(int senderSlot, int senderRefutation, Entry target) {
-    WireWriter body = new WireWriter();
-    new Ping(new Envelope(1, -1), target).write(body);
-    receive(senderSlot, senderRefutation, MessageType.PING, body);
-  }
-
-  private void receive(int senderSlot, int senderRefutation, MessageType type, WireWriter body) {
-    membership.handleMessage(
-        nowNanos,
-        senderSlot,
-        senderRefutation,
-        type.getCode(),
-        new WireReader().wrap(body.toByteArray()));
+  private void receivePing(int senderSlot, int senderRefutation, MemberEntry target) {
+    membership.handleMessage(nowNanos, senderSlot, senderRefutation, new Ping(1, -1, target));
   }
 }

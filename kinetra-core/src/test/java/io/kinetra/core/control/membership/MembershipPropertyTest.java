@@ -16,10 +16,11 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.ControlMessageType;
+import io.kinetra.core.wire.MemberEntry;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -32,7 +33,7 @@ class MembershipPropertyTest {
   private static final int MEMBER_COUNT = 6;
 
   @Provide
-  Arbitrary<List<Entry>> entries() {
+  Arbitrary<List<MemberEntry>> entries() {
     return Combinators.combine(
             Arbitraries.integers().between(2, MEMBER_COUNT),
             Arbitraries.integers().between(1, 2),
@@ -40,15 +41,15 @@ class MembershipPropertyTest {
             Arbitraries.of(true, false))
         .as(
             (slot, generation, refutation, isAccused) ->
-                new Entry(slot, generation, refutation, isAccused))
+                new MemberEntry(slot, generation, refutation, isAccused))
         .list()
         .ofMaxSize(40);
   }
 
   @Property(seed = "1", tries = 500)
   void anyDeliveryOrderWithDuplicatesGivesTheHighestEntry(
-      @ForAll("entries") List<Entry> entries, @ForAll long shuffleSeed) {
-    List<Entry> deliveries = new ArrayList<>(entries);
+      @ForAll("entries") List<MemberEntry> entries, @ForAll long shuffleSeed) {
+    List<MemberEntry> deliveries = new ArrayList<>(entries);
     deliveries.addAll(entries.subList(0, entries.size() / 2));
     SeededRandom random = new SeededRandom(shuffleSeed);
     TestNode node = createNode(new RecordingTransport());
@@ -88,9 +89,7 @@ class MembershipPropertyTest {
     for (byte[] datagram : transport.datagrams) {
       WireReader reader = new WireReader().wrap(datagram);
       assertThat(new DatagramHeader().tryRead(reader)).isTrue();
-      Map<String, Object> fields = new LinkedHashMap<>();
-      Membership.describeMessage(reader.readUnsignedByte(), reader, fields);
-      assertThat(fields).containsKey("type");
+      assertThat(ControlMessage.read(reader).getType().isMembership()).isTrue();
       assertThat(datagram.length).isLessThanOrEqualTo(Transport.BASE_DATAGRAM_LENGTH);
     }
   }
@@ -101,7 +100,7 @@ class MembershipPropertyTest {
     return node;
   }
 
-  private static int findHighestRank(List<Entry> entries, int slot) {
+  private static int findHighestRank(List<MemberEntry> entries, int slot) {
     return entries.stream()
         .filter(entry -> entry.slot() == slot && entry.generation() == 1)
         .mapToInt(entry -> 2 * entry.refutation() + (entry.isAccused() ? 1 : 0))
@@ -111,28 +110,24 @@ class MembershipPropertyTest {
 
   /** Returns false if the message was malformed. Small numbers dominate, so that many decode. */
   private static boolean deliverRandomMessage(TestNode node, long nowNanos, SeededRandom random) {
-    WireWriter body = new WireWriter();
+    WireWriter body =
+        new WireWriter().writeByte(random.nextInt(ControlMessageType.PATH_PROBE_ACK.getCode() + 2));
     for (int count = random.nextInt(14); count > 0; count--) {
       body.writeVarLong(drawNumber(random));
     }
-    int type = random.nextInt(MessageType.values().length + 2);
+
     int refutation = (int) drawNumber(random) & Integer.MAX_VALUE;
     try {
+      ControlMessage message = ControlMessage.read(new WireReader().wrap(body.toByteArray()));
       node.membership.handleMessage(
-          nowNanos,
-          random.nextInt(MEMBER_COUNT + 1),
-          refutation,
-          type,
-          new WireReader().wrap(body.toByteArray()));
+          nowNanos, random.nextInt(MEMBER_COUNT + 1), refutation, message);
       node.membership.handleNonMemberMessage(
           nowNanos,
           NodeAddress.ofIpv4(0, random.nextInt(MEMBER_COUNT + 2)),
           random.nextInt(2),
           refutation,
-          type,
-          new WireReader().wrap(body.toByteArray()));
-      Membership.describeMessage(
-          type, new WireReader().wrap(body.toByteArray()), new LinkedHashMap<>());
+          message);
+
       return true;
     } catch (MalformedMessageException e) {
       return false;

@@ -4,6 +4,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.ControlMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,15 +18,17 @@ final class RecordingTransport implements Transport {
     datagrams.add(Arrays.copyOfRange(buffer, offset, offset + length));
   }
 
-  /** Returns a reader at the body of each datagram of {@code type}. */
-  List<WireReader> findBodies(MessageType type) {
-    List<WireReader> bodies = new ArrayList<>();
+  /** Returns the messages of {@code type} that were sent. */
+  <T extends ControlMessage> List<T> findMessages(Class<T> type) {
+    List<T> messages = new ArrayList<>();
     for (byte[] datagram : datagrams) {
       WireReader reader = new WireReader().wrap(datagram);
-      if (new DatagramHeader().tryRead(reader) && reader.readUnsignedByte() == type.getCode()) {
-        bodies.add(reader);
+      ControlMessage message =
+          new DatagramHeader().tryRead(reader) ? ControlMessage.read(reader) : null;
+      if (type.isInstance(message)) {
+        messages.add(type.cast(message));
       }
     }
-    return bodies;
+    return messages;
   }
 }

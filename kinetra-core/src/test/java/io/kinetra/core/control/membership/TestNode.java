@@ -1,7 +1,6 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
@@ -13,6 +12,9 @@ import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.MemberEntry;
+import io.kinetra.core.wire.MembershipMessages.Gossip;
 import it.unimi.dsi.fastutil.objects.ObjectSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,30 +72,22 @@ final class TestNode implements EventSink {
     if (!header.tryRead(reader)) {
       throw new AssertionError("wire version=" + datagram[0] + " from slot=" + senderSlot);
     }
-    int type = reader.readUnsignedByte();
+    ControlMessage message = ControlMessage.read(reader);
     if (header.getGeneration() == 0 || !view.isOccupied(slot)) {
       membership.handleNonMemberMessage(
           nowNanos,
           NodeAddress.ofIpv4(0, senderSlot + 1),
           header.getGeneration(),
           header.getRefutation(),
-          type,
-          reader);
+          message);
     } else if (header.getGeneration() == view.getGeneration(senderSlot)) {
-      membership.handleMessage(nowNanos, senderSlot, header.getRefutation(), type, reader);
+      membership.handleMessage(nowNanos, senderSlot, header.getRefutation(), message);
     }
   }
 
   /** Delivers {@code entries} as gossip from refutation 0 of {@code senderSlot}. */
-  void receiveGossip(long nowNanos, int senderSlot, List<Entry> entries) {
-    WireWriter body = new WireWriter();
-    entries.forEach(entry -> entry.write(body));
-    membership.handleMessage(
-        nowNanos,
-        senderSlot,
-        0,
-        MessageType.GOSSIP.getCode(),
-        new WireReader().wrap(body.toByteArray()));
+  void receiveGossip(long nowNanos, int senderSlot, List<MemberEntry> entries) {
+    membership.handleMessage(nowNanos, senderSlot, 0, new Gossip(entries));
   }
 
   @Override

@@ -1,4 +1,4 @@
-package io.kinetra.core.control;
+package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -14,8 +14,8 @@ public record ViewRequest(int floorViewNumber, int wireVersion) implements Contr
   }
 
   @Override
-  public MessageType getType() {
-    return MessageType.VIEW_REQUEST;
+  public ControlMessageType getType() {
+    return ControlMessageType.VIEW_REQUEST;
   }
 
   @Override

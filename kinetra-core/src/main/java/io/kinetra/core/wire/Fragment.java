@@ -1,4 +1,4 @@
-package io.kinetra.core.control;
+package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -13,8 +13,8 @@ public record Fragment(long messageHash, int index, int fragmentCount, byte[] co
   }
 
   @Override
-  public MessageType getType() {
-    return MessageType.FRAGMENT;
+  public ControlMessageType getType() {
+    return ControlMessageType.FRAGMENT;
   }
 
   @Override

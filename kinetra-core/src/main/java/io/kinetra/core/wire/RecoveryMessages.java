@@ -1,4 +1,4 @@
-package io.kinetra.core.control;
+package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -61,8 +61,8 @@ public final class RecoveryMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.DISCOVERY_REQUEST;
+    public ControlMessageType getType() {
+      return ControlMessageType.DISCOVERY_REQUEST;
     }
 
     @Override
@@ -100,8 +100,8 @@ public final class RecoveryMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.DISCOVERY_REPLY;
+    public ControlMessageType getType() {
+      return ControlMessageType.DISCOVERY_REPLY;
     }
 
     @Override
@@ -155,8 +155,8 @@ public final class RecoveryMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.STATE_REQUEST;
+    public ControlMessageType getType() {
+      return ControlMessageType.STATE_REQUEST;
     }
 
     @Override
@@ -210,8 +210,8 @@ public final class RecoveryMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.STATE_REPORT;
+    public ControlMessageType getType() {
+      return ControlMessageType.STATE_REPORT;
     }
 
     @Override

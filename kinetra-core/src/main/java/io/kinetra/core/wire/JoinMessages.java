@@ -1,4 +1,4 @@
-package io.kinetra.core.control;
+package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -6,7 +6,6 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewRef;
-import io.kinetra.core.transport.Transport;
 
 /** The messages between a member and a process outside its view. */
 public final class JoinMessages {
@@ -46,7 +45,7 @@ public final class JoinMessages {
           reader.readInt(),
           ViewRef.readNumber(reader),
           ViewRef.readNumber(reader),
-          readPadding(reader));
+          Padding.read(reader));
     }
 
     /** Returns whether the sender's view has the receiver's {@code generation}. */
@@ -55,8 +54,8 @@ public final class JoinMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.VIEW_NOTICE;
+    public ControlMessageType getType() {
+      return ControlMessageType.VIEW_NOTICE;
     }
 
     @Override
@@ -70,7 +69,7 @@ public final class JoinMessages {
       writer.writeInt(configFingerprint);
       writer.writeVarLong(subjectGeneration);
       writer.writeVarLong(removalViewNumber);
-      writePadding(isPadded, writer);
+      Padding.write(isPadded, writer);
     }
   }
 
@@ -81,6 +80,7 @@ public final class JoinMessages {
    * @param endedJoinId the join id of an earlier process whose lock this one holds, or 0
    * @param seenViewNumber the highest view of which this process has had a notice, which proves
    *     that it was alive after that view; 0 in the first request, which only asks for a notice
+   * @param sentNanos the sender's clock, which a notice echoes
    * @param floorViewNumber a number that the admitting view must exceed
    * @param profile the joiner's profile; empty in a request that only asks for a notice
    */
@@ -94,6 +94,7 @@ public final class JoinMessages {
       int configFingerprint,
       int seenViewNumber,
       int floorViewNumber,
+      long sentNanos,
       MemberProfile profile,
       boolean isPadded)
       implements ControlMessage {
@@ -108,8 +109,9 @@ public final class JoinMessages {
           reader.readInt(),
           ViewRef.readNumber(reader),
           ViewRef.readNumber(reader),
+          Timestamps.read(reader),
           MemberProfile.read(reader),
-          readPadding(reader));
+          Padding.read(reader));
     }
 
     /** Returns whether the process of the member at this address in {@code view} has ended. */
@@ -119,8 +121,8 @@ public final class JoinMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.JOIN_REQUEST;
+    public ControlMessageType getType() {
+      return ControlMessageType.JOIN_REQUEST;
     }
 
     @Override
@@ -130,9 +132,9 @@ public final class JoinMessages {
       writer.writeInt(joinId).writeInt(endedJoinId);
       writer.writeInt(configFingerprint);
       writer.writeVarLong(seenViewNumber);
-      writer.writeVarLong(floorViewNumber);
+      Timestamps.write(sentNanos, writer.writeVarLong(floorViewNumber));
       profile.write(writer);
-      writePadding(isPadded, writer);
+      Padding.write(isPadded, writer);
     }
   }
 
@@ -157,8 +159,8 @@ public final class JoinMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.WELCOME;
+    public ControlMessageType getType() {
+      return ControlMessageType.WELCOME;
     }
 
     @Override
@@ -176,8 +178,8 @@ public final class JoinMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.SNAPSHOT_REQUEST;
+    public ControlMessageType getType() {
+      return ControlMessageType.SNAPSHOT_REQUEST;
     }
 
     @Override
@@ -218,8 +220,8 @@ public final class JoinMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.SNAPSHOT_PAGE;
+    public ControlMessageType getType() {
+      return ControlMessageType.SNAPSHOT_PAGE;
     }
 
     @Override
@@ -231,18 +233,5 @@ public final class JoinMessages {
       writer.writeSignedVarLong(fenceRemainingNanos);
       writer.writeBytes(slots).writeBytes(earlierSteps);
     }
-  }
-
-  private static boolean readPadding(WireReader reader) {
-    boolean isPadded = reader.readBoolean();
-    reader.skip(reader.getRemaining());
-    return isPadded;
-  }
-
-  /** Writes the flag and, if it is set, zeros until the datagram has the full size. */
-  private static void writePadding(boolean isPadded, WireWriter writer) {
-    writer.writeBoolean(isPadded);
-    int count = isPadded ? Transport.BASE_DATAGRAM_LENGTH - writer.getLength() : 0;
-    writer.writeRawBytes(new byte[count], 0, count);
   }
 }

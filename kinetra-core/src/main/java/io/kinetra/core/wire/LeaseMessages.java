@@ -1,4 +1,4 @@
-package io.kinetra.core.control;
+package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
@@ -42,8 +42,8 @@ public final class LeaseMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.RENEWAL;
+    public ControlMessageType getType() {
+      return ControlMessageType.RENEWAL;
     }
 
     @Override
@@ -83,8 +83,8 @@ public final class LeaseMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.RENEWAL_ACK;
+    public ControlMessageType getType() {
+      return ControlMessageType.RENEWAL_ACK;
     }
 
     @Override
@@ -107,8 +107,8 @@ public final class LeaseMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.POLL;
+    public ControlMessageType getType() {
+      return ControlMessageType.POLL;
     }
 
     @Override
@@ -125,8 +125,8 @@ public final class LeaseMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.POLL_REQUEST;
+    public ControlMessageType getType() {
+      return ControlMessageType.POLL_REQUEST;
     }
 
     @Override
@@ -155,24 +155,24 @@ public final class LeaseMessages {
     }
 
     private static Relayable readRelayable(WireReader reader) {
-      int code = reader.readUnsignedByte();
-      if (code != MessageType.RELAYED.getCode()
-          && MessageType.readMessage(code, reader) instanceof Relayable relayable) {
+      ControlMessageType type = ControlMessageType.read(reader);
+      if (type != ControlMessageType.RELAYED
+          && type.readBody(reader) instanceof Relayable relayable) {
         return relayable;
       }
-      throw new MalformedMessageException("type=" + code + " cannot be relayed");
+      throw new MalformedMessageException("type=" + type + " cannot be relayed");
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.RELAYED;
+    public ControlMessageType getType() {
+      return ControlMessageType.RELAYED;
     }
 
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
       writer.writeVarLong(originSlot).writeVarLong(originGeneration).writeVarLong(destinationSlot);
-      message.write(writer.writeByte(message.getType().getCode()));
+      message.writeWithType(writer);
     }
   }
 
@@ -183,8 +183,8 @@ public final class LeaseMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.VIEW_SETTLED;
+    public ControlMessageType getType() {
+      return ControlMessageType.VIEW_SETTLED;
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.kinetra.core.control.membership;
+package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
@@ -13,7 +13,7 @@ import java.util.List;
  * @param firstReporter the slot of a member that itself found the subject silent, or -1
  * @param secondReporter another such slot, or -1
  */
-record Entry(
+public record MemberEntry(
     int slot,
     int generation,
     int refutation,
@@ -21,13 +21,31 @@ record Entry(
     int firstReporter,
     int secondReporter) {
   /** The limit on an encoded entry of a view's member. */
-  static final int MAX_LENGTH = 2 + 4 + 5 + 1 + 2 + 2;
+  public static final int MAX_LENGTH = 2 + 4 + 5 + 1 + 2 + 2;
 
   /** The limit on a refutation number; a node that reaches it stops refuting and is evicted. */
-  static final int MAX_REFUTATION = Integer.MAX_VALUE - 1;
+  public static final int MAX_REFUTATION = Integer.MAX_VALUE - 1;
 
-  Entry(int slot, int generation, int refutation, boolean isAccused) {
+  public MemberEntry(int slot, int generation, int refutation, boolean isAccused) {
     this(slot, generation, refutation, isAccused, -1, -1);
+  }
+
+  /** Returns the number of bytes that the entry takes on the wire. */
+  public int getLength() {
+    int reportersLength = getLength(firstReporter + 1) + getLength(secondReporter + 1);
+    return getLength(slot)
+        + getLength(generation)
+        + getLength(refutation)
+        + 1
+        + (isAccused ? reportersLength : 0);
+  }
+
+  private static int getLength(int value) {
+    return (Integer.SIZE - Integer.numberOfLeadingZeros(value | 1) + 6) / 7;
+  }
+
+  static void writeAll(List<MemberEntry> entries, WireWriter writer) {
+    entries.forEach(entry -> entry.write(writer));
   }
 
   void write(WireWriter writer) {
@@ -41,7 +59,7 @@ record Entry(
     }
   }
 
-  static Entry read(WireReader reader) {
+  static MemberEntry read(WireReader reader) {
     int slot = reader.readVarInt();
     int generation = reader.readVarInt();
     int refutation = reader.readVarInt();
@@ -50,14 +68,14 @@ record Entry(
           "refutation=" + refutation + " must be <= " + MAX_REFUTATION);
     }
     return reader.readBoolean()
-        ? new Entry(
+        ? new MemberEntry(
             slot, generation, refutation, true, reader.readVarInt() - 1, reader.readVarInt() - 1)
-        : new Entry(slot, generation, refutation, false);
+        : new MemberEntry(slot, generation, refutation, false);
   }
 
   /** Reads entries up to the end of the datagram, so no count can overflow. */
-  static List<Entry> readAll(WireReader reader) {
-    List<Entry> entries = new ArrayList<>();
+  static List<MemberEntry> readAll(WireReader reader) {
+    List<MemberEntry> entries = new ArrayList<>();
     while (reader.getRemaining() > 0) {
       entries.add(read(reader));
     }

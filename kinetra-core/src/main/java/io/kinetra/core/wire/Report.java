@@ -1,4 +1,4 @@
-package io.kinetra.core.control;
+package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;

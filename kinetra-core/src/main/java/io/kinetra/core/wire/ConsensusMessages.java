@@ -1,4 +1,4 @@
-package io.kinetra.core.control;
+package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -17,8 +17,8 @@ public final class ConsensusMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.PREPARE;
+    public ControlMessageType getType() {
+      return ControlMessageType.PREPARE;
     }
 
     @Override
@@ -46,8 +46,8 @@ public final class ConsensusMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.PROMISE;
+    public ControlMessageType getType() {
+      return ControlMessageType.PROMISE;
     }
 
     @Override
@@ -66,8 +66,8 @@ public final class ConsensusMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.ACCEPT;
+    public ControlMessageType getType() {
+      return ControlMessageType.ACCEPT;
     }
 
     @Override
@@ -98,8 +98,8 @@ public final class ConsensusMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.ACCEPTED;
+    public ControlMessageType getType() {
+      return ControlMessageType.ACCEPTED;
     }
 
     @Override
@@ -121,8 +121,8 @@ public final class ConsensusMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.CATCH_UP_REQUEST;
+    public ControlMessageType getType() {
+      return ControlMessageType.CATCH_UP_REQUEST;
     }
 
     @Override
@@ -156,8 +156,8 @@ public final class ConsensusMessages {
     }
 
     @Override
-    public MessageType getType() {
-      return MessageType.DECISION;
+    public ControlMessageType getType() {
+      return ControlMessageType.DECISION;
     }
 
     @Override

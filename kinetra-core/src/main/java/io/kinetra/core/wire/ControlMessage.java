@@ -1,0 +1,21 @@
+package io.kinetra.core.wire;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+
+/** A message between control loops. Every implementation is a record. */
+public interface ControlMessage {
+  ControlMessageType getType();
+
+  /** Writes the fields that follow the type byte. */
+  void write(WireWriter writer);
+
+  default void writeWithType(WireWriter writer) {
+    write(writer.writeByte(getType().getCode()));
+  }
+
+  /** Reverses {@link #writeWithType}. */
+  static ControlMessage read(WireReader reader) {
+    return ControlMessageType.read(reader).readBody(reader);
+  }
+}

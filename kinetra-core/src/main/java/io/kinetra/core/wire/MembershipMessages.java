@@ -1,0 +1,186 @@
+package io.kinetra.core.wire;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+
+/**
+ * The messages of the failure detector. A {@code nonce} is the prober's tick number, or 0 if no
+ * probe waits for the answer. An {@code originSlot} is the prober's slot between a helper and the
+ * target, and otherwise -1. A list ends with its datagram.
+ */
+public final class MembershipMessages {
+  private MembershipMessages() {}
+
+  /**
+   * Asks for an ack.
+   *
+   * @param target the generation that the prober expects, with any accusation against it
+   * @param round the prober's round number on a round's first ping, otherwise 0
+   * @param digest the digest of the prober's table; present only if {@code round} is not 0
+   */
+  public record Ping(long nonce, int originSlot, MemberEntry target, long round, int digest)
+      implements ControlMessage {
+    public Ping(long nonce, int originSlot, MemberEntry target) {
+      this(nonce, originSlot, target, 0, 0);
+    }
+
+    static Ping read(WireReader reader) {
+      long nonce = reader.readVarLong();
+      int originSlot = reader.readVarInt() - 1;
+      MemberEntry target = MemberEntry.read(reader);
+      long round = reader.readVarLong();
+      return new Ping(nonce, originSlot, target, round, round == 0 ? 0 : reader.readInt());
+    }
+
+    @Override
+    public ControlMessageType getType() {
+      return ControlMessageType.PING;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      target.write(writer.writeVarLong(nonce).writeVarLong(originSlot + 1L));
+      writer.writeVarLong(round);
+      if (round != 0) {
+        writer.writeInt(digest);
+      }
+    }
+  }
+
+  /** Answers a ping. The datagram's header carries the sender's refutation. */
+  public record Ack(long nonce, int originSlot) implements ControlMessage {
+    static Ack read(WireReader reader) {
+      return new Ack(reader.readVarLong(), reader.readVarInt() - 1);
+    }
+
+    @Override
+    public ControlMessageType getType() {
+      return ControlMessageType.ACK;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      writer.writeVarLong(nonce).writeVarLong(originSlot + 1L);
+    }
+  }
+
+  /** Asks a helper to ping {@code entries} for the sender. */
+  public record ProbeRequest(long nonce, List<MemberEntry> entries) implements ControlMessage {
+    static ProbeRequest read(WireReader reader) {
+      return new ProbeRequest(reader.readVarLong(), MemberEntry.readAll(reader));
+    }
+
+    @Override
+    public ControlMessageType getType() {
+      return ControlMessageType.PROBE_REQUEST;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      MemberEntry.writeAll(entries, writer.writeVarLong(nonce));
+    }
+  }
+
+  /** Tells a prober that {@code target} has answered its helper. */
+  public record IndirectAck(long nonce, MemberEntry target) implements ControlMessage {
+    static IndirectAck read(WireReader reader) {
+      return new IndirectAck(reader.readVarLong(), MemberEntry.read(reader));
+    }
+
+    @Override
+    public ControlMessageType getType() {
+      return ControlMessageType.INDIRECT_ACK;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      target.write(writer.writeVarLong(nonce));
+    }
+  }
+
+  /** Tells the receiver that the sender has marked its incarnation {@code target} dead. */
+  public record DeathNotice(boolean isReply, MemberEntry target) implements ControlMessage {
+    static DeathNotice read(WireReader reader) {
+      return new DeathNotice(reader.readBoolean(), MemberEntry.read(reader));
+    }
+
+    @Override
+    public ControlMessageType getType() {
+      return ControlMessageType.NOTICE;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      target.write(writer.writeBoolean(isReply));
+    }
+  }
+
+  /** Entries that have lately changed the sender's table. */
+  public record Gossip(List<MemberEntry> entries) implements ControlMessage {
+    static Gossip read(WireReader reader) {
+      return new Gossip(MemberEntry.readAll(reader));
+    }
+
+    @Override
+    public ControlMessageType getType() {
+      return ControlMessageType.GOSSIP;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      MemberEntry.writeAll(entries, writer);
+    }
+  }
+
+  /** Asks for the entries of the buckets whose digests differ from the sender's. */
+  public record SyncRequest(IntList bucketDigests) implements ControlMessage {
+    static SyncRequest read(WireReader reader) {
+      IntList digests = new IntArrayList();
+      while (reader.getRemaining() > 0) {
+        digests.add(reader.readInt());
+      }
+      return new SyncRequest(digests);
+    }
+
+    @Override
+    public ControlMessageType getType() {
+      return ControlMessageType.SYNC_REQUEST;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      bucketDigests.forEach((int digest) -> writer.writeInt(digest));
+    }
+  }
+
+  /** A part of the answer to a {@link SyncRequest}. */
+  public record SyncReply(List<MemberEntry> entries) implements ControlMessage {
+    static SyncReply read(WireReader reader) {
+      return new SyncReply(MemberEntry.readAll(reader));
+    }
+
+    @Override
+    public ControlMessageType getType() {
+      return ControlMessageType.SYNC_REPLY;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      MemberEntry.writeAll(entries, writer);
+    }
+  }
+
+  /** Tells the receiver that a link to it has stalled, so that it checks its paths. */
+  public record StallReport() implements ControlMessage {
+    @Override
+    public ControlMessageType getType() {
+      return ControlMessageType.STALL_REPORT;
+    }
+
+    @Override
+    public void write(WireWriter writer) {}
+  }
+}

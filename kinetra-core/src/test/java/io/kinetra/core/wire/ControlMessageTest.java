@@ -1,0 +1,188 @@
+package io.kinetra.core.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.ViewRef;
+import io.kinetra.core.transport.Transport;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Pins wire version 2. A change of these bytes needs a new version. */
+class ControlMessageTest {
+  private static final long UNIT = Timestamps.UNIT_NANOS;
+  private static final ViewRef VIEW = new ViewRef(7, 0x11);
+  private static final String VIEW_HEX = "071100000000000000";
+  private static final NodeAddress ADDRESS = NodeAddress.parse("10.0.0.1:7400");
+  private static final MemberEntry ALIVE = new MemberEntry(300, 2, 3, false);
+  private static final MemberEntry ACCUSED = new MemberEntry(1, 2, 3, true, 200, -1);
+  private static final ViewDelta DELTA =
+      new ViewDelta(
+          8,
+          IntList.of(1),
+          IntList.of(2),
+          IntList.of(3),
+          List.of(new ViewDelta.Admission(4, ADDRESS, 5, 6, 7, 0)),
+          List.of(),
+          2);
+  private static final RecoveryMessages.PeerInfo PEER =
+      new RecoveryMessages.PeerInfo("c", 1, 2, 3, 2, 2);
+  private static final List<MemberRecord> RECORDS = List.of(new MemberRecord(1, ADDRESS, 2));
+
+  private record Golden(ControlMessage message, String hex) {
+    byte[] getBytes() {
+      return HexFormat.of().parseHex(hex.replace("VIEW", VIEW_HEX).replace(" ", ""));
+    }
+  }
+
+  static List<Golden> listGoldenMessages() {
+    return Stream.of(listDetectorMessages(), listLeaseAndConsensusMessages(), listJoinMessages())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Golden> listDetectorMessages() {
+    return List.of(
+        new Golden(
+            new MembershipMessages.Ping(5, -1, ALIVE, 9, 0x22), "01 0500ac020203000922000000"),
+        new Golden(new MembershipMessages.Ack(5, 3), "02 0504"),
+        new Golden(
+            new MembershipMessages.ProbeRequest(5, List.of(ALIVE, ACCUSED)),
+            "03 05ac0202030001020301c90100"),
+        new Golden(new MembershipMessages.IndirectAck(5, ALIVE), "04 05ac02020300"),
+        new Golden(new MembershipMessages.DeathNotice(true, ACCUSED), "05 0101020301c90100"),
+        new Golden(new MembershipMessages.Gossip(List.of(ACCUSED)), "06 01020301c90100"),
+        new Golden(new MembershipMessages.SyncRequest(IntList.of(1, 2)), "07 0100000002000000"),
+        new Golden(new MembershipMessages.SyncReply(List.of(ALIVE)), "08 ac02020300"),
+        new Golden(new MembershipMessages.StallReport(), "09"),
+        new Golden(new PathMessages.PathProbe(5, false), "0a 0500"),
+        new Golden(
+            new PathMessages.PathProbeAck(0, List.of(ADDRESS), false), "0b 0001e8b9848080c00200"));
+  }
+
+  private static List<Golden> listLeaseAndConsensusMessages() {
+    Report report = new Report(6, Report.Intent.LEAVE, true, false);
+    return List.of(
+        new Golden(new Fragment(1, 2, 3, new byte[] {0x55}), "40 010000000000000002030155"),
+        new Golden(
+            new LeaseMessages.Renewal(VIEW, UNIT, 2 * UNIT, 3 * UNIT, true, report),
+            "41 VIEW 0102030106020100"),
+        new Golden(
+            new LeaseMessages.RenewalAck(VIEW, UNIT, 2 * UNIT, 3 * UNIT, 4 * UNIT, 5),
+            "42 VIEW 0102030405"),
+        new Golden(new LeaseMessages.Poll(VIEW, UNIT), "43 VIEW 01"),
+        new Golden(new LeaseMessages.PollRequest(VIEW, UNIT, IntList.of(2, 5)), "44 VIEW 01020202"),
+        new Golden(
+            new LeaseMessages.Relayed(VIEW, 1, 2, 3, new LeaseMessages.Poll(VIEW, UNIT)),
+            "45 VIEW 01020343 VIEW 01"),
+        new Golden(new LeaseMessages.ViewSettled(VIEW, 6), "46 VIEW 06"),
+        new Golden(new ConsensusMessages.Prepare(VIEW, 2, 1), "47 VIEW 0201"),
+        new Golden(new ConsensusMessages.Promise(VIEW, 2, 1, null), "48 VIEW 020100"),
+        new Golden(
+            new ConsensusMessages.Accept(VIEW, 2, DELTA),
+            "49 VIEW 0208010101020103020104e8b9848080c00205000000060000000"
+                + "0000000070000000000"),
+        new Golden(new ConsensusMessages.Accepted(VIEW, 2, 1, 3 * UNIT), "4a VIEW 020103"),
+        new Golden(new ConsensusMessages.CatchUpRequest(VIEW), "4b VIEW"),
+        new Golden(
+            new ConsensusMessages.Decision(VIEW, VIEW, 9, 3 * UNIT, null), "4c VIEW VIEW 090300"));
+  }
+
+  private static List<Golden> listJoinMessages() {
+    MemberProfile profile = MemberProfile.EMPTY;
+    return List.of(
+        new Golden(
+            new JoinMessages.ViewNotice(
+                VIEW, 1, 2, ADDRESS, true, 3 * UNIT, 4 * UNIT, 5, 6, 7, false),
+            "4d VIEW 0102e8b9848080c00201030405000000060700"),
+        new Golden(
+            new JoinMessages.JoinRequest(
+                ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, 8 * UNIT, profile, false),
+            "4e e8b9848080c00201630100000002000000000000000300000004000000"
+                + "050000000607080602020000000000"),
+        new Golden(new JoinMessages.Welcome(VIEW, 1, 2, 3, 4), "4f VIEW 01000000020304"),
+        new Golden(new JoinMessages.SnapshotRequest(VIEW, 1), "50 VIEW 01"),
+        new Golden(
+            new JoinMessages.SnapshotPage(
+                VIEW, 2, 3, 1, true, -4, new byte[] {0x55}, new byte[] {0x66}),
+            "51 VIEW 020301010701550166"),
+        new Golden(
+            new RecoveryMessages.DiscoveryRequest(PEER),
+            "52 016301000000000000000200000000000000030202"),
+        new Golden(
+            new RecoveryMessages.DiscoveryReply(PEER, true, ADDRESS, 2, List.of(ADDRESS)),
+            "53 01630100000000000000020000000000000003020201e8b9848080c0020201e8b9848080c002"),
+        new Golden(
+            new RecoveryMessages.StateRequest(
+                1, RecoveryMessages.Purpose.SEAL, "c", 3, 4, 2, 5, RECORDS),
+            "54 0100000000000000020163030000000000000004000000020501010000"
+                + "0000000000e8b9848080c00202"),
+        new Golden(
+            new RecoveryMessages.StateReport(
+                1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, profile),
+            "55 0100000000000000016301000000000000000200000000000000030202"
+                + "02010100000000000000e8b9848080c00202030401000100050000000600000006020200000000"),
+        new Golden(new ViewRequest(9, 2), "56 0902"));
+  }
+
+  private static byte[] encode(ControlMessage message) {
+    WireWriter writer = new WireWriter();
+    message.writeWithType(writer);
+    return writer.toByteArray();
+  }
+
+  private static ControlMessage decode(byte[] bytes) {
+    WireReader reader = new WireReader().wrap(bytes);
+    ControlMessage message = ControlMessage.read(reader);
+    assertThat(reader.getRemaining()).isZero();
+    return message;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listGoldenMessages")
+  void writesAndReadsTheGoldenBytes(Golden golden) {
+    assertThat(encode(golden.message())).isEqualTo(golden.getBytes());
+    assertThat(encode(decode(golden.getBytes()))).isEqualTo(golden.getBytes());
+  }
+
+  @Test
+  void pinsEveryType() {
+    assertThat(listGoldenMessages().stream().map(golden -> golden.message().getType()))
+        .containsOnly(ControlMessageType.values());
+  }
+
+  @Test
+  void padsToTheLengthThatEveryPathCarries() {
+    assertThat(encode(new PathMessages.PathProbe(5, true))).hasSize(Transport.BASE_DATAGRAM_LENGTH);
+  }
+
+  @Test
+  void predictsTheLengthOfAnEntry() {
+    for (MemberEntry entry : List.of(ALIVE, ACCUSED, new MemberEntry(0, 1 << 21, 128, true))) {
+      assertThat(encode(new MembershipMessages.Gossip(List.of(entry))))
+          .hasSize(1 + entry.getLength());
+    }
+  }
+
+  @Test
+  void rejectsAnUnknownCodeAndANestedRelay() {
+    assertThatThrownBy(() -> decode(new byte[] {(byte) 200}))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessageContaining("code=200");
+    assertThatThrownBy(() -> decode(HexFormat.of().parseHex("45" + VIEW_HEX + "01020345")))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessageContaining("type=RELAYED");
+  }
+}
