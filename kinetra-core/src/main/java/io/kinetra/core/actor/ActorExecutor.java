@@ -62,7 +62,7 @@ public final class ActorExecutor {
       next.handledCount++;
       nowNanos = environment.clock().readNanos();
     } while (next.handledCount < next.inputCount
-        && nowNanos - startNanos < next.quantumNanos
+        && nowNanos - startNanos + next.extraNanos < next.quantumNanos
         && !activation.isEnded()
         && activation.isHoldingMessages() == wasHoldingMessages
         && next.outputBytes < environment.maxOutputBytes() / 2

@@ -43,9 +43,14 @@ public class Mailbox {
     updateCounts(input, 1);
   }
 
-  /** Returns whether the first input is a request. */
-  public final boolean isRequestFirst() {
-    return head instanceof Input.Message message && message.isRequest();
+  /**
+   * Returns whether somebody may wait for the first input: it is no one-way message, update or
+   * timer.
+   */
+  public final boolean isFirstAwaited() {
+    return head instanceof Input.Message message
+        ? message.isRequest()
+        : !(head instanceof Input.Expiry || head instanceof Input.Update);
   }
 
   /** Removes the messages and passes each to {@code consumer}. */

@@ -24,7 +24,7 @@ public final class Turn {
   boolean isDraining;
   long startNanos;
   long endNanos;
-  private long extraNanos;
+  long extraNanos;
   private @Nullable Activation<?, ?> activation;
   private volatile boolean isAbandoned;
 

@@ -35,6 +35,7 @@ final class SimulatedExecutors implements ExecutorDriver {
   private final ArrayDeque<Turn> waitingTurns = new ArrayDeque<>(0);
   private @Nullable ActorExecutor workerExecutor;
   private int idleWorkerCount;
+  private @Nullable Turn runningTurn;
   private long spentNanos;
   private boolean isRunnable = true;
 
@@ -55,7 +56,10 @@ final class SimulatedExecutors implements ExecutorDriver {
 
   /** Adds {@code nanos} to the handler time of the running turn. */
   void spendCpu(long nanos) {
-    spentNanos += nanos;
+    if (runningTurn != null) {
+      spentNanos += nanos;
+      runningTurn.addHandlerNanos((long) (nanos * node.getCpuFactor()));
+    }
   }
 
   void setRunnable(boolean isRunnable) {
@@ -98,10 +102,11 @@ final class SimulatedExecutors implements ExecutorDriver {
   /** Returns the turn's CPU time on a node of normal speed. */
   private long run(ActorExecutor executor, Turn turn, long nowNanos) {
     spentNanos = 0;
+    runningTurn = turn;
     executor.run(turn, nowNanos);
-    long costNanos = spentNanos + turn.getHandledCount() * CpuCosts.HANDLER_NANOS;
-    turn.addHandlerNanos((long) (costNanos * node.getCpuFactor()));
-    return costNanos;
+    spendCpu(turn.getHandledCount() * CpuCosts.HANDLER_NANOS);
+    runningTurn = null;
+    return spentNanos;
   }
 
   private void wakeWorkers() {

@@ -67,6 +67,7 @@ final class Activations {
   void start(HostedActor actor, StartReason reason, byte @Nullable [] state) {
     actor.hostedKind.actorCount++;
     setPhase(actor, HostedActor.RUNNING, ActorEvent.STARTED);
+    mailboxes.getMailbox(actor).isStarting = true;
     mailboxes.add(actor, new Input.Start(reason, state));
   }
 
@@ -133,7 +134,7 @@ final class Activations {
   }
 
   void handleStarted(HostedActor actor) {
-    actor.hasStarted = true;
+    mailboxes.getMailbox(actor).isStarting = false;
     completeStart(actor, null);
   }
 
@@ -158,7 +159,8 @@ final class Activations {
     emitEvent(
         events, actor, reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
     subscriptions.terminate(actor);
-    boolean isStartFailure = !actor.hasStarted && reason != StopReason.LOST;
+    boolean isStartFailure =
+        actor.mailbox != null && actor.mailbox.isStarting && reason != StopReason.LOST;
     returnMessages(
         actor,
         isStartFailure

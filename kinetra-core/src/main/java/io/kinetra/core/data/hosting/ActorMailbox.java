@@ -25,6 +25,12 @@ final class ActorMailbox extends Mailbox {
 
   boolean isInTurn;
 
+  /** Whether the actor's start callback has yet to return. */
+  boolean isStarting;
+
+  /** Whether the actor holds its messages. */
+  boolean isGateClosed;
+
   /** When this mailbox entered {@link #queue}. */
   long readyNanos;
 
@@ -34,7 +40,11 @@ final class ActorMailbox extends Mailbox {
 
   /** Returns whether a turn would have an input. */
   boolean isRunnable() {
-    return urgentInput != null
-        || (actor.isRunning() && (isResumeDue || hasInput(actor.isGateClosed)));
+    return urgentInput != null || (actor.isRunning() && (isResumeDue || hasInput(isGateClosed)));
+  }
+
+  /** Returns whether a new mailbox would be the same. */
+  boolean isDisposable() {
+    return getCount() == 0 && pendingStart == null && !isGateClosed;
   }
 }

@@ -93,8 +93,7 @@ public final class ActorRuntime {
     mailboxes = new Mailboxes(config, time);
     quarantine = new Quarantine(config, cluster, time, sender);
     admission = new Admission(config, time, sender.getLinks(), mailboxes, quarantine);
-    scheduler =
-        new Scheduler(config, cluster, time, driver, environment, mailboxes, admission, callbacks);
+    scheduler = createScheduler(config, driver, environment, callbacks);
     effects = new Effects(config, catalog, time, output, environment.nodeAddress());
     watches = new Watches(config, cluster, sender, router, mailboxes, admission);
     subscriptions = new Subscriptions(cluster, sender, config.get(DataConfig.MAX_PENDING_REQUESTS));
@@ -157,6 +156,13 @@ public final class ActorRuntime {
         admission,
         effects,
         scheduler.getSerialExecutor());
+  }
+
+  private Scheduler createScheduler(
+      Config config, ExecutorDriver driver, ExecutorEnvironment environment, Callbacks callbacks) {
+    TurnPrefetcher prefetcher = new TurnPrefetcher(cluster, registrar);
+    return new Scheduler(
+        config, cluster, time, driver, environment, mailboxes, admission, prefetcher, callbacks);
   }
 
   private static ExecutorEnvironment createEnvironment(

@@ -59,6 +59,7 @@ final class Effects {
     final EffectQueue queue;
     final Call<?> call;
     final int size;
+    final long deadlineNanos;
     final Cancellable timeout;
 
     /** Null once the caller has its outcome. */
@@ -71,7 +72,8 @@ final class Effects {
       this.call = call;
       this.callback = callback;
       size = call.getPayload().length;
-      timeout = time.scheduleAfter(call.getTimeoutNanos(), () -> expire(this));
+      deadlineNanos = time.getNowNanos() + call.getTimeoutNanos();
+      timeout = time.scheduleAt(deadlineNanos, () -> expire(this));
     }
 
     void complete(Outcome<?> outcome) {
@@ -191,6 +193,7 @@ final class Effects {
       invocation.complete(
           new Outcome.Refused<>(
               Refusal.OVERLOADED, "effect '" + queue.name + "' did not start within its timeout"));
+      startWaiting(queue);
       return;
     }
     invocation.complete(
@@ -213,7 +216,11 @@ final class Effects {
   }
 
   private void startWaiting(EffectQueue queue) {
-    while (queue.runningCount < queue.maxRunningCount && !queue.waiting.isEmpty()) {
+    // A call whose deadline has come is about to be refused, which is better than an unknown
+    // outcome.
+    while (queue.runningCount < queue.maxRunningCount
+        && !queue.waiting.isEmpty()
+        && queue.waiting.first().deadlineNanos > time.getNowNanos()) {
       List<Invocation> batch = new ArrayList<>(1);
       List<byte[]> inputs = new ArrayList<>(1);
       long byteCount = 0;

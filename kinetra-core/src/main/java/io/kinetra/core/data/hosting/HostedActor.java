@@ -49,8 +49,6 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   @Nullable ActorMailbox mailbox;
 
   byte phase = NEW;
-  boolean hasStarted;
-  boolean isGateClosed;
 
   /** A moving average of the time of one input, or 0 before the first. */
   private int costNanos;
@@ -158,11 +156,6 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
     hostedKind.listener.deliverBuffered(this, slot, envelope);
   }
 
-  @Override
-  protected Object getHostedObject() {
-    return activation;
-  }
-
   private float getDecay(long nowNanos) {
     int epochCount = (int) ((nowNanos >> EPOCH_SHIFT) - epoch) & 0xFFFF;
     return epochCount >= Integer.SIZE - 1 ? 0 : 1f / (1 << epochCount);
@@ -171,5 +164,10 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   /** The halved earlier epochs add up to one whole epoch. */
   private static double getHistoryNanos(long nowNanos) {
     return (double) ((1L << EPOCH_SHIFT) + (nowNanos & ((1L << EPOCH_SHIFT) - 1)));
+  }
+
+  @Override
+  protected int prefetchFields() {
+    return super.prefetchFields() + (mailbox == null ? 0 : 1);
   }
 }

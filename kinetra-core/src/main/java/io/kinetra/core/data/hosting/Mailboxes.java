@@ -73,7 +73,7 @@ final class Mailboxes {
     }
     if (mailbox.isRunnable()) {
       runQueues.add(mailbox, time.getNowNanos());
-    } else if (mailbox.getCount() == 0 && mailbox.pendingStart == null) {
+    } else if (mailbox.isDisposable()) {
       mailbox.actor.mailbox = null;
     }
   }

@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares handler time equally between the run queues that have work (start-time fair queuing). Each
- * kind has a queue for each order of magnitude of handler time, once for actors with a waiting
- * request and once for the others. So ten thousand slow actors, or the targets of a broadcast,
- * together delay another actor by about one turn.
+ * kind has a queue for each order of magnitude of handler time, once for actors that a caller or a
+ * move waits for and once for the others. So ten thousand slow actors, or the targets of a
+ * broadcast, together delay another actor by about one turn.
  */
 final class RunQueues {
   private static final int COST_CLASS_COUNT = 5;
@@ -30,7 +30,7 @@ final class RunQueues {
   }
 
   /** Returns the queue that {@code actor} would join now. */
-  RunQueue getQueue(HostedActor actor, boolean hasRequest) {
+  RunQueue getQueue(HostedActor actor, boolean isAwaited) {
     int costNanos = actor.getCostNanos();
     int costClass;
     if (costNanos >= slowNanos) {
@@ -39,7 +39,7 @@ final class RunQueues {
       costClass =
           costNanos < FAST_LIMIT_NANOS ? 0 : costNanos < FAST_LIMIT_NANOS * CLASS_RATIO ? 1 : 2;
     }
-    int index = 2 * costClass + (hasRequest ? 1 : 0);
+    int index = 2 * costClass + (isAwaited ? 1 : 0);
     RunQueue queue = actor.hostedKind.queues[index];
     if (queue == null) {
       queue =
@@ -47,6 +47,7 @@ final class RunQueues {
               costClass == 0
                   ? RunQueue.Speed.FAST
                   : costClass < 3 ? RunQueue.Speed.MEDIUM : RunQueue.Speed.SLOW,
+              slowNanos,
               actor.hostedKind.isParallel);
       actor.hostedKind.queues[index] = queue;
     }
@@ -54,7 +55,7 @@ final class RunQueues {
   }
 
   void add(ActorMailbox mailbox, long nowNanos) {
-    RunQueue queue = getQueue(mailbox.actor, mailbox.isRequestFirst());
+    RunQueue queue = getQueue(mailbox.actor, mailbox.isFirstAwaited());
     if (queue.count == 0) {
       activeQueues.add(queue);
     }

@@ -5,6 +5,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ActivationRecord;
 import io.kinetra.core.actor.ActorExecutor;
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.DirectPort;
 import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.Input;
@@ -53,7 +54,7 @@ final class Scheduler implements DirectPort {
   private static final long WALL_CLOCK_INTERVAL_NANOS = 1_000_000_000;
 
   /** A turn on a worker; {@code weightNanos} is its share of the workers' window. */
-  private record Assignment(ActorMailbox mailbox, long weightNanos) {}
+  private record Assignment(ActorMailbox mailbox, @Nullable RunQueue queue, long weightNanos) {}
 
   private final ClusterContext cluster;
   private final LoopTime time;
@@ -69,6 +70,11 @@ final class Scheduler implements DirectPort {
       new Object2ObjectOpenHashMap<>(0);
   private final ObjectArrayList<Turn> spareTurns = new ObjectArrayList<>(0);
   private final Listener listener;
+  private final TurnPrefetcher prefetcher;
+
+  /** The node's requests since the last batch; only a {@code tell} has an immediate result. */
+  private final ObjectArrayList<Output> nodeCalls = new ObjectArrayList<>(0);
+
   private ActorExecutor inlineExecutor;
   private Turn inlineTurn = new Turn();
 
@@ -105,7 +111,9 @@ final class Scheduler implements DirectPort {
       ExecutorEnvironment environment,
       Mailboxes mailboxes,
       Admission admission,
+      TurnPrefetcher prefetcher,
       Listener listener) {
+    this.prefetcher = prefetcher;
     this.cluster = cluster;
     this.time = time;
     this.driver = driver;
@@ -133,6 +141,7 @@ final class Scheduler implements DirectPort {
   void execute(Consumer<ActorSystem> task) {
     if (hasSerialThread) {
       nodeScope.runTask(time.getNowNanos(), task);
+      releaseNodeCalls();
     }
   }
 
@@ -158,6 +167,9 @@ final class Scheduler implements DirectPort {
     Assignment assignment = assignments.remove(turn);
     if (assignment != null) {
       assignedNanos -= assignment.weightNanos();
+      if (assignment.queue() != null) {
+        assignment.queue().observeTurn(turn.getHandlerNanos(), turn.getHandledCount());
+      }
       completeTurn(assignment.mailbox(), turn);
       spareTurns.add(turn);
     }
@@ -166,7 +178,7 @@ final class Scheduler implements DirectPort {
   /** Treats the turn that kept the loop's previous thread as a worker's. */
   void handleTakeover() {
     ActorMailbox mailbox = Objects.requireNonNull(inlineMailbox);
-    assignments.put(inlineTurn, new Assignment(mailbox, 0));
+    assignments.put(inlineTurn, new Assignment(mailbox, null, 0));
     hasSerialThread &= mailbox.actor.hostedKind.isParallel;
     inlineExecutor = new ActorExecutor(environment);
     inlineTurn = new Turn();
@@ -200,6 +212,14 @@ final class Scheduler implements DirectPort {
   @Override
   public boolean releaseNow(@Nullable ActivationRecord source, Output output) {
     driver.beginLoopAccess();
+    if (source == null && inlineMailbox == null && output instanceof Call) {
+      nodeCalls.add(output);
+      if (nodeCalls.size() == TurnPrefetcher.BATCH_SIZE) {
+        releaseNodeCalls();
+      }
+      return true;
+    }
+    releaseNodeCalls();
     if (source != null || inlineMailbox != null) {
       refreshTime();
     }
@@ -247,6 +267,7 @@ final class Scheduler implements DirectPort {
       nodeScope.runCallback(time.getNowNanos(), Objects.requireNonNull(mailbox.poll(false)));
       if (index % CLOCK_STRIDE == 0 || index == count) {
         refreshTime();
+        releaseNodeCalls();
         if (time.getNowNanos() - startNanos > POLL_BUDGET_NANOS) {
           break;
         }
@@ -272,6 +293,10 @@ final class Scheduler implements DirectPort {
       if (queue.speed != RunQueue.Speed.FAST && queue.isParallel && needsWorker(queue)) {
         startOnWorker(queue);
       } else if (hasBudget(queue.speed)) {
+        if (--queue.prefetchedCount < 0 && queue.count >= TurnPrefetcher.MIN_BATCH_SIZE) {
+          prefetcher.prefetchActors(queue);
+          queue.prefetchedCount = Math.min(queue.count, TurnPrefetcher.BATCH_SIZE) - 1;
+        }
         runInline(queue);
       } else {
         return false;
@@ -315,6 +340,7 @@ final class Scheduler implements DirectPort {
     inlineMailbox = null;
     long handlerNanos = Math.max(1, turn.getHandlerNanos());
     queue.virtualNanos += handlerNanos;
+    queue.observeTurn(handlerNanos, turn.getHandledCount());
     spentNanos += handlerNanos;
     spentMediumNanos +=
         queue.speed == RunQueue.Speed.FAST && handlerNanos < QUANTUM_NANOS ? 0 : handlerNanos;
@@ -333,9 +359,12 @@ final class Scheduler implements DirectPort {
       return;
     }
     long expectedNanos =
-        (long) turn.getInputCount()
-            * Math.max(mailbox.actor.getCostNanos(), WORKER_WINDOW_NANOS / 256);
-    Assignment assignment = new Assignment(mailbox, Math.min(expectedNanos, WORKER_WINDOW_NANOS));
+        turn.getInputCount()
+            * Math.max(
+                Math.max(mailbox.actor.getCostNanos(), queue.getMinCostNanos()),
+                WORKER_WINDOW_NANOS / 256);
+    Assignment assignment =
+        new Assignment(mailbox, queue, Math.min(expectedNanos, WORKER_WINDOW_NANOS));
     queue.virtualNanos += expectedNanos;
     assignedNanos += assignment.weightNanos();
     assignments.put(turn, assignment);
@@ -371,7 +400,7 @@ final class Scheduler implements DirectPort {
     HostedActor actor = mailbox.actor;
     long expectedNanos = 0;
     while (expectedNanos < QUANTUM_NANOS && turn.getInputCount() < Turn.MAX_INPUT_COUNT) {
-      Input input = mailbox.poll(actor.isGateClosed);
+      Input input = mailbox.poll(mailbox.isGateClosed);
       if (input == null) {
         return;
       }
@@ -417,7 +446,7 @@ final class Scheduler implements DirectPort {
       actor.addTurn(
           time.getNowNanos(), turn.getHandlerNanos(), turn.getHandledCount(), messageCount);
     }
-    actor.isGateClosed = actor.activation.isHoldingMessages();
+    mailbox.isGateClosed = actor.activation.isHoldingMessages();
     boolean hadEnded = actor.isEnded();
     releaseOutputs(actor, turn);
     turn.clear();
@@ -429,10 +458,24 @@ final class Scheduler implements DirectPort {
   }
 
   private void releaseOutputs(HostedActor actor, Turn turn) {
-    List<Output> outputs = turn.getOutputs();
-    for (int index = 0; index < outputs.size(); index++) {
-      listener.release(actor, outputs.get(index));
-    }
+    releaseAll(actor, turn.getOutputs());
     turn.clearOutputs();
+  }
+
+  private void releaseNodeCalls() {
+    if (!nodeCalls.isEmpty()) {
+      releaseAll(null, nodeCalls);
+      nodeCalls.clear();
+    }
+  }
+
+  private void releaseAll(@Nullable HostedActor source, List<Output> outputs) {
+    for (int index = 0; index < outputs.size(); index++) {
+      if (index % TurnPrefetcher.BATCH_SIZE == 0
+          && outputs.size() - index >= TurnPrefetcher.MIN_BATCH_SIZE) {
+        prefetcher.prefetchTargets(outputs, index, source != null);
+      }
+      listener.release(source, outputs.get(index));
+    }
   }
 }

@@ -48,9 +48,9 @@ public abstract class Registration {
     return isRegistered;
   }
 
-  /** Returns the object that a message to this name reads next, for prefetching only. */
-  protected @Nullable Object getHostedObject() {
-    return null;
+  /** Reads the first and the last field, which may lie in different cache lines. */
+  protected int prefetchFields() {
+    return claimView;
   }
 
   /** Runs when a claim or reclaim has succeeded. */

@@ -39,12 +39,9 @@ public final class RegistrationPrefetcher {
       objects[i] = findRecord(maps[i], keyHashes[i]);
     }
     for (int i = 0; i < count; i++) {
-      objects[i] = objects[i] instanceof Registration found ? found.getHostedObject() : null;
+      checksum += objects[i] instanceof Registration found ? found.prefetchFields() : 0;
     }
-    for (int i = 0; i < count; i++) {
-      Object hosted = objects[i];
-      checksum += hosted != null && hosted.getClass() == Object.class ? 1 : 0;
-    }
+
     Arrays.fill(objects, 0, 2 * count, null);
     count = 0;
     return checksum;

@@ -1,0 +1,103 @@
+package io.kinetra.node;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Effect;
+import io.kinetra.api.Reply;
+import io.kinetra.node.process.JvmLauncher;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** A node process whose actors do what their messages say. Arguments: address, seeds. */
+final class HarmfulNode {
+  static final ActorKind<String, String> SERIAL =
+      ActorKind.of("serial", Codecs.STRING, Codecs.STRING, HarmfulActor::new)
+          .withActivationOnDemand();
+  static final ActorKind<String, String> PARALLEL =
+      ActorKind.of("parallel", Codecs.STRING, Codecs.STRING, HarmfulActor::new)
+          .withActivationOnDemand()
+          .withParallelExecution();
+
+  private static final Effect<byte[], Long> HANG = new Effect<>("hang", Codecs.BYTES, Codecs.LONG);
+  private static final Effect<byte[], Long> MEASURE =
+      new Effect<>("measure", Codecs.BYTES, Codecs.LONG);
+
+  private HarmfulNode() {}
+
+  private static final class HarmfulActor implements Actor<String, String> {
+    private final List<byte[]> leaked = new ArrayList<>();
+
+    @Override
+    public void onMessage(
+        ActorContext<String, String> context, String message, Reply<String> reply) {
+      switch (message.strip()) {
+        case "hang" -> sleepForever();
+        case "leak" -> leaked.add(new byte[256 << 10]);
+        case "sleep" -> LockSupport.parkNanos(1_000_000);
+        case "flood" -> {
+          // 200 MB in all, to twenty actors that handle a thousand messages a second each.
+          String padded = "sleep" + " ".repeat(4_096);
+          repeat(
+              context,
+              250,
+              200,
+              index -> context.tell(context.getSelf().kind().getRef("sink-" + index % 20), padded));
+        }
+        case "save" ->
+            repeat(
+                context,
+                250,
+                20,
+                index -> context.runEffect(HANG, new byte[64 << 10], outcome -> {}));
+        case "effect" -> {
+          context.runEffect(
+              MEASURE, new byte[3], outcome -> reply.send(outcome.getClass().getSimpleName()));
+          return;
+        }
+        default -> {}
+      }
+      reply.send(Thread.currentThread().getName());
+    }
+
+    private static void repeat(
+        ActorSystem system, int roundCount, int countPerRound, IntConsumer action) {
+      IntStream.range(0, countPerRound).forEach(action);
+      if (roundCount > 1) {
+        system.schedule(
+            Duration.ofMillis(2), () -> repeat(system, roundCount - 1, countPerRound, action));
+      }
+    }
+  }
+
+  private static Long sleepForever() {
+    while (true) {
+      Thread.interrupted();
+      LockSupport.park();
+    }
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    JvmLauncher.exitWithParent();
+    KinetraNode node =
+        KinetraNode.builder()
+            .bind(arguments[0])
+            .machine(arguments[0])
+            .seeds(List.of(arguments[1].split(",")))
+            .addApplication(
+                builder ->
+                    builder
+                        .addKind(SERIAL)
+                        .addKind(PARALLEL)
+                        .addEffect(HANG, input -> sleepForever())
+                        .addEffect(MEASURE, input -> (long) input.length))
+            .start();
+    System.exit(node.getTermination().handle((result, failure) -> failure == null ? 0 : 1).join());
+  }
+}
