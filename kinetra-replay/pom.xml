@@ -13,6 +13,7 @@
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-sim</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-store</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -48,4 +48,26 @@ public interface Actor<M, R> {
 
   /** Receives the result of {@link #saveState} on the new host, before {@link #onStart}. */
   default void restoreState(byte[] state) {}
+
+  /**
+   * Returns the state that a recording keeps at the start of each segment, or null for none. It
+   * runs only if the kind is recorded, and when {@link #saveState} could. Override it together with
+   * {@link #restoreSnapshot} if a move takes less than the whole state.
+   */
+  default byte @Nullable [] saveSnapshot() {
+    return saveState();
+  }
+
+  /**
+   * Receives the result of {@link #saveSnapshot} in a replay: before {@link #onStart}, and again if
+   * that changes it.
+   */
+  default void restoreSnapshot(byte[] snapshot) {
+    restoreState(snapshot);
+  }
+
+  /** Returns the object whose fields a replay shows as this actor's state. */
+  default Object getStateView() {
+    return this;
+  }
 }

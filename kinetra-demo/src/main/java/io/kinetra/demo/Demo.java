@@ -28,7 +28,7 @@ public final class Demo {
       """);
 
   /** Five optimizing compilers would take most of two cores for much of the demo. */
-  private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+  static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
 
   private Demo() {}
 

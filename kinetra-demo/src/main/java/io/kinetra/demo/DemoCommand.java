@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -33,11 +34,22 @@ public final class DemoCommand implements ExtraCommand {
           "Where to keep the trace and the recordings (default: a new temporary directory).")
   @Nullable Path outputDirectory;
 
+  @Option(
+      names = "--split",
+      description = "Cause the tutorial's incident instead: two players see different games.")
+  boolean isSplit;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory =
         outputDirectory != null ? outputDirectory : Files.createTempDirectory("kinetra-demo-");
     PrintWriter out = spec.commandLine().getOut();
+    if (isSplit) {
+      List<String> failures = SplitIncident.run(directory, out).failures();
+      failures.forEach(failure -> spec.commandLine().getErr().println("kinetra: " + failure));
+      out.println("The nodes' recordings are in " + directory.resolve("recordings"));
+      return failures.isEmpty() ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
+    }
     SocketRun.Result result = Demo.run(directory, out, CommandLine.Help.Ansi.AUTO.enabled());
     out.println("Checking every recorded request, activation and membership change...\n");
     Report report = RunChecker.check(result.directories());

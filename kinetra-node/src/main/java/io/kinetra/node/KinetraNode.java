@@ -164,6 +164,17 @@ public final class KinetraNode implements AutoCloseable {
     return runtime.services.stream().map(Service::findProblem).filter(Objects::nonNull).toList();
   }
 
+  /**
+   * Notes in the recording that the activation with {@code fencingToken} has answered {@code
+   * player}. The gateway calls it for every answer, and so may a server of your own, from any
+   * thread.
+   */
+  public void noteCaller(ActorRef<?, ?> actor, long fencingToken, String player) {
+    if (runtime.recorder != null && fencingToken != 0) {
+      runtime.recorder.noteCaller(actor, fencingToken, player);
+    }
+  }
+
   /** Returns whether this node holds a lease, so that none of its view's actors has a successor. */
   public boolean isLeased() {
     return runtime.clusterState.isLeased(getNanoTime());

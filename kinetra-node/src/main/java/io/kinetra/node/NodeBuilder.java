@@ -1,6 +1,7 @@
 package io.kinetra.node;
 
 import io.kinetra.api.Application;
+import io.kinetra.core.LoopObserver;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.MemberProfile;
@@ -8,7 +9,6 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.node.loop.ChannelHooks;
-import io.kinetra.node.loop.LoopObserver;
 import io.kinetra.node.loop.ObserverPair;
 import io.kinetra.node.recording.Recorder;
 import io.kinetra.node.recording.RecordingConfig;

@@ -79,7 +79,7 @@ final class NodeRuntime {
   private final LogQueue logQueue;
   private final DrainMonitor drainMonitor = new DrainMonitor();
   private final @Nullable DataDirectory dataDirectory;
-  private final @Nullable Recorder recorder;
+  final @Nullable Recorder recorder;
   private final Thread controlThread;
 
   static NodeRuntime start(NodeBuilder builder, NodeSettings settings) throws IOException {
@@ -134,7 +134,7 @@ final class NodeRuntime {
             identity,
             config,
             catalog,
-            ActivationObserver.Factory.NONE,
+            recorder == null ? ActivationObserver.Factory.NONE : recorder.getActivationObservers(),
             createEffectExecutor(),
             new DataOwner(),
             clock.getAsLong());

@@ -5,6 +5,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.verify.trace.ActorSelector;
 import io.kinetra.verify.trace.NodeTrace;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -20,13 +21,16 @@ final class ActivationFilter implements PeriodFilter {
   private record Start(String kindName, ActorKey key, long fencingToken, int generation) {}
 
   private final NodeTrace next;
+  private final @Nullable ActorSelector selector;
   private final LongSet startedTokens = new LongOpenHashSet();
   private final Long2ObjectLinkedOpenHashMap<Start> heldStarts =
       new Long2ObjectLinkedOpenHashMap<>();
   private boolean isOpen;
   private boolean isBaseline;
 
-  ActivationFilter(NodeTrace next) {
+  /** Passes on only the actor of {@code selector}, unless that is null. */
+  ActivationFilter(NodeTrace next, @Nullable ActorSelector selector) {
+    this.selector = selector;
     this.next = next;
   }
 
@@ -50,6 +54,9 @@ final class ActivationFilter implements PeriodFilter {
       int generation,
       ActorEvent event,
       @Nullable StopReason stopReason) {
+    if (selector != null && !selector.matches(kindName, key.getName())) {
+      return;
+    }
     boolean isRunning = event == ActorEvent.STARTED || event == ActorEvent.RESUMED;
     if (!isOpen && isRunning) {
       heldStarts.put(fencingToken, new Start(kindName, key, fencingToken, generation));
@@ -76,7 +83,7 @@ final class ActivationFilter implements PeriodFilter {
 
   @Override
   public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
-    if (isOpen) {
+    if (isOpen && (selector == null || selector.listNames().contains(key.getName()))) {
       next.onRoute(nowNanos, key, host);
     }
   }

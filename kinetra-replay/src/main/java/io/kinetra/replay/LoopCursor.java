@@ -1,5 +1,6 @@
 package io.kinetra.replay;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.transport.Channel;
@@ -14,12 +15,16 @@ import io.kinetra.replay.merge.DatagramLog;
 import io.kinetra.replay.merge.ProcessHistory;
 import io.kinetra.replay.source.EntryStream;
 import io.kinetra.verify.scenario.FaultTimeline;
+import io.kinetra.verify.trace.ActorCaller;
 import io.kinetra.verify.trace.ActorException;
 import io.kinetra.verify.trace.ActorName;
+import io.kinetra.verify.trace.ActorSelector;
 import io.kinetra.verify.trace.DropReason;
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.NodeTrace;
 import io.kinetra.verify.trace.TraceWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /** One recorded loop's position in the merge, which writes that loop's entries as trace events. */
@@ -29,7 +34,13 @@ final class LoopCursor {
       ClusterHistory history,
       InferredScenario inferred,
       FaultTimeline timeline,
-      CausalClocks clocks) {}
+      CausalClocks clocks,
+      @Nullable ActorSelector selector) {
+    /** Returns whether the trace holds the events of this actor. */
+    boolean isSelected(ActorName actor) {
+      return selector == null || selector.matches(actor.kindName(), actor.name());
+    }
+  }
 
   /** A datagram without a receipt counts as lost if its destination listened for this long. */
   private static final long LOSS_MARGIN_NANOS = 100_000_000;
@@ -41,6 +52,7 @@ final class LoopCursor {
   private final TraceWriter writer;
   private final PeriodFilter filter;
   private final EventDecoder decoder;
+  private final LongSet callerHashes = new LongOpenHashSet(0);
   private long timeNanos;
   private int sendCount;
   private boolean isOpen;
@@ -57,7 +69,7 @@ final class LoopCursor {
     filter =
         channel == Channel.CONTROL
             ? new ControlEventWriter(trace, context.history().nodes())
-            : new ActivationFilter(trace);
+            : new ActivationFilter(trace, context.selector());
     decoder = new EventDecoder(filter);
     // The data loop follows the control loop, whose first entry holds the lease.
     timeNanos = process.startNanos() + (channel == Channel.CONTROL ? 0 : 1);
@@ -123,15 +135,35 @@ final class LoopCursor {
     } else if (isOpen && entry.getType() == EntryType.SEND) {
       writeSend(RecordedDatagram.read(entry));
     } else if (isOpen && entry.getType() == EntryType.APPLICATION_FAILURE) {
-      WireReader failure = entry.openPayload();
-      new ActorException(
-              ActorName.parse(failure.readString()),
-              failure.getRemaining() > 0
-                  ? failure.readString()
-                  : "an exception (stack trace not recorded)")
-          .write(writer, timeNanos, process.node());
+      writeException(entry.openPayload());
+    } else if (entry.getType() == EntryType.CALLER) {
+      writeCaller(entry);
     } else {
       decoder.decode(entry, entries.isAfterGap());
+    }
+  }
+
+  private void writeException(WireReader payload) {
+    ActorName actor = ActorName.parse(payload.readString());
+    if (context.isSelected(actor)) {
+      new ActorException(
+              actor,
+              payload.getRemaining() > 0
+                  ? payload.readString()
+                  : "an exception (stack trace not recorded)")
+          .write(writer, timeNanos, process.node());
+    }
+  }
+
+  /** Each segment notes a player anew, and the trace only once. */
+  private void writeCaller(Entry entry) {
+    WireReader payload = entry.openPayload();
+    long hash = Hashing.komihash5_0().hashBytesToLong(payload.getBuffer());
+    ActorName actor = new ActorName(payload.readString(), payload.readString());
+    if (context.isSelected(actor) && callerHashes.add(hash)) {
+      boolean isEarlier = entry.getTimeNanos() < process.process().fromNanos();
+      new ActorCaller(actor, payload.readVarLong(), payload.readString(), isEarlier)
+          .write(writer, timeNanos, process.node());
     }
   }
 

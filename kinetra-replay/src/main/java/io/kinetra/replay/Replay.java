@@ -4,16 +4,24 @@ import io.kinetra.api.Application;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
+import io.kinetra.node.recording.ActorSegment;
 import io.kinetra.node.storage.PrivateFiles;
+import io.kinetra.replay.actor.ActivationResult;
+import io.kinetra.replay.actor.ActorReplay;
+import io.kinetra.replay.actor.ActorReport;
 import io.kinetra.replay.infer.InferredScenario;
 import io.kinetra.replay.merge.ClusterHistory;
+import io.kinetra.replay.merge.Interval;
 import io.kinetra.replay.merge.ProcessHistory;
 import io.kinetra.replay.source.Parallel;
 import io.kinetra.replay.source.RecordingSet;
 import io.kinetra.replay.verify.Divergence;
 import io.kinetra.replay.verify.LoopReplayer;
 import io.kinetra.verify.check.RunChecker;
+import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.ReportText;
 import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.trace.ActorSelector;
 import io.kinetra.verify.trace.Period;
 import io.kinetra.verify.trace.RunDirectory;
 import io.kinetra.verify.trace.RunManifest;
@@ -21,14 +29,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The recordings of one cluster, aligned and ready to be re-executed or turned into a scenario. */
 public final class Replay {
   private final long startNanos = System.nanoTime();
+  private final List<Path> directories;
   private final Consumer<String> progress;
   private final ClusterHistory history;
   private final InferredScenario inferred;
@@ -41,6 +55,7 @@ public final class Replay {
   /** Reads only {@code period}, whose durations count from the earliest recorded entry. */
   public Replay(List<Path> directories, Period period, Consumer<String> progress)
       throws IOException {
+    this.directories = directories;
     this.progress = progress;
     RecordingSet recordings = RecordingSet.scan(directories);
     progress.accept("aligning the recordings of " + recordings.processes().size() + " processes");
@@ -62,12 +77,21 @@ public final class Replay {
     return history.warnings().toList();
   }
 
-  /**
-   * Re-executes every loop that has recorded inputs, writes the merged trace and checks it.
-   *
-   * @param applications the applications of the recorded nodes, for their data loops
-   */
+  /** Runs with every actor. */
   public ReplayReport run(Path outputDirectory, List<Application> applications) throws IOException {
+    return run(outputDirectory, applications, null);
+  }
+
+  /**
+   * Re-executes the control loops and the recorded actors, writes the merged trace and checks it.
+   *
+   * @param applications the applications of the recorded nodes; without any, no actor is
+   *     re-executed
+   * @param selector the only actor that is re-executed and enters the trace, or null for all
+   */
+  public ReplayReport run(
+      Path outputDirectory, List<Application> applications, @Nullable ActorSelector selector)
+      throws IOException {
     requireReplaceable(outputDirectory);
     progress.accept("re-executing the recorded inputs");
     List<LoopReplayer.Result> results =
@@ -81,6 +105,9 @@ public final class Replay {
             .map(this::locate)
             .sorted(Comparator.comparingLong(ReplayReport.Difference::timeNanos))
             .toList();
+    List<ExtraEvent> extraEvents =
+        new ArrayList<>(divergences.stream().map(Replay::createNote).toList());
+    ActorReport actors = replayActors(applications, selector, extraEvents);
     progress.accept("writing the trace");
     Scenario scenario = inferred.scenario();
     RunManifest manifest =
@@ -95,8 +122,7 @@ public final class Replay {
     // The trace and its index hold actor names, like the recordings.
     PrivateFiles.createDirectories(outputDirectory);
     RunDirectory directory = RunDirectory.create(outputDirectory, manifest);
-    TraceMerger.writeTrace(
-        history, inferred, divergences.stream().map(Replay::createNote).toList(), directory);
+    TraceMerger.writeTrace(history, inferred, selector, extraEvents, directory);
     directory.writeWallClock(history.wallClock());
     directory.writeManifest(manifest.withUsage((System.nanoTime() - startNanos) / 1e9, 0));
     if (outputDirectory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
@@ -109,13 +135,22 @@ public final class Replay {
       }
     }
     progress.accept("checking the trace");
+    Report check = RunChecker.check(List.of(outputDirectory));
+    if (selector != null
+        && RunChecker.openIndex(List.of(outputDirectory), () -> {}).readActor(selector).isEmpty()) {
+      throw new BadInputException(
+          "the recordings have no actor with name="
+              + ReportText.escape(selector.text())
+              + " in this period");
+    }
     return new ReplayReport(
-        RunChecker.check(List.of(outputDirectory)),
+        check,
         history.wallClock(),
         history.processes().size(),
         results.stream().mapToLong(LoopReplayer.Result::replayedCount).sum(),
         results.stream().mapToLong(LoopReplayer.Result::skippedCount).sum(),
         divergences,
+        actors,
         getWarnings());
   }
 
@@ -131,6 +166,47 @@ public final class Replay {
       throw new BadInputException(
           "--output " + outputDirectory + " holds the trace of a run; choose another directory");
     }
+  }
+
+  private @Nullable ActorReport replayActors(
+      List<Application> applications, @Nullable ActorSelector selector, List<ExtraEvent> steps)
+      throws IOException {
+    if (applications.isEmpty()) {
+      if (!RecordingSet.listFiles(directories, ActorSegment.EXTENSION).isEmpty()) {
+        history
+            .warnings()
+            .add("the recorded actors are not re-executed; pass their jar with --app");
+      }
+      return null;
+    }
+    progress.accept("re-executing the actors");
+    Map<Long, ProcessHistory> processesById = new HashMap<>();
+    history
+        .processes()
+        .forEach(
+            process -> processesById.put(process.process().getHeader().process().id(), process));
+    ActorReport report =
+        new ActorReplay(applications, selector)
+            .run(
+                directories,
+                header -> {
+                  ProcessHistory process = processesById.get(header.process().id());
+                  return process == null
+                      ? new Interval(Long.MAX_VALUE, Long.MIN_VALUE)
+                      : new Interval(process.process().fromNanos(), process.process().toNanos());
+                });
+    for (ActivationResult result : report.activations()) {
+      ProcessHistory process = Objects.requireNonNull(processesById.get(result.getProcess().id()));
+      for (ActivationResult.TimedStep timed : result.getSteps()) {
+        long timeNanos = Math.max(0, process.clock().toRunTime(timed.localNanos()));
+        steps.add(
+            new ExtraEvent(
+                timeNanos,
+                process.node(),
+                writer -> timed.step().write(writer, timeNanos, process.node())));
+      }
+    }
+    return report;
   }
 
   private static ExtraEvent createNote(ReplayReport.Difference divergence) {

@@ -2,13 +2,17 @@ package io.kinetra.replay;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.kinetra.node.log.LogText;
+import io.kinetra.replay.actor.ActorReport;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
+import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.WallClock;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a replay.
@@ -17,7 +21,8 @@ import java.util.stream.Stream;
  * @param replayedEventCount the inputs that were re-executed and the outputs that were compared
  * @param skippedEventCount the entries that could not be re-executed, although they are in the
  *     trace
- * @param divergences in time order
+ * @param divergences those of the control loops, in time order
+ * @param actors null unless the applications were given
  */
 public record ReplayReport(
     Report check,
@@ -26,6 +31,7 @@ public record ReplayReport(
     long replayedEventCount,
     long skippedEventCount,
     List<Difference> divergences,
+    @Nullable ActorReport actors,
     List<String> warnings) {
   private static final int MAX_LISTED_COUNT = 20;
 
@@ -44,9 +50,12 @@ public record ReplayReport(
       String expected,
       String actual) {}
 
-  /** Returns whether there is neither a divergence nor a violation. */
-  public boolean isClean() {
-    return divergences.isEmpty() && check.violationCount() == 0;
+  /**
+   * Fails at a divergence or a violation, and is inconclusive if the given actors could not run.
+   */
+  public Verdict getVerdict() {
+    Verdict actorVerdict = actors == null ? Verdict.PASS : actors.getVerdict();
+    return !divergences.isEmpty() || check.violationCount() > 0 ? Verdict.FAIL : actorVerdict;
   }
 
   /** Returns the report of {@code run} with the replay's fields added, as one line of JSON. */
@@ -60,20 +69,30 @@ public record ReplayReport(
         List.of(
             "requests", "refusals", "lookups", "message_count", "latency_ms", "failover_max_s"));
     fields.put("process_count", processCount);
-    fields.put("replayed_event_count", replayedEventCount);
-    fields.put("skipped_event_count", skippedEventCount);
-    fields.put("divergence_count", divergences.size());
+    fields.put("verdict", Records.formatConstant(getVerdict()));
+    fields.put(
+        "replayed_event_count",
+        replayedEventCount + (actors == null ? 0 : actors.countReplayedInputs()));
+    fields.put(
+        "skipped_event_count",
+        skippedEventCount + (actors == null ? 0 : actors.countSkippedInputs()));
+    fields.put(
+        "divergence_count", divergences.size() + (actors == null ? 0 : actors.countDifferences()));
+    if (actors != null) {
+      fields.put("actor_replay", actors.toFields());
+    }
     fields.put("divergences", divergences.stream().limit(MAX_LISTED_COUNT).toList());
     return check.toJson(fields);
   }
 
   /** Returns the report as lines for a terminal. */
   public String toText() {
-    StringBuilder text = new StringBuilder(check.toText());
+    StringBuilder text =
+        new StringBuilder(check.toText().replaceFirst("(?m)^verdict ", "checks  "));
     text.append(
         String.format(
             Locale.ROOT,
-            "%nReplayed %,d events of %d processes; %,d skipped; %d divergences.%n",
+            "%nReplayed %,d events of the control loops of %d processes; %,d skipped; %d divergences.%n",
             replayedEventCount,
             processCount,
             skippedEventCount,
@@ -97,6 +116,9 @@ public record ReplayReport(
                         LogText.escapeInvisible(difference.actual()))));
     warnings.forEach(
         warning -> text.append("Warning: ").append(LogText.escapeInvisible(warning)).append('\n'));
-    return text.toString();
+    if (actors != null) {
+      text.append('\n').append(actors.toText());
+    }
+    return text.append("verdict     ").append(getVerdict()).append('\n').toString();
   }
 }

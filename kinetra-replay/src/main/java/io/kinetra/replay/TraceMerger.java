@@ -11,6 +11,7 @@ import io.kinetra.replay.merge.ProcessHistory;
 import io.kinetra.replay.merge.ProcessSurvey;
 import io.kinetra.replay.source.Parallel;
 import io.kinetra.verify.scenario.FaultTimeline;
+import io.kinetra.verify.trace.ActorSelector;
 import io.kinetra.verify.trace.BlockFileWriter;
 import io.kinetra.verify.trace.FaultRecorder;
 import io.kinetra.verify.trace.ProcessEvent;
@@ -28,6 +29,7 @@ import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the recorded loops of some nodes as one trace stream in time order, with their inferred
@@ -61,11 +63,12 @@ final class TraceMerger {
   static void writeTrace(
       ClusterHistory history,
       InferredScenario inferred,
+      @Nullable ActorSelector selector,
       List<ExtraEvent> extraEvents,
       RunDirectory directory) {
     FaultTimeline timeline = FaultTimeline.resolve(inferred.scenario());
     LoopCursor.Context context =
-        new LoopCursor.Context(history, inferred, timeline, new CausalClocks(history));
+        new LoopCursor.Context(history, inferred, timeline, new CausalClocks(history), selector);
     int streamCount = Math.min(MAX_STREAM_COUNT, history.addresses().size());
     List<TraceMerger> mergers =
         Stream.generate(() -> new TraceMerger(context)).limit(streamCount).toList();

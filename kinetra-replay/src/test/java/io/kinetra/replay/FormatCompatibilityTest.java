@@ -6,6 +6,7 @@ import io.kinetra.node.NodeConfig;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioReader;
@@ -64,7 +65,7 @@ class FormatCompatibilityTest {
         .contains("different build", "not re-executed");
     assertThat(report.replayedEventCount()).isZero();
     assertThat(report.skippedEventCount()).isPositive();
-    assertThat(report.isClean()).isTrue();
+    assertThat(report.getVerdict()).isEqualTo(Verdict.PASS);
     assertThat(report.processCount()).isEqualTo(processCount);
     assertThat(report.check().overlapCount()).isEqualTo(overlapCount);
     assertThat(report.check().membership().evictionCount()).isEqualTo(evictionCount);

@@ -3,9 +3,11 @@ package io.kinetra.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Application;
 import io.kinetra.api.Cancellable;
+import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.codec.WireWriter;
@@ -25,6 +27,7 @@ import io.kinetra.node.recording.SegmentReader;
 import io.kinetra.node.recording.SegmentWriter;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
+import io.kinetra.verify.report.Verdict;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -150,7 +153,7 @@ class ReplayTest {
   }
 
   @Test
-  void reproducesTheControlLoopsExactly() throws IOException {
+  void reproducesTheControlLoopsAndTheActorsExactly() throws IOException {
     ReplayReport report = replay(APPLICATIONS);
 
     assertThat(report.divergences()).isEmpty();
@@ -159,6 +162,9 @@ class ReplayTest {
         .allMatch(warning -> warning.startsWith("the wall clock of node"));
     assertThat(report.check().violations()).isEmpty();
     assertThat(report.skippedEventCount()).isZero();
+    assertThat(report.actors().getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
+    assertThat(report.actors().activations()).hasSize(NAME_COUNT);
+    assertThat(report.actors().countReplayedInputs()).isGreaterThan(500);
     assertThat(report.replayedEventCount()).isGreaterThan(500);
     assertThat(report.check().actors().startedCount()).isEqualTo(NAME_COUNT);
     assertThat(report.check().durationSeconds()).isLessThan(120);
@@ -202,7 +208,7 @@ class ReplayTest {
 
     ReplayReport report = replay(APPLICATIONS);
 
-    assertThat(report.isClean()).isFalse();
+    assertThat(report.getVerdict()).isEqualTo(Verdict.FAIL);
     assertThat(report.divergences())
         .singleElement()
         .satisfies(
@@ -212,6 +218,22 @@ class ReplayTest {
               assertThat(divergence.actual()).contains("FOREIGN_CLUSTER");
             });
     assertThat(report.toJson()).contains("\"divergence_count\":1");
+  }
+
+  @Test
+  void noticesDifferentActorCode() throws IOException {
+    ActorKind<Long, Long> changed =
+        ActorKind.of(
+            "counter",
+            Codecs.LONG,
+            Codecs.LONG,
+            () -> (context, amount, reply) -> reply.send(amount));
+
+    ReplayReport report = replay(List.of(builder -> builder.addKind(changed)));
+
+    assertThat(report.divergences()).isEmpty();
+    assertThat(report.actors().countDifferences()).isEqualTo(NAME_COUNT);
+    assertThat(report.getVerdict()).isEqualTo(Verdict.FAIL);
   }
 
   @Test

@@ -2,7 +2,9 @@ package io.kinetra.sim;
 
 import io.kinetra.sim.engine.Scheduler;
 import io.kinetra.sim.fabric.Fabric;
+import io.kinetra.sim.fabric.ProcessObserver;
 import io.kinetra.sim.fabric.SimulatedNode;
+import io.kinetra.sim.fabric.SimulatedProcess;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.scenario.Scenario;
@@ -10,6 +12,7 @@ import io.kinetra.verify.scenario.TimelineEvent;
 import io.kinetra.verify.trace.FaultRecorder;
 import io.kinetra.verify.trace.NodeAddresses;
 import java.util.Locale;
+import java.util.function.Function;
 
 /**
  * Runs one scenario: it forms the cluster, registers the actors, applies the load and the faults
@@ -53,8 +56,20 @@ public final class ScenarioRunner {
 
   /** Like {@link #run(Scenario, SimulationOptions)}, and reports each installed view. */
   public static Report run(Scenario scenario, SimulationOptions options, ViewObserver observer) {
+    return run(scenario, options, observer, process -> ProcessObserver.NONE);
+  }
+
+  /**
+   * Like {@link #run(Scenario, SimulationOptions, ViewObserver)}, with an observer for each
+   * process.
+   */
+  public static Report run(
+      Scenario scenario,
+      SimulationOptions options,
+      ViewObserver observer,
+      Function<SimulatedProcess, ProcessObserver> processObservers) {
     ProgressReporter progress = new ProgressReporter(options.progress());
-    WorkloadDriver workload = new WorkloadDriver(scenario, options, observer);
+    WorkloadDriver workload = new WorkloadDriver(scenario, options, observer, processObservers);
     int partitionCount = Fabric.getPartitionCount(scenario.cluster());
     long lookaheadNanos = Fabric.getLookaheadNanos(scenario.network());
     // All nodes share the checkpoint store, so its calls need one order.

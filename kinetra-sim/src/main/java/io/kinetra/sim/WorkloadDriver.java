@@ -4,6 +4,7 @@ import io.kinetra.api.Application;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.View;
 import io.kinetra.sim.fabric.NodeSoftware;
+import io.kinetra.sim.fabric.ProcessObserver;
 import io.kinetra.sim.fabric.SimulatedNode;
 import io.kinetra.sim.fabric.SimulatedProcess;
 import io.kinetra.store.CheckpointStore;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each process its workload, and takes all of them through the phases of a scenario. */
@@ -30,6 +32,7 @@ final class WorkloadDriver implements NodeSoftware {
   private final Scenario scenario;
   private final SimulationOptions options;
   private final ViewObserver observer;
+  private final Function<SimulatedProcess, ProcessObserver> processObservers;
   private final SlotSampler sampler;
   private final CheckpointStore store = new InMemoryCheckpointStore();
 
@@ -40,7 +43,12 @@ final class WorkloadDriver implements NodeSoftware {
   private final AtomicInteger failureCount = new AtomicInteger();
   private long loadStartNanos = NOT_STARTED;
 
-  WorkloadDriver(Scenario scenario, SimulationOptions options, ViewObserver observer) {
+  WorkloadDriver(
+      Scenario scenario,
+      SimulationOptions options,
+      ViewObserver observer,
+      Function<SimulatedProcess, ProcessObserver> processObservers) {
+    this.processObservers = processObservers;
     this.observer = observer;
     this.scenario = scenario;
     this.options = options;
@@ -68,6 +76,11 @@ final class WorkloadDriver implements NodeSoftware {
       all.add(store);
     }
     return all;
+  }
+
+  @Override
+  public ProcessObserver createObserver(SimulatedProcess process) {
+    return processObservers.apply(process);
   }
 
   @Override

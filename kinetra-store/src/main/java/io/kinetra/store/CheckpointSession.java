@@ -4,6 +4,8 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
@@ -26,7 +28,7 @@ final class CheckpointSession implements ActorLocal {
   }
 
   private final ActorContext<?, ?> context;
-  private final Writer writer;
+  private Writer writer;
   private List<WriteCallback> waitingCallbacks = List.of();
   private @Nullable StoredState waitingState;
   private @Nullable WakeUp waitingWakeUp;
@@ -98,6 +100,25 @@ final class CheckpointSession implements ActorLocal {
   @Override
   public void onStop() {
     startWaitingWrite();
+  }
+
+  @Override
+  public byte[] saveSnapshot() {
+    return new WireWriter()
+        .writeVarLong(writer.claimId())
+        .writeVarLong(sequence)
+        .writeBoolean(rewriter != null)
+        .toByteArray();
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    WireReader reader = new WireReader().wrap(snapshot);
+    writer = new Writer(writer.kind(), writer.name(), writer.fencingToken(), reader.readVarInt());
+    sequence = reader.readVarLong();
+    rewriter = reader.readBoolean() ? new StateRewriter(null, new byte[0]) : null;
+    waitingCallbacks = List.of();
+    isWriting = false;
   }
 
   private void startWaitingWrite() {

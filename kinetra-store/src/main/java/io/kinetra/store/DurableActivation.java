@@ -10,6 +10,9 @@ import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,13 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
   /** What the previous host had not written, until it is durable. */
   private byte[] migratedState = NO_STATE;
 
+  /** What a replay starts from, in place of the store. */
+  private byte @Nullable [] snapshot;
+
+  /** What a replay shows of a durable actor; {@code fields} is the application's object. */
+  record StateView(
+      @Nullable Object state, Map<String, Instant> reminders, @Nullable Object fields) {}
+
   DurableActivation(DurableKind.Definition<S, M, R> definition) {
     this.definition = definition;
   }
@@ -45,7 +55,44 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
 
   @Override
   public void onStart(ActorContext<M, R> context, StartReason reason) {
-    new Restore(context, reason).attempt();
+    if (snapshot == null) {
+      new Restore(context, reason).attempt();
+    } else {
+      restored = new RestoredActor<>(context, definition, createAbsentState());
+      restored.startFromSnapshot(snapshot);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] saveSnapshot() {
+    return restored == null ? null : restored.saveSnapshot();
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] bytes) {
+    snapshot = bytes;
+  }
+
+  @Override
+  public Object getStateView() {
+    if (restored != null) {
+      return restored.getStateView();
+    } else if (snapshot == null && migratedState.length == 0) {
+      return new StateView(null, Map.of(), null);
+    }
+    DurableState<S> state =
+        new DurableState<>(
+            definition.stateCodec(),
+            definition.initialState(),
+            snapshot == null ? migratedState : null);
+    if (snapshot != null) {
+      state.readSnapshot(new WireReader().wrap(snapshot));
+    }
+    return new StateView(state.getValue(), state.reminders.copyDueTimes(), null);
+  }
+
+  private DurableState<S> createAbsentState() {
+    return new DurableState<>(definition.stateCodec(), definition.initialState(), null);
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.kinetra.store;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -70,5 +72,24 @@ final class DurableState<S> {
   StoredState encodeValue() {
     return new StoredState(
         Codecs.toBytes(codec, value), StoredState.getSchema(codec), reminders.toBytes());
+  }
+
+  void writeSnapshot(WireWriter snapshot) {
+    snapshot
+        .writeBytes(encodeValue().toBytes())
+        .writeBoolean(isAbsent)
+        .writeVarLong(version)
+        .writeVarLong(wakeUpVersion);
+  }
+
+  /** Reverses {@link #writeSnapshot}. */
+  void readSnapshot(WireReader snapshot) {
+    StoredState stored = StoredState.fromBytes(snapshot.readBytes());
+    value = Codecs.fromBytes(codec, stored.value());
+    reminders.clear();
+    new Reminders(stored.reminders()).copyDueTimes().forEach(reminders::set);
+    isAbsent = snapshot.readBoolean();
+    version = snapshot.readVarLong();
+    wakeUpVersion = snapshot.readVarLong();
   }
 }

@@ -6,6 +6,9 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.ActorFields;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -57,12 +60,52 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     if (definition.isRestarted() || (reason == StartReason.CREATED && !isReminderNear())) {
       persistWakeUp();
     }
+    startIdleTimer();
+    runCallback(() -> actor.onStart(this, reason));
+  }
+
+  /**
+   * Starts in a replay: {@code onStart} creates the timers, and whatever else it did is taken back.
+   */
+  void startFromSnapshot(byte[] snapshot) {
+    state.readSnapshot(new WireReader().wrap(snapshot));
+    startIdleTimer();
+    runCallback(
+        () -> {
+          actor.onStart(this, StartReason.MIGRATED);
+          WireReader reader = new WireReader().wrap(snapshot);
+          state.readSnapshot(reader);
+          writer.readSnapshot(reader);
+          lastActivityNanos = reader.readSignedVarLong();
+          ActorFields.restoreFields(actor, reader.readBytes());
+          isPersistRequested = false;
+        });
+  }
+
+  /** Returns null while a write is under way or the actor is stopping. */
+  byte @Nullable [] saveSnapshot() {
+    if (!writer.isIdle() || isStopping) {
+      return null;
+    }
+    WireWriter snapshot = new WireWriter();
+    state.writeSnapshot(snapshot);
+    writer.writeSnapshot(snapshot);
+    return snapshot
+        .writeSignedVarLong(lastActivityNanos)
+        .writeBytes(ActorFields.saveFields(actor))
+        .toByteArray();
+  }
+
+  DurableActivation.StateView getStateView() {
+    return new DurableActivation.StateView(state.getValue(), getReminders(), actor);
+  }
+
+  private void startIdleTimer() {
     lastActivityNanos = getNanoTime();
     Duration idleTimeout = definition.idleTimeout();
     if (idleTimeout != null) {
       checkIdle(idleTimeout.toNanos());
     }
-    runCallback(() -> actor.onStart(this, reason));
   }
 
   void handleMessage(M message, Reply<R> reply) {

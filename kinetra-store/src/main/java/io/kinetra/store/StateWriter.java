@@ -2,6 +2,8 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,6 +101,27 @@ final class StateWriter {
           handleResult(version, cause);
           callbacks.forEach(callback -> callback.complete(cause));
         });
+  }
+
+  /** Returns whether no write is in flight or waits for a retry. */
+  boolean isIdle() {
+    return !isBusy && migrationHold == null;
+  }
+
+  /** Requires {@link #isIdle}. */
+  void writeSnapshot(WireWriter snapshot) {
+    snapshot.writeVarLong(requiredVersion).writeVarLong(durableVersion).writeBoolean(isTimerArmed);
+  }
+
+  /** Reverses {@link #writeSnapshot}. */
+  void readSnapshot(WireReader snapshot) {
+    requiredVersion = snapshot.readVarLong();
+    durableVersion = snapshot.readVarLong();
+    backgroundCallbacks = List.of();
+    if (snapshot.readBoolean()) {
+      waitStartNanos = context.getNanoTime();
+      armTimer();
+    }
   }
 
   private void handleResult(long version, @Nullable String cause) {

@@ -4,6 +4,7 @@ import io.kinetra.cli.Durations;
 import io.kinetra.cli.ExitStatus;
 import io.kinetra.cli.cluster.ClusterClient;
 import io.kinetra.cli.cluster.ClusterTarget;
+import io.kinetra.cli.run.RecordCommand;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.DaemonThreads;
@@ -33,8 +34,9 @@ import picocli.CommandLine.Spec;
 /** {@code kinetra recordings}. */
 @Command(
     name = "recordings",
-    description = "Work with the recordings of a running cluster.",
-    subcommands = RecordingsCommand.Collect.class)
+    description =
+        "Collect the recordings of a running cluster, or produce those of a simulated one.",
+    subcommands = {RecordingsCommand.Collect.class, RecordCommand.class})
 public final class RecordingsCommand {
   /** {@code kinetra recordings collect}. */
   @Command(name = "collect", description = "Gather the recordings of every member and every seed.")

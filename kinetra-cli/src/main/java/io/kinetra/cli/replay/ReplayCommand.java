@@ -8,6 +8,9 @@ import io.kinetra.node.ApplicationLoader;
 import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.replay.Replay;
 import io.kinetra.replay.ReplayReport;
+import io.kinetra.replay.actor.ActorReplay;
+import io.kinetra.replay.actor.ActorReport;
+import io.kinetra.verify.trace.ActorSelector;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -49,21 +52,49 @@ public final class ReplayCommand implements Callable<Integer> {
   @Option(
       names = "--app",
       paramLabel = "JAR",
-      description =
-          "The nodes' actors, for recordings with recording.data_inputs. May be repeated.")
+      description = "Re-execute the recorded actors with this jar's code. May be repeated.")
   List<Path> applicationJars = new ArrayList<>();
 
+  @Option(
+      names = "--actor",
+      paramLabel = "NAME",
+      description = "Only this actor, as NAME or KIND/NAME. With --app, print each of its steps.")
+  @Nullable String actorName;
+
   @Mixin PeriodOptions period;
+
+  @Option(
+      names = "--debug",
+      paramLabel = "PORT",
+      description = "Wait for a Java debugger on this port of 127.0.0.1; 0 takes a free one.")
+  @Nullable Integer debugPort;
 
   @Option(names = "--json", description = "Print the report as one JSON object.")
   boolean isJson;
 
   @Override
-  public Integer call() throws IOException {
-    if (outputDirectory == null && scenarioFile == null) {
-      throw new BadInputException("replay needs --output DIR, --to-scenario FILE or both");
+  public Integer call() throws IOException, InterruptedException {
+    boolean needsMerge = outputDirectory != null || scenarioFile != null;
+    if (!needsMerge && applicationJars.isEmpty()) {
+      throw new BadInputException("replay needs --output DIR, --to-scenario FILE or --app JAR");
+    }
+    if (debugPort != null && !DebuggedProcess.isCurrent()) {
+      return DebuggedProcess.run(spec.root(), debugPort);
     }
     List<Application> applications = loadApplications();
+    ActorSelector selector = actorName == null ? null : new ActorSelector(actorName);
+    int status = needsMerge ? mergeRecordings(applications, selector) : ExitStatus.SUCCESS;
+    if (outputDirectory != null || applications.isEmpty()) {
+      return status;
+    }
+    ActorReport report =
+        new ActorReplay(applications, selector).run(directories, period.getPeriod());
+    spec.commandLine().getOut().print(isJson ? report.toJson() + "\n" : report.toText());
+    return ExitStatus.of(report.getVerdict());
+  }
+
+  private int mergeRecordings(List<Application> applications, @Nullable ActorSelector selector)
+      throws IOException {
     PrintWriter err = spec.commandLine().getErr();
     Replay replay = new Replay(directories, period.getPeriod(), err::println);
     if (scenarioFile != null) {
@@ -83,9 +114,9 @@ public final class ReplayCommand implements Callable<Integer> {
       replay.getWarnings().forEach(warning -> err.println("warning: " + warning));
       return ExitStatus.SUCCESS;
     }
-    ReplayReport report = replay.run(outputDirectory, applications);
+    ReplayReport report = replay.run(outputDirectory, applications, selector);
     spec.commandLine().getOut().print(isJson ? report.toJson() + "\n" : report.toText());
-    return report.isClean() ? ExitStatus.SUCCESS : ExitStatus.VIOLATION;
+    return ExitStatus.of(report.getVerdict());
   }
 
   private List<Application> loadApplications() throws IOException {

@@ -6,12 +6,12 @@ import java.io.StringWriter;
 import java.util.stream.Stream;
 
 /** Runs {@code kinetra} commands in this process. */
-final class Commands {
-  record Result(int status, String out, String err) {}
+public final class Commands {
+  public record Result(int status, String out, String err) {}
 
   private Commands() {}
 
-  static Result execute(Object... arguments) {
+  public static Result execute(Object... arguments) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int status =

@@ -179,7 +179,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
         return type.cast(local);
       }
     }
-    T created = factory.get();
+    ActivationObserver observer = getExtras().observer;
+    T created = observer == null ? factory.get() : observer.createLocal(factory);
     getExtras().locals.add(created);
     return created;
   }

@@ -1,5 +1,7 @@
 package io.kinetra.core.actor;
 
+import io.kinetra.api.ActorLocal;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,4 +29,9 @@ public interface ActivationObserver {
 
   /** Runs after each input, when the actor's state may be saved. */
   void onInputHandled();
+
+  /** Runs {@code factory}, for the first {@code getLocal} of its type. */
+  default <T extends ActorLocal> T createLocal(Supplier<T> factory) {
+    return factory.get();
+  }
 }

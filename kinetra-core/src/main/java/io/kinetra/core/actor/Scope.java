@@ -96,7 +96,7 @@ abstract class Scope implements ActorSystem {
 
   @Override
   public final Cancellable schedule(long delayNanos, Runnable task) {
-    return new Timer(this, 0, (skippedCount, latenessNanos) -> task.run())
+    return new Timer(this, 0, task)
         .startAt(checkDuration("delayNanos", delayNanos, 0) + getNanoTime());
   }
 

@@ -9,17 +9,32 @@ public final class Timer extends Subscription {
   /** The period, or 0 for a timer that runs once. */
   private final long periodNanos;
 
-  private final Tick tick;
+  /** A {@link Tick} for a periodic timer, and otherwise a {@link Runnable}. */
+  private final Object callback;
+
   private long dueNanos;
 
-  Timer(Scope scope, long periodNanos, Tick tick) {
+  Timer(Scope scope, long periodNanos, Object callback) {
     super(scope);
     this.periodNanos = periodNanos;
-    this.tick = tick;
+    this.callback = callback;
   }
 
   public long getPeriodNanos() {
     return periodNanos;
+  }
+
+  public Class<?> getCallbackClass() {
+    return callback.getClass();
+  }
+
+  public long getDueNanos() {
+    return dueNanos;
+  }
+
+  /** Lets a replay put this timer in the place of a recorded one. */
+  public void setDueNanos(long timeNanos) {
+    dueNanos = timeNanos;
   }
 
   Timer startAt(long timeNanos) {
@@ -32,12 +47,13 @@ public final class Timer extends Subscription {
     if (isCancelled) {
       return;
     }
-    long latenessNanos = scope.getNanoTime() - dueNanos;
-    long skippedCount = 0;
-    if (periodNanos > 0) {
-      skippedCount = latenessNanos < periodNanos ? 0 : latenessNanos / periodNanos;
-      startAt(dueNanos + (skippedCount + 1) * periodNanos);
+    if (periodNanos == 0) {
+      ((Runnable) callback).run();
+      return;
     }
-    tick.run(skippedCount, latenessNanos);
+    long latenessNanos = scope.getNanoTime() - dueNanos;
+    long skippedCount = latenessNanos < periodNanos ? 0 : latenessNanos / periodNanos;
+    startAt(dueNanos + (skippedCount + 1) * periodNanos);
+    ((Tick) callback).run(skippedCount, latenessNanos);
   }
 }

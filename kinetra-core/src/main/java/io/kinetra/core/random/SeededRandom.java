@@ -61,4 +61,14 @@ public final class SeededRandom implements RandomGenerator {
   public double nextExponential() {
     return -StrictMath.log(1 - nextDouble());
   }
+
+  /** Returns the position in the stream, which is also the seed of the rest. */
+  public long getState() {
+    return state;
+  }
+
+  /** Continues the stream from the result of {@link #getState}. */
+  public void setState(long newState) {
+    state = newState;
+  }
 }

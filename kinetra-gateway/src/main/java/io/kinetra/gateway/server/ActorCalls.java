@@ -47,7 +47,15 @@ final class ActorCalls {
       Caller caller, Target<M, R> target, String method, Payload body, Consumer<Result> callback) {
     M message = target.route().createMessage(method, caller, body);
     Consumer<Outcome<R>> handler =
-        createHandler(caller, callback, value -> target.route().render(caller, value));
+        createHandler(
+            caller,
+            result -> {
+              if (result instanceof Result.Ok ok) {
+                node.noteCaller(target.ref(), ok.fencingToken(), caller.id());
+              }
+              callback.accept(result);
+            },
+            value -> target.route().render(caller, value));
     submitTask(callback, system -> system.ask(target.ref(), message, handler));
   }
 

@@ -118,6 +118,7 @@ final class Watches {
       Update update = watch.subscription().takeUpdate();
       if (update != null) {
         sender.accept(update.getMessage(caller));
+        gateway.node.noteCaller(watch.target().ref(), update.getFencingToken(), caller.id());
         if (watch.presence() != null) {
           watch.presence().handleActivation(update.getFencingToken());
         }

@@ -1,9 +1,9 @@
 package io.kinetra.harness.child;
 
+import io.kinetra.core.LoopObserver;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.node.loop.LoopObserver;
 import io.kinetra.verify.trace.DropReason;
 import io.kinetra.verify.trace.DurableStream;
 import io.kinetra.verify.trace.NameSample;

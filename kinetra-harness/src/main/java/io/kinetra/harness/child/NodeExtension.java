@@ -1,8 +1,10 @@
 package io.kinetra.harness.child;
 
 import io.kinetra.api.ActorSystem;
+import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.verify.trace.NodeAddresses;
+import java.io.IOException;
 import java.util.function.Consumer;
 
 /** Extra code in every node process of a run. It needs a public constructor without parameters. */
@@ -15,4 +17,7 @@ public interface NodeExtension {
    */
   Consumer<ActorSystem> install(
       NodeBuilder builder, NodePlan plan, NodeAddresses addresses, Consumer<String> notes);
+
+  /** Runs when the node has started. */
+  default void onStart(KinetraNode node) throws IOException {}
 }

@@ -45,6 +45,7 @@ public final class NodeMain {
   private final NodeBuilder builder = KinetraNode.builder();
   private final List<LoopTrace> traces = new ArrayList<>();
   private final Workload workload;
+  private final NodeExtension extension;
   private final Consumer<ActorSystem> extensionTask;
   private @Nullable KinetraNode node;
   private @Nullable Long scenarioStartNanos;
@@ -78,14 +79,14 @@ public final class NodeMain {
             Instruments.create(traces.get(Channel.DATA.ordinal()).getEvents(), sample, false));
     configureNode(scenario);
     installFaults(scenario, timeline, addresses);
-    extensionTask =
+    extension =
         plan.extensionClassName().isEmpty()
-            ? system -> {}
+            ? (unusedBuilder, unusedPlan, unusedAddresses, unusedNotes) -> system -> {}
             : Class.forName(plan.extensionClassName())
                 .asSubclass(NodeExtension.class)
                 .getConstructor()
-                .newInstance()
-                .install(builder, plan, addresses, reporter::printNote);
+                .newInstance();
+    extensionTask = extension.install(builder, plan, addresses, reporter::printNote);
   }
 
   public static void main(String[] arguments) {
@@ -207,6 +208,7 @@ public final class NodeMain {
 
   private void startNode() throws IOException {
     node = builder.start();
+    extension.onStart(node);
     reporter.advanceTo(NodeReport.Stage.STARTED);
     var unused =
         node.getTermination().whenComplete((result, failure) -> handleTermination(failure));

@@ -2,10 +2,10 @@ package io.kinetra.harness.child;
 
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.DataStatus;
+import io.kinetra.core.LoopObserver;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Loop;
-import io.kinetra.node.loop.LoopObserver;
 import java.io.PrintStream;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package io.kinetra.node.loop;
 
+import io.kinetra.core.LoopObserver;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;

@@ -1,5 +1,6 @@
 package io.kinetra.node.loop;
 
+import io.kinetra.core.LoopObserver;
 import io.kinetra.core.MemoryLimits;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.config.Config;

@@ -1,6 +1,7 @@
 package io.kinetra.node.loop;
 
 import io.kinetra.core.ControlLoop;
+import io.kinetra.core.LoopObserver;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.control.lifecycle.ControlStatus;

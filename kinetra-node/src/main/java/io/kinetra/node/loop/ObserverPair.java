@@ -1,14 +1,12 @@
 package io.kinetra.node.loop;
 
-import io.kinetra.api.ActorSystem;
-import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.LoopObserver;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
-import java.util.function.Consumer;
 
 /** Passes every call to two observers in turn. */
 public record ObserverPair(LoopObserver first, LoopObserver second) implements LoopObserver {
@@ -43,23 +41,6 @@ public record ObserverPair(LoopObserver first, LoopObserver second) implements L
   }
 
   @Override
-  public void onClusterState(long nowNanos, ClusterState state) {
-    first.onClusterState(nowNanos, state);
-    second.onClusterState(nowNanos, state);
-  }
-
-  @Override
-  public void onEffectResult(long nowNanos, long effectId, EffectResult result) {
-    first.onEffectResult(nowNanos, effectId, result);
-    second.onEffectResult(nowNanos, effectId, result);
-  }
-
-  @Override
-  public Consumer<ActorSystem> onTask(long nowNanos, Consumer<ActorSystem> task) {
-    return second.onTask(nowNanos, first.onTask(nowNanos, task));
-  }
-
-  @Override
   public void onSend(NodeAddress destination, byte[] buffer, int offset, int length) {
     first.onSend(destination, buffer, offset, length);
     second.onSend(destination, buffer, offset, length);
@@ -81,18 +62,6 @@ public record ObserverPair(LoopObserver first, LoopObserver second) implements L
   public void onLeft() {
     first.onLeft();
     second.onLeft();
-  }
-
-  @Override
-  public void onSendCommand(ControlCommand command) {
-    first.onSendCommand(command);
-    second.onSendCommand(command);
-  }
-
-  @Override
-  public void onStartEffect(long effectId, String effectName, byte[] input) {
-    first.onStartEffect(effectId, effectName, input);
-    second.onStartEffect(effectId, effectName, input);
   }
 
   @Override

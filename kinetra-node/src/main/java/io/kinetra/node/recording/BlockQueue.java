@@ -16,14 +16,19 @@ final class BlockQueue {
   /** The memory that may wait for a slow disk. */
   static final long MAX_QUEUED_BYTES = 16 << 20;
 
+  /** Limits the rate of snapshots while the disk fails. */
+  private static final long MIN_BROKEN_SEGMENT_NANOS = 1_000_000_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(BlockQueue.class);
 
   private final SegmentRing ring;
   private final Executor writerThread;
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  /** The last segment that the writer thread found full or broken. */
-  private volatile @Nullable SegmentHeader finishedSegment;
+  /** The last segments that the writer thread found full, and broken. */
+  private volatile @Nullable SegmentHeader fullSegment;
+
+  private volatile @Nullable SegmentHeader brokenSegment;
 
   /** The last segment that overflowed the queue; only the loop's thread uses it. */
   private @Nullable SegmentHeader overflowedSegment;
@@ -36,9 +41,13 @@ final class BlockQueue {
     this.writerThread = writerThread;
   }
 
-  /** Returns whether {@code segment} is full or broken. */
-  boolean isFinished(SegmentHeader segment) {
-    return segment == finishedSegment || segment == overflowedSegment;
+  /** Returns whether {@code segment} is old, full or broken. */
+  boolean isRotationDue(SegmentHeader segment, long nowNanos, long durationNanos) {
+    long ageNanos = nowNanos - segment.startNanos();
+    return ageNanos >= durationNanos
+        || segment == fullSegment
+        || (ageNanos >= MIN_BROKEN_SEGMENT_NANOS
+            && (segment == brokenSegment || segment == overflowedSegment));
   }
 
   /** Queues the next block of {@code segment}. */
@@ -71,7 +80,7 @@ final class BlockQueue {
         ring.startSegment(segment);
       }
       if (ring.writeBlock(block)) {
-        finishedSegment = segment;
+        fullSegment = segment;
       }
       isFailing &= !isFirstBlock;
     } catch (IOException e) {
@@ -79,7 +88,7 @@ final class BlockQueue {
         LOG.warn("The recording has a gap until the disk accepts writes again: {}", e.toString());
       }
       isFailing = true;
-      finishedSegment = segment;
+      brokenSegment = segment;
       closeSegment();
     } finally {
       queuedBytes.addAndGet(-block.length);

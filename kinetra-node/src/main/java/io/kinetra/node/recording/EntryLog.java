@@ -11,12 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Collects one loop's entries into blocks and segments, on that loop's thread. */
 final class EntryLog implements EntrySink {
   /** The longest time that an entry stays in memory, and so the most that a crash loses. */
-  private static final long FLUSH_INTERVAL_NANOS = 200_000_000;
+  static final long FLUSH_INTERVAL_NANOS = 200_000_000;
 
   private static final int BLOCK_LENGTH = 64 << 10;
-
-  /** Limits the rate of snapshots while the disk fails. */
-  private static final long MIN_SEGMENT_NANOS = 1_000_000_000;
 
   private final Channel channel;
   private final boolean hasInputs;
@@ -84,12 +81,8 @@ final class EntryLog implements EntrySink {
     }
   }
 
-  /** Returns whether the current segment is old, full or broken. */
   boolean isRotationDue() {
-    SegmentHeader last = Objects.requireNonNull(header);
-    long ageNanos = nowNanos - last.startNanos();
-    return ageNanos >= segmentDurationNanos
-        || (ageNanos >= MIN_SEGMENT_NANOS && queue.isFinished(last));
+    return queue.isRotationDue(Objects.requireNonNull(header), nowNanos, segmentDurationNanos);
   }
 
   /** Begins a new segment. */

@@ -43,7 +43,9 @@ public enum EntryType {
   /** The activations that run at the beginning of a segment, each as in {@link #ACTOR}. */
   RUNNING_ACTORS,
   /** How many messages lately ended at this node, and in how many nanoseconds. */
-  REQUEST_COUNT;
+  REQUEST_COUNT,
+  /** A kind, a name, a fencing token, and a player whom that activation has answered. */
+  CALLER;
 
   static final List<EntryType> ALL = List.of(values());
 }

@@ -12,6 +12,7 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.node.recording.actor.StackTraces;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package io.kinetra.node.recording;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.DataStatus;
+import io.kinetra.core.LoopObserver;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
@@ -11,7 +12,6 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
-import io.kinetra.node.loop.LoopObserver;
 import org.jspecify.annotations.Nullable;
 
 /** Records the data loop's activations, routes and failures, and its datagrams on request. */
@@ -21,11 +21,15 @@ final class EventRecorder implements LoopObserver, EventSink {
   private final EntryLog log;
   private final EventEncoder encoder;
   private final boolean hasDatagrams;
+  private final ActorLog actors;
+  private final CallerLog callers;
   private final WireWriter payload = new WireWriter();
   private long countStartNanos;
   private long requestCount;
 
-  EventRecorder(EntryLog log, boolean hasDatagrams) {
+  EventRecorder(EntryLog log, boolean hasDatagrams, ActorLog actors, CallerLog callers) {
+    this.actors = actors;
+    this.callers = callers;
     this.hasDatagrams = hasDatagrams;
     this.log = log;
     this.encoder = new EventEncoder(log);
@@ -34,6 +38,7 @@ final class EventRecorder implements LoopObserver, EventSink {
   @Override
   public void onStart(long nowNanos, NodeIdentity identity, Config config, byte[] hint) {
     countStartNanos = nowNanos;
+    actors.start(nowNanos, identity);
     log.start(nowNanos, identity, config, payload.clear());
   }
 
@@ -69,8 +74,11 @@ final class EventRecorder implements LoopObserver, EventSink {
     }
     if (log.isRotationDue()) {
       log.rotate();
+      callers.beginSegment();
       encoder.writeBaseline((DataLoop) loop);
     }
+    callers.writeNotes(log);
+    actors.maintain(nowNanos, loop);
     if (log.hasUnflushedEntries()) {
       log.flushIfDue(loop.getNextDeadlineNanos());
     }
@@ -78,6 +86,7 @@ final class EventRecorder implements LoopObserver, EventSink {
 
   @Override
   public void onStop(long nowNanos) {
+    actors.flush();
     log.stop(nowNanos);
   }
 

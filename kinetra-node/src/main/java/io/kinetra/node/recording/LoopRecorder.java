@@ -1,6 +1,7 @@
 package io.kinetra.node.recording;
 
 import io.kinetra.core.ControlLoop;
+import io.kinetra.core.LoopObserver;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
@@ -9,7 +10,6 @@ import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
-import io.kinetra.node.loop.LoopObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;

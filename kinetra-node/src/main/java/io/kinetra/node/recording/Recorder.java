@@ -1,18 +1,21 @@
 package io.kinetra.node.recording;
 
+import io.kinetra.api.ActorRef;
+import io.kinetra.core.LoopObserver;
+import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.admin.FileTransfer;
 import io.kinetra.node.loop.ChannelHooks;
-import io.kinetra.node.loop.LoopObserver;
 import io.kinetra.node.loop.ObserverPair;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +26,10 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
-/** The recorder of one node process: a ring for each loop, and the thread that writes both. */
+/**
+ * The recorder of one node process: a ring for each loop and one for actors, and the thread that
+ * writes them.
+ */
 public final class Recorder implements Closeable {
   /** The admin command that returns recent segments; its argument is a {@link SegmentQuery}. */
   public static final String ADMIN_COMMAND = "recordings";
@@ -35,6 +41,8 @@ public final class Recorder implements Closeable {
   private final LongSupplier wallClockMillis;
   private final Executor writerThread;
   private final List<BlockQueue> queues = new ArrayList<>();
+  private final ActorLog actors;
+  private final CallerLog callers = new CallerLog();
 
   /** Creates a recorder; {@code wallClockMillis} only labels the segments. */
   public Recorder(Path directory, Config config, LongSupplier wallClockMillis) {
@@ -55,21 +63,40 @@ public final class Recorder implements Closeable {
     this.directory = directory;
     this.config = config;
     this.wallClockMillis = wallClockMillis;
+    actors = new ActorLog(config, createQueue(Ring.ACTORS), wallClockMillis);
+  }
+
+  /** Returns what records the activations of the kinds in {@code recording.actor_kinds}. */
+  public ActivationObserver.Factory getActivationObservers() {
+    return actors;
+  }
+
+  /**
+   * Notes, from any thread, that the activation with {@code fencingToken} has answered a player.
+   */
+  public void noteCaller(ActorRef<?, ?> actor, long fencingToken, String player) {
+    callers.noteCaller(actor, fencingToken, player);
   }
 
   /** Returns {@code hooks} with the recording of {@code channel} added; call it once for each. */
   public ChannelHooks attach(Channel channel, ChannelHooks hooks) {
     boolean hasInputs = channel == Channel.CONTROL || config.get(RecordingConfig.DATA_INPUTS);
-    SegmentRing ring = new SegmentRing(directory, channel, config.get(RecordingConfig.MAX_SIZE));
-    BlockQueue queue = new BlockQueue(ring, writerThread);
-    queues.add(queue);
+    BlockQueue queue = createQueue(Ring.of(channel));
     EntryLog log = new EntryLog(channel, hasInputs, queue, wallClockMillis);
     if (channel == Channel.CONTROL) {
       LoopRecorder recorder = new LoopRecorder(log, writerThread);
       return extendHooks(hooks, recorder, recorder.getEventSink());
     }
-    EventRecorder recorder = new EventRecorder(log, hasInputs);
+    EventRecorder recorder = new EventRecorder(log, hasInputs, actors, callers);
     return extendHooks(hooks, recorder, recorder);
+  }
+
+  private BlockQueue createQueue(Ring ring) {
+    BlockQueue queue =
+        new BlockQueue(
+            new SegmentRing(directory, ring, config.get(RecordingConfig.MAX_SIZE)), writerThread);
+    queues.add(queue);
+    return queue;
   }
 
   private static ChannelHooks extendHooks(
@@ -88,26 +115,30 @@ public final class Recorder implements Closeable {
    */
   public void sendSegments(String argument, OutputStream response) throws IOException {
     SegmentQuery query = SegmentQuery.parse(argument);
-    List<Map<Path, Long>> rings = new ArrayList<>();
-    for (Channel channel : Channel.values()) {
-      rings.add(readStartTimes(channel));
+    Map<Ring, Map<Path, Long>> rings = new EnumMap<>(Ring.class);
+    for (Ring ring : Ring.values()) {
+      rings.put(ring, readStartTimes(ring));
     }
     long startMillis =
-        rings.stream().flatMap(ring -> ring.values().stream()).min(Long::compare).orElse(0L);
+        rings.values().stream()
+            .flatMap(starts -> starts.values().stream())
+            .min(Long::compare)
+            .orElse(0L);
     long nowMillis = wallClockMillis.getAsLong();
-    FileTransfer.send(
-        directory,
-        rings.stream()
-            .flatMap(ring -> query.selectFiles(ring, nowMillis, startMillis).stream())
-            .toList(),
-        response);
+    List<Path> files = new ArrayList<>();
+    rings.forEach(
+        (ring, starts) ->
+            query
+                .selectFiles(starts, nowMillis, startMillis)
+                .forEach(file -> files.addAll(ring.listFiles(file))));
+    FileTransfer.send(directory, files, response);
   }
 
-  private Map<Path, Long> readStartTimes(Channel channel) throws IOException {
+  private Map<Path, Long> readStartTimes(Ring ring) throws IOException {
     Map<Path, Long> startsByFile = new LinkedHashMap<>();
-    for (Path file : SegmentRing.listSegments(directory, channel)) {
-      try (SegmentReader reader = SegmentReader.open(file)) {
-        startsByFile.put(file, reader.getHeader().startEpochMillis());
+    for (Path file : SegmentRing.listSegments(directory, ring)) {
+      try {
+        startsByFile.put(file, ring.readHeader(file).startEpochMillis());
       } catch (IOException e) {
         LoggerFactory.getLogger(Recorder.class)
             .debug("{} is deleted or has no header yet", file, e);

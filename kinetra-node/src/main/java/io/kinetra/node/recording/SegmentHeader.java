@@ -3,6 +3,7 @@ package io.kinetra.node.recording;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Channel;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The description at the beginning of every segment file.
@@ -20,6 +21,11 @@ public record SegmentHeader(
     long firstEntryIndex,
     long startNanos,
     long startEpochMillis) {
+
+  /** Returns the wall clock's reading, in Unix nanoseconds, minus the monotonic clock's. */
+  public long getWallOffsetNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(startEpochMillis) - startNanos;
+  }
 
   void write(WireWriter writer) {
     process.write(writer);

@@ -1,6 +1,5 @@
 package io.kinetra.node.recording;
 
-import io.kinetra.core.transport.Channel;
 import io.kinetra.node.storage.PrivateFiles;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,8 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segment files of one channel in one directory, numbered consecutively across restarts. Only
- * the writer thread uses an instance.
+ * The segment files of one ring in one directory, numbered consecutively across restarts. Only the
+ * writer thread uses an instance.
  */
 final class SegmentRing {
   /** A segment ends early at this share of the ring, so deleting one loses little history. */
@@ -22,20 +21,20 @@ final class SegmentRing {
   private static final int NUMBER_LENGTH = 10;
 
   private final Path directory;
-  private final Channel channel;
+  private final Ring ring;
   private final long maxSizeBytes;
   private @Nullable Path file;
-  private @Nullable SegmentWriter writer;
+  private @Nullable BlockSink writer;
 
-  SegmentRing(Path directory, Channel channel, long maxSizeBytes) {
+  SegmentRing(Path directory, Ring ring, long maxSizeBytes) {
     this.directory = directory;
-    this.channel = channel;
+    this.ring = ring;
     this.maxSizeBytes = maxSizeBytes;
   }
 
-  /** Returns the segment files of {@code channel}, oldest first. */
-  static List<Path> listSegments(Path directory, Channel channel) throws IOException {
-    String pattern = "\\d{" + NUMBER_LENGTH + "}" + getSuffix(channel);
+  /** Returns the segment files of {@code ring}, oldest first. */
+  static List<Path> listSegments(Path directory, Ring ring) throws IOException {
+    String pattern = "\\d{" + NUMBER_LENGTH + "}" + ring.suffix;
     try (Stream<Path> files = Files.list(directory)) {
       return files.filter(path -> path.getFileName().toString().matches(pattern)).sorted().toList();
     }
@@ -45,7 +44,7 @@ final class SegmentRing {
   void startSegment(SegmentHeader header) throws IOException {
     closeSegment();
     PrivateFiles.createDirectories(directory);
-    List<Path> segments = listSegments(directory, channel);
+    List<Path> segments = listSegments(directory, ring);
     long number =
         segments.isEmpty()
             ? 0
@@ -59,10 +58,10 @@ final class SegmentRing {
     deleteOldest(segments);
     Path next =
         directory.resolve(
-            String.format(Locale.ROOT, "%0" + NUMBER_LENGTH + "d", number) + getSuffix(channel));
+            String.format(Locale.ROOT, "%0" + NUMBER_LENGTH + "d", number) + ring.suffix);
     OutputStream stream = PrivateFiles.createFile(next);
     try {
-      writer = new SegmentWriter(stream, BuildId.CURRENT, header);
+      writer = ring.createWriter(next, stream, header);
       file = next;
     } catch (IOException e) {
       stream.close();
@@ -81,7 +80,7 @@ final class SegmentRing {
   }
 
   void closeSegment() throws IOException {
-    SegmentWriter closing = writer;
+    BlockSink closing = writer;
     writer = null;
     if (closing != null) {
       closing.close();
@@ -93,12 +92,10 @@ final class SegmentRing {
     for (int i = segments.size() - 1; i >= 0; i--) {
       totalBytes += Files.size(segments.get(i));
       if (totalBytes > maxSizeBytes) {
-        Files.delete(segments.get(i));
+        for (Path old : ring.listFiles(segments.get(i))) {
+          Files.deleteIfExists(old);
+        }
       }
     }
-  }
-
-  private static String getSuffix(Channel channel) {
-    return "-" + channel.name().toLowerCase(Locale.ROOT) + SegmentWriter.EXTENSION;
   }
 }

@@ -3,7 +3,6 @@ package io.kinetra.node.recording;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Channel;
-import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * entries, after a byte that says whether they are {@linkplain BlockPacker packed}. Version 1 lacks
  * that byte.
  */
-public final class SegmentWriter implements Closeable {
+public final class SegmentWriter implements BlockSink {
   /** The extension of segment files. */
   public static final String EXTENSION = ".krec";
 
@@ -58,7 +57,7 @@ public final class SegmentWriter implements Closeable {
     writeFrame(block.toByteArray());
   }
 
-  /** Appends one block and passes it to the operating system. */
+  @Override
   public void writeBlock(byte[] block) throws IOException {
     WireWriter frame = new WireWriter(1 + block.length);
     if (packer != null && block.length >= MIN_PACKED_LENGTH) {
@@ -89,8 +88,12 @@ public final class SegmentWriter implements Closeable {
   }
 
   static int computeChecksum(byte[] block) {
+    return computeChecksum(block, 0, block.length);
+  }
+
+  static int computeChecksum(byte[] bytes, int offset, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(block);
+    checksum.update(bytes, offset, length);
     return (int) checksum.getValue();
   }
 }

@@ -42,7 +42,7 @@ class EntryLogTest {
   }
 
   private EntryLog startLog(Executor writerThread) {
-    SegmentRing ring = new SegmentRing(getDirectory(), Channel.CONTROL, RING_BYTES);
+    SegmentRing ring = new SegmentRing(getDirectory(), Ring.CONTROL, RING_BYTES);
     EntryLog log =
         new EntryLog(Channel.CONTROL, true, new BlockQueue(ring, writerThread), () -> 1_234);
     log.start(
@@ -88,7 +88,7 @@ class EntryLogTest {
   }
 
   private List<Path> listSegments() throws IOException {
-    return SegmentRing.listSegments(getDirectory(), Channel.CONTROL);
+    return SegmentRing.listSegments(getDirectory(), Ring.CONTROL);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.node.recording.ProcessHeader;
 import io.kinetra.node.recording.SegmentHeader;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,11 @@ public record RecordedProcess(int index, List<Segment> segments, long fromNanos,
 
   /** Returns what its wall clock read, in Unix nanoseconds, minus what its monotonic clock read. */
   public long computeWallOffsetNanos() {
-    long[] offsets = segments.stream().mapToLong(Segment::getWallOffsetNanos).sorted().toArray();
+    long[] offsets =
+        segments.stream()
+            .mapToLong(segment -> segment.header().getWallOffsetNanos())
+            .sorted()
+            .toArray();
     return offsets[offsets.length / 2];
   }
 
@@ -70,9 +75,14 @@ public record RecordedProcess(int index, List<Segment> segments, long fromNanos,
 
   /** Returns its configuration, without the settings that this build does not accept. */
   public Config readConfig(List<ConfigKey<?>> keys) {
+    return readConfig(getHeader().process(), keys);
+  }
+
+  /** Does the same for the process of any segment. */
+  public static Config readConfig(ProcessHeader process, List<ConfigKey<?>> keys) {
     Config config = Config.DEFAULT;
     for (ConfigKey<?> key : keys) {
-      String text = getHeader().process().settings().get(key.name());
+      String text = process.settings().get(key.name());
       try {
         config = text == null ? config : config.with(key, text);
       } catch (IllegalArgumentException e) {

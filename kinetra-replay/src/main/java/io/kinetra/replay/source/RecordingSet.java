@@ -32,23 +32,16 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
   public static RecordingSet scan(List<Path> directories) throws IOException {
     Warnings warnings = new Warnings();
     Map<ProcessKey, List<Segment>> segmentsByProcess = new LinkedHashMap<>();
-    for (Path directory : directories) {
-      if (!Files.isDirectory(directory)) {
-        throw new BadInputException(directory + " is not a directory");
-      }
-      FileTrees.listFiles(directory.toRealPath()).parallelStream()
-          .filter(file -> file.toString().endsWith(SegmentWriter.EXTENSION))
-          .flatMap(file -> Stream.ofNullable(readSegment(file, warnings)))
-          .forEachOrdered(
-              segment -> {
-                ProcessHeader process = segment.header().process();
-                segmentsByProcess
-                    .computeIfAbsent(
-                        new ProcessKey(process.address(), process.id()),
-                        unused -> new ArrayList<>())
-                    .add(segment);
-              });
-    }
+    listFiles(directories, SegmentWriter.EXTENSION).parallelStream()
+        .flatMap(file -> Stream.ofNullable(readSegment(file, warnings)))
+        .forEachOrdered(
+            segment -> {
+              ProcessHeader process = segment.header().process();
+              segmentsByProcess
+                  .computeIfAbsent(
+                      new ProcessKey(process.address(), process.id()), unused -> new ArrayList<>())
+                  .add(segment);
+            });
     if (segmentsByProcess.isEmpty()) {
       throw new BadInputException(
           "no readable "
@@ -69,18 +62,38 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
     return new RecordingSet(List.copyOf(processes), warnings);
   }
 
+  /** Returns the files with {@code extension} at any depth below {@code directories}. */
+  public static List<Path> listFiles(List<Path> directories, String extension) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path directory : directories) {
+      if (!Files.isDirectory(directory)) {
+        throw new BadInputException(directory + " is not a directory");
+      }
+      FileTrees.listFiles(directory.toRealPath()).stream()
+          .filter(file -> file.toString().endsWith(extension))
+          .forEach(files::add);
+    }
+    return files;
+  }
+
+  /**
+   * Returns the Unix time of the earliest entry; {@code offsetNanos} is as for {@link
+   * #selectPeriod}.
+   */
+  public long findOriginNanos(ToLongFunction<RecordedProcess> offsetNanos) {
+    return processes.stream()
+        .mapToLong(process -> process.getHeader().startNanos() + offsetNanos.applyAsLong(process))
+        .min()
+        .orElseThrow();
+  }
+
   /**
    * Returns only what a period needs, without reading any entry.
    *
    * @param offsetNanos gives the amount to add to a process's monotonic clock for Unix time
    */
   public RecordingSet selectPeriod(Period period, ToLongFunction<RecordedProcess> offsetNanos) {
-    long originNanos =
-        processes.stream()
-            .mapToLong(
-                process -> process.getHeader().startNanos() + offsetNanos.applyAsLong(process))
-            .min()
-            .orElseThrow();
+    long originNanos = findOriginNanos(offsetNanos);
     WallClock clock = new WallClock(WallClock.toInstant(originNanos), 0);
     long fromNanos = period.resolveFrom(clock);
     long toNanos = period.resolveTo(clock);

@@ -1,5 +1,6 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.core.LoopObserver;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
@@ -46,6 +47,7 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   private final ObjectGraph objectGraph = new ObjectGraph();
   private @Nullable L loop;
   private EventSink events = EventSink.NONE;
+  private LoopObserver observer = LoopObserver.NONE;
   private int bufferedBytes;
   private long busyUntilNanos;
   private long totalCpuNanos;
@@ -60,6 +62,15 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     channel = socket.getChannel();
     partition = node.getMachine().partition();
     trace = node.getMachine().trace();
+  }
+
+  /** Runs before the loop is created. */
+  void setObserver(LoopObserver newObserver) {
+    observer = newObserver;
+  }
+
+  LoopObserver getObserver() {
+    return observer;
   }
 
   void start(L newLoop, EventSink sink) {
@@ -169,6 +180,7 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
 
   @Override
   public void send(NodeAddress destination, byte[] buffer, int offset, int length) {
+    observer.onSend(destination, buffer, offset, length);
     chargeCpu(
         (isSharingMemory(destination) ? CpuCosts.SHARED_MEMORY_NANOS : CpuCosts.SEND_NANOS)
             + length * CpuCosts.BYTE_NANOS);
@@ -200,7 +212,9 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
       } else {
         deliverBuffered(target, nowNanos, localNanos);
       }
+      observer.onPoll(localNanos);
       target.poll(localNanos);
+      observer.onPollComplete(localNanos, target);
       boolean hasBacklog = !inputs.isEmpty() || !receiveBuffer.isEmpty();
       scheduleNextPass(hasBacklog ? nowNanos : clock.toRunNanos(target.getNextDeadlineNanos()));
     } catch (RuntimeException e) {
@@ -244,7 +258,9 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
           localNanos, FabricAddresses.getAddress(from), RejectReason.UNAUTHENTICATED);
     } else {
       trace.recordDelivered(nowNanos, channel, from, to, bytes, 0, bytes.length);
-      target.handleDatagram(localNanos, FabricAddresses.getAddress(from), bytes, 0, bytes.length);
+      NodeAddress source = FabricAddresses.getAddress(from);
+      observer.onDatagram(localNanos, source, bytes, 0, bytes.length);
+      target.handleDatagram(localNanos, source, bytes, 0, bytes.length);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.kinetra.sim.fabric;
 
 import io.kinetra.api.Application;
-import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.MemberProfile;
@@ -21,9 +20,9 @@ public interface NodeSoftware {
     return MemberProfile.DEFAULT_ROLES;
   }
 
-  /** Returns what observes the activations of {@code process}. */
-  default ActivationObserver.Factory createActivationObservers(SimulatedProcess process) {
-    return ActivationObserver.Factory.NONE;
+  /** Returns what observes {@code process}, whose loops do not exist yet. */
+  default ProcessObserver createObserver(SimulatedProcess process) {
+    return ProcessObserver.NONE;
   }
 
   /** Receives the exception that has ended the process of {@code node}. */

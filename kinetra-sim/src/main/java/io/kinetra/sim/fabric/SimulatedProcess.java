@@ -8,6 +8,7 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.data.DataOutput;
+import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -18,6 +19,7 @@ import io.kinetra.verify.trace.NodeTrace;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node's program, from its start to its crash or stop: two loops and one clock. */
@@ -31,6 +33,7 @@ public final class SimulatedProcess {
   private @Nullable EffectExecutor effects;
   private @Nullable SimulatedExecutors executors;
   private ClusterState state = ClusterState.INITIAL;
+  private ProcessObserver observer = ProcessObserver.NONE;
   private boolean isPaused;
 
   SimulatedProcess(Fabric fabric, SimulatedNode node, ProcessClock clock) {
@@ -117,17 +120,24 @@ public final class SimulatedProcess {
         new EffectExecutor(
             node, catalog, data, RandomStream.EFFECT.createRandom(identity.randomSeed(), 0));
     effects = executor;
+    observer = software.createObserver(this);
+    control.setObserver(observer.getLoopObserver(Channel.CONTROL));
+    data.setObserver(observer.getLoopObserver(Channel.DATA));
+    control.getObserver().onStart(localNanos, identity, config, hint);
+    data.getObserver().onStart(localNanos, identity, config, new byte[0]);
     executors =
         new SimulatedExecutors(
             node,
             clock,
             data,
             config,
-            software.createActivationObservers(this),
+            observer.getActivationObservers(),
             RandomStream.EXECUTOR.createRandom(identity.randomSeed(), 0));
     Outputs outputs = new Outputs(executor, software);
-    EventSink controlEvents = software.decorateEvents(node.getIndex(), controlTrace);
-    EventSink dataEvents = software.decorateEvents(node.getIndex(), dataTrace);
+    EventSink controlEvents =
+        addSinks(Channel.CONTROL, software.decorateEvents(node.getIndex(), controlTrace));
+    EventSink dataEvents =
+        addSinks(Channel.DATA, software.decorateEvents(node.getIndex(), dataTrace));
     control.start(
         new ControlLoop(identity, config, hint, control, outputs, controlEvents, localNanos),
         controlEvents);
@@ -159,6 +169,7 @@ public final class SimulatedProcess {
   void stop() {
     control.stop();
     data.stop();
+    observer.onExit();
     if (executors != null) {
       executors.setRunnable(false);
     }
@@ -186,12 +197,24 @@ public final class SimulatedProcess {
     return control.getTotalCpuNanos() + data.getTotalCpuNanos();
   }
 
+  private EventSink addSinks(Channel channel, EventSink sink) {
+    List<EventSink> others = observer.getEventSinks(channel);
+    return others.isEmpty()
+        ? sink
+        : new CompositeEventSink(Stream.concat(Stream.of(sink), others.stream()).toList());
+  }
+
   private SimulatedExecutors getExecutors() {
     return Objects.requireNonNull(executors);
   }
 
   private void submitCommand(long timeNanos, ControlCommand command) {
-    control.submit(timeNanos, (loop, localNanos) -> loop.handleCommand(localNanos, command));
+    control.submit(
+        timeNanos,
+        (loop, localNanos) -> {
+          control.getObserver().onCommand(localNanos, command);
+          loop.handleCommand(localNanos, command);
+        });
   }
 
   /** Carries each loop's effects to the other loop, the disk and the effect threads. */
@@ -211,6 +234,7 @@ public final class SimulatedProcess {
     @Override
     @SuppressWarnings("ReferenceEquality") // An unchanged view is the same instance.
     public void publish(ClusterState published) {
+      control.getObserver().onPublish(published);
       boolean isNewView = published.view() != state.view();
       if (isNewView) {
         sharedView = node.getMachine().views().intern(published.view());
@@ -230,6 +254,7 @@ public final class SimulatedProcess {
 
     @Override
     public void storeHint(byte[] hint) {
+      control.getObserver().onStoreHint(hint);
       long count = ++hintCount;
       syncEndNanos = Math.max(syncEndNanos, node.getNowNanos()) + Disk.SYNC_NANOS;
       unsyncedHint = hint;
@@ -255,6 +280,7 @@ public final class SimulatedProcess {
 
     @Override
     public void onLeft() {
+      control.getObserver().onLeft();
       // The exit waits for the next pass, whose time follows later changes of the CPU's speed.
       control.submit(
           node.getNowNanos(), (loop, localNanos) -> node.schedule(node.getNowNanos(), this::exit));

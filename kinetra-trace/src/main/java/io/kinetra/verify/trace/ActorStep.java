@@ -48,6 +48,19 @@ public record ActorStep(
     return changes;
   }
 
+  /** Returns the exported fields that describe the step itself. */
+  public Map<String, Object> toFields() {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("index", index);
+    fields.put("input", input);
+    fields.put("outputs", outputs);
+    fields.put(isWholeState ? "state" : "changes", changes);
+    fields.put("exception", exception);
+    fields.put("difference", difference);
+    fields.values().removeIf(""::equals);
+    return fields;
+  }
+
   /** Applies the changes to the state before this step. */
   public void applyTo(Map<String, String> state) {
     if (isWholeState) {

@@ -101,17 +101,15 @@ public final class EventFields {
 
   private EventFields putCaller(ActorCaller caller) {
     return putName(caller.actor())
-        .putActivation(caller.host(), caller.fencingToken())
-        .put("player", caller.player());
+        .put("fencing_token", caller.fencingToken())
+        .put("player", caller.player())
+        .put("is_earlier", caller.isEarlier() ? true : null);
   }
 
   private EventFields putStep(int node, ActorStep step) {
-    putName(step.actor()).putActivation(node, step.fencingToken()).put("index", step.index());
-    put("input", step.input())
-        .put("outputs", step.outputs())
-        .put(step.isWholeState() ? "state" : "changes", step.changes());
-    put("exception", step.exception().isEmpty() ? null : step.exception());
-    return put("difference", step.difference().isEmpty() ? null : step.difference());
+    putName(step.actor()).putActivation(node, step.fencingToken());
+    fields.putAll(step.toFields());
+    return this;
   }
 
   private EventFields putFault(Records.FaultMarker fault) {

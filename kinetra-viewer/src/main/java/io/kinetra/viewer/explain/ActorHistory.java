@@ -3,6 +3,7 @@ package io.kinetra.viewer.explain;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.ActorCaller;
 import io.kinetra.verify.trace.ActorSelector;
 import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.ProcessEvent;
@@ -64,6 +65,15 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
                 activations.get(i).host() == host
                     && activations.get(i).fencingToken().equals(token))
         .findFirst()
+        .orElse(-1);
+  }
+
+  /** Returns the index of the activation that has answered {@code caller}, or -1. */
+  int findActivation(ActorCaller caller) {
+    return activations.stream()
+        .filter(activation -> activation.kindName().equals(caller.actor().kindName()))
+        .mapToInt(activation -> findActivation(activation.host(), caller.fencingToken()))
+        .max()
         .orElse(-1);
   }
 

@@ -125,9 +125,7 @@ public record ActorStory(
       case ACTOR ->
           history.findActivation(event.getNode(), Records.ActorChange.read(event).fencingToken());
       case STEP -> history.findActivation(event.getNode(), ActorStep.read(event).fencingToken());
-      case CALLER ->
-          history.findActivation(
-              ActorCaller.read(event).host(), ActorCaller.read(event).fencingToken());
+      case CALLER -> history.findActivation(ActorCaller.read(event));
       case REQUEST ->
           history.findActivation(
               Records.Request.read(event).host(), Records.Request.read(event).fencingToken());

@@ -52,7 +52,7 @@ public final class EventText {
       case GAP -> "events of " + node + " are missing: " + Records.Gap.read(event).cause();
       case NOTE, FAILURE -> (event.getNode() < 0 ? "" : node + ": ") + Records.readNote(event);
       case CALLER -> describeCaller(node, ActorCaller.read(event));
-      case STEP -> describeStep(ActorStep.read(event));
+      case STEP -> describeStep(node, ActorStep.read(event));
       case EXCEPTION -> describeException(node, ActorException.read(event));
       case DATAGRAM -> describeDatagram(EventFields.describe(event));
       case LOOKUP, HANDLED, REQUEST, TELL, PROBE, ROUTE, STATE, LOAD, VIOLATION ->
@@ -141,16 +141,24 @@ public final class EventText {
         + caller.player()
         + ", at the gateway of "
         + gateway
-        + ", first hears from the activation on node "
-        + caller.host();
+        + (caller.isEarlier() ? ", has already heard" : ", first hears")
+        + " from the activation with fencing token "
+        + caller.fencingToken();
   }
 
-  private static String describeStep(ActorStep step) {
+  /** Shortens each output to its operation; the event's fields have the values. */
+  private static String describeStep(String node, ActorStep step) {
+    List<String> operations =
+        step.outputs().stream()
+            .map(output -> output.replaceFirst("^call \\d+: ", "").split(" ", 2)[0])
+            .toList();
     return "#"
         + step.index()
-        + " "
+        + " on "
+        + node
+        + ": "
         + step.input()
-        + (step.outputs().isEmpty() ? "" : " → " + String.join("; ", step.outputs()))
+        + (operations.isEmpty() ? "" : " → " + tally(operations))
         + (step.difference().isEmpty() ? "" : " (differs from the recording)");
   }
 

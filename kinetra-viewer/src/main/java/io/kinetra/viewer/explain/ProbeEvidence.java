@@ -20,13 +20,16 @@ final class ProbeEvidence {
           "ack",
           "indirect_ack",
           "grant",
+          "renewal_ack",
+          "path_probe_ack",
+          "view_settled",
           "gossip",
           "poll_reply",
           "renewal_ack",
           "path_probe_ack",
           "view_settled");
 
-  private static final List<String> ANSWER_TYPES = List.of("ack", "poll_reply");
+  private static final List<String> ANSWER_TYPES = List.of("ack", "renewal_ack", "poll_reply");
 
   private final List<String> sentTypes = new ArrayList<>();
   private final List<String> fates = new ArrayList<>();

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 
 /** A story whose events are sorted by activation, so that a step costs no pass over all of them. */
 final class ActorTimeline {
-  private static final int SIDE_LINE_COUNT = 4;
+  private static final int SIDE_LINE_COUNT = 2;
 
   final ActorStory story;
   private final EventWindow window;

@@ -139,6 +139,9 @@ export class ClusterMap {
 
   /** @param {number} observer */
   #draw(observer) {
+    if (this.#canvas.clientWidth === 0) {
+      return;
+    }
     const context = beginDrawing(this.#canvas);
     const { columnCount, width, height } = (this.#layout = this.#computeLayout());
     const margin = Math.max(0.5, height / 14);

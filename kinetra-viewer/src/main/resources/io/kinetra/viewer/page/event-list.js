@@ -170,15 +170,26 @@ export class EventList {
     const row = this.#page.rows[index];
     const details = getElement("event-details", HTMLElement);
     details.hidden = row?.timeNanos !== this.#store.position.time;
-    // Parsing would round 64-bit numbers, so the text is only broken into lines.
-    details.textContent = details.hidden
-      ? ""
-      : row.json
-          .replaceAll('{"type"', '\n  {"type"')
-          .replaceAll(',"', ', "')
-          .replaceAll("\\n\\t", "\n    ");
+    details.textContent = details.hidden ? "" : formatDetails(row);
     if (this.#elements.length > 0) {
       revealChild(this.#container, this.#elements[Math.max(0, index)]);
     }
   }
+}
+
+/** @param {Row} row */
+function formatDetails({ type, json }) {
+  if (type === "exception") {
+    return JSON.parse(json).stack_trace;
+  } else if (type !== "step") {
+    // Parsing would round 64-bit numbers, so the text is only broken into lines.
+    return json.replaceAll('{"type"', '\n  {"type"').replaceAll(',"', ', "');
+  }
+  const { index, input, outputs, state, changes, exception, difference } = JSON.parse(json);
+  return [
+    `#${index} ${input}`,
+    ...[difference, exception].filter(Boolean),
+    ...outputs.map((/** @type {string} */ output) => `→ ${output}`),
+    ...Object.entries(state ?? changes).map(([path, value]) => `${path} = ${value || "absent"}`),
+  ].join("\n");
 }

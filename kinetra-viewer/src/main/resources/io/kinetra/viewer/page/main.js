@@ -17,7 +17,8 @@ const store = new Store(await fetchJson("run"));
 attachHeader(store);
 attachSearch(store);
 attachPlayback(store, new EventList(store));
+// It changes the layout, so it goes before the panels that measure their canvases.
+new ComparisonPanel(store);
 new Timeline(store);
 new ClusterMap(store);
 new SubjectPanel(store);
-new ComparisonPanel(store);

@@ -1,4 +1,4 @@
-package io.kinetra.node.recording;
+package io.kinetra.node.recording.actor;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,14 +1,11 @@
-package io.kinetra.node.loop;
+package io.kinetra.core;
 
-import io.kinetra.api.ActorSystem;
-import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Loop;
-import java.util.function.Consumer;
 
 /**
  * Sees every input of one loop just before the loop handles it, and every output as the loop emits
@@ -35,17 +32,6 @@ public interface LoopObserver {
   /** Input of the control loop. */
   default void onCommand(long nowNanos, ControlCommand command) {}
 
-  /** Input of the data loop. */
-  default void onClusterState(long nowNanos, ClusterState state) {}
-
-  /** Input of the data loop. */
-  default void onEffectResult(long nowNanos, long effectId, EffectResult result) {}
-
-  /** Input of the data loop: a task from another thread. Returns the task that runs instead. */
-  default Consumer<ActorSystem> onTask(long nowNanos, Consumer<ActorSystem> task) {
-    return task;
-  }
-
   /** Output of both loops. */
   default void onSend(NodeAddress destination, byte[] buffer, int offset, int length) {}
 
@@ -57,12 +43,6 @@ public interface LoopObserver {
 
   /** Output of the control loop. */
   default void onLeft() {}
-
-  /** Output of the data loop. */
-  default void onSendCommand(ControlCommand command) {}
-
-  /** Output of the data loop. */
-  default void onStartEffect(long effectId, String effectName, byte[] input) {}
 
   /** Runs last, when the loop's thread ends. */
   default void onStop(long nowNanos) {}

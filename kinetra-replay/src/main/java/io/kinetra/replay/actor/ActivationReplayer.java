@@ -1,0 +1,342 @@
+package io.kinetra.replay.actor;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.node.recording.ProcessHeader;
+import io.kinetra.node.recording.actor.ActivationHeader;
+import io.kinetra.node.recording.actor.ActivationSnapshot;
+import io.kinetra.node.recording.actor.Handles;
+import io.kinetra.node.recording.actor.RecordType;
+import io.kinetra.node.recording.actor.RecordedInput;
+import io.kinetra.node.recording.actor.RecordedOutput;
+import io.kinetra.replay.merge.Interval;
+import io.kinetra.verify.trace.ActorStep;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds the records of one activation to its code and compares the outputs. It begins at the
+ * activation's start or at a snapshot, and ends at the first difference.
+ */
+final class ActivationReplayer {
+  /** A reader finds the whole state within this many steps before any other. */
+  private static final int WHOLE_STATE_INTERVAL = 100;
+
+  /**
+   * What all activations of one process share.
+   *
+   * @param period on that process's monotonic clock; earlier inputs run, but are not reported
+   * @param isDetailed whether every step is decoded
+   */
+  record Context(ProcessHeader process, Interval period, StepText text, boolean isDetailed) {}
+
+  private final Context context;
+  private final @Nullable ActorKind<?, ?> kind;
+  private final ActivationResult result;
+  private final List<RecordedOutput> recordedOutputs = new ArrayList<>();
+  private ActivationHeader header;
+  private @Nullable ActivationRunner runner;
+  private @Nullable ActivationSnapshot snapshot;
+  private @Nullable RecordedInput pendingInput;
+  private Map<String, String> shownState = Map.of();
+  private String skipReason =
+      "the activation's start is not in the recording, and no snapshot precedes them";
+  private long inputCount;
+  private long recordCount;
+  private long nowNanos;
+  private long wallOffsetNanos;
+  private long shownCount;
+
+  ActivationReplayer(Context context, @Nullable ActorKind<?, ?> kind, ActivationHeader header) {
+    this.context = context;
+    this.kind = kind;
+    this.header = header;
+    result = new ActivationResult(context.process(), header);
+    recordCount = header.recordCount();
+  }
+
+  void handleHeader(ActivationHeader next) {
+    if (next.recordCount() != recordCount) {
+      runPendingInput(true);
+      interrupt("they follow a gap in the recording");
+    }
+    header = next;
+    inputCount = next.inputCount();
+    recordCount = next.recordCount();
+    nowNanos = next.nowNanos();
+    wallOffsetNanos = next.wallOffsetNanos();
+  }
+
+  void handleRecord(RecordType type, WireReader body) {
+    if (type == RecordType.OUTPUT) {
+      recordCount++;
+      recordedOutputs.add(RecordedOutput.read(body));
+      return;
+    }
+    runPendingInput(false);
+    if (type == RecordType.SNAPSHOT) {
+      snapshot = ActivationSnapshot.read(body);
+    } else {
+      RecordedInput input =
+          RecordedInput.read(
+              new WireReader().wrap(body.getBuffer(), body.getPosition(), body.getRemaining()));
+      pendingInput = input;
+      nowNanos += input.elapsedNanos();
+      wallOffsetNanos += input.wallStepNanos();
+      inputCount++;
+      recordCount++;
+    }
+  }
+
+  ActivationResult finish() {
+    runPendingInput(true);
+    return result;
+  }
+
+  /**
+   * Runs the latest input, now that its outputs are known; a recording's last ones may be cut off.
+   */
+  private void runPendingInput(boolean mayBeCutOff) {
+    RecordedInput input = pendingInput;
+    if (input != null && nowNanos < context.period().endNanos()) {
+      String stateDifference =
+          kind == null || result.hasDifference ? "" : prepareRunner(kind, input);
+      boolean hasRun =
+          kind != null
+              && runner != null
+              && runInput(kind, runner, input, stateDifference, mayBeCutOff);
+      if (isInPeriod() && hasRun) {
+        result.replayedCount++;
+      } else if (isInPeriod()) {
+        result.skippedCount++;
+        result.notes.add(
+            "Inputs are skipped: "
+                + (kind == null ? "no --app jar has the kind " + header.kindName() : skipReason)
+                + ".");
+      }
+      snapshot = null;
+    }
+    pendingInput = null;
+    recordedOutputs.clear();
+  }
+
+  /**
+   * Starts the actor if this input allows it, or else returns how its state differs from a
+   * snapshot.
+   */
+  private String prepareRunner(ActorKind<?, ?> knownKind, RecordedInput input) {
+    ActivationSnapshot available = snapshot;
+    if (runner != null) {
+      return available == null
+          ? ""
+          : compareState(
+              knownKind, runner, available.state(), Actor::saveSnapshot, Actor::restoreSnapshot);
+    } else if (input.type() == RecordedInput.Type.START) {
+      runner = new ActivationRunner(knownKind, header, context.process(), context.text());
+    } else if (available != null) {
+      ActivationRunner resumed =
+          new ActivationRunner(knownKind, header, context.process(), context.text());
+      resumed.setNodeState(nowNanos, wallOffsetNanos, input.isReady());
+      if (tryResume(resumed, available)) {
+        runner = resumed;
+        result.hasSnapshotStart = true;
+        result.notes.add("It is restored from a snapshot before input " + (inputCount - 1) + ".");
+        shownCount = 0;
+      }
+    }
+    return "";
+  }
+
+  private boolean tryResume(ActivationRunner resumed, ActivationSnapshot available) {
+    skipReason = "restoreState and onStart do not bring back the state of the snapshot";
+    try {
+      return resumed.resume(available);
+    } catch (RuntimeException e) {
+      skipReason += " (" + e + ")";
+      return false;
+    }
+  }
+
+  private boolean runInput(
+      ActorKind<?, ?> knownKind,
+      ActivationRunner current,
+      RecordedInput recorded,
+      String stateDifference,
+      boolean mayBeCutOff) {
+    long handle = recorded.peekHandle();
+    Input input = recorded.toInput(current.handles, current.getActivation().getRandom());
+    if (input == null && handle != Handles.NONE) {
+      interrupt(
+          "they begin with the callback of a timer or watch that onStart does not create again, which no snapshot can hold");
+      return false;
+    }
+    current.setNodeState(nowNanos, wallOffsetNanos, recorded.isReady());
+    Actor<?, ?> actor = current.getActivation().getActor();
+    Debugger.enterStep(header.fencingToken(), inputCount - 1);
+    List<RecordedOutput> outputs =
+        new ArrayList<>(input == null ? List.of() : current.run(input, recordedOutputs));
+    String moveDifference = completeMove(knownKind, current, outputs);
+    String difference =
+        Stream.of(stateDifference, compareOutputs(knownKind, outputs, mayBeCutOff), moveDifference)
+            .filter(text -> !text.isEmpty())
+            .findFirst()
+            .orElse("");
+    String exception =
+        outputs.stream()
+            .filter(output -> output.type() == RecordedOutput.Type.EXCEPTION)
+            .map(RecordedOutput::detail)
+            .findFirst()
+            .orElse("");
+    if (!difference.isEmpty() || (isInPeriod() && (context.isDetailed() || !exception.isEmpty()))) {
+      addStep(
+          context.text().describeInput(knownKind, recorded.type(), input, handle),
+          outputs.stream()
+              .map(output -> context.text().describeOutput(knownKind, output, nowNanos))
+              .toList(),
+          actor != null ? actor : current.getActivation().getActor(),
+          exception,
+          difference);
+    }
+    if (!difference.isEmpty()) {
+      result.hasDifference = true;
+      interrupt("they follow the first difference");
+    }
+    return true;
+  }
+
+  /** The node decides when a move stops the actor, so the recorded stop is applied as an input. */
+  private String completeMove(
+      ActorKind<?, ?> knownKind, ActivationRunner current, List<RecordedOutput> outputs) {
+    RecordedOutput last =
+        recordedOutputs.isEmpty() ? null : recordedOutputs.get(recordedOutputs.size() - 1);
+    StopReason reason =
+        last != null && last.type() == RecordedOutput.Type.STOP
+            ? StopReason.valueOf(last.label())
+            : null;
+    if (last == null
+        || current.getActivation().getActor() == null
+        || (reason != StopReason.MIGRATED && reason != StopReason.SHUTDOWN)) {
+      return "";
+    }
+    String difference =
+        reason == StopReason.MIGRATED
+            ? compareState(
+                knownKind, current, last.payload(), Actor::saveState, Actor::restoreState)
+            : "";
+    int doneCount = Math.min(outputs.size(), recordedOutputs.size());
+    outputs.addAll(
+        current.run(
+            new Input.Stop(reason, null),
+            recordedOutputs.subList(doneCount, recordedOutputs.size())));
+    outputs.set(outputs.size() - 1, last);
+    return difference;
+  }
+
+  private String compareOutputs(
+      ActorKind<?, ?> knownKind, List<RecordedOutput> outputs, boolean mayBeCutOff) {
+    int index = 0;
+    while (index < outputs.size()
+        && index < recordedOutputs.size()
+        && outputs.get(index).matches(recordedOutputs.get(index))) {
+      index++;
+    }
+    if (index == recordedOutputs.size() && (index == outputs.size() || mayBeCutOff)) {
+      return "";
+    }
+    List<String> lines = new ArrayList<>();
+    for (List<RecordedOutput> side : List.of(recordedOutputs, outputs)) {
+      lines.add(
+          (lines.isEmpty() ? "recorded: " : "replayed: ")
+              + (index < side.size()
+                  ? context.text().describeOutput(knownKind, side.get(index), nowNanos)
+                  : "no further output"));
+    }
+    if (index < outputs.size() && index < recordedOutputs.size()) {
+      lines.addAll(
+          context
+              .text()
+              .comparePayloads(knownKind, recordedOutputs.get(index), outputs.get(index)));
+    }
+    return String.join("\n", lines);
+  }
+
+  /** Decodes two states that differ by restoring each into a new actor. */
+  private static String compareState(
+      ActorKind<?, ?> knownKind,
+      ActivationRunner current,
+      byte[] recordedState,
+      Function<Actor<?, ?>, byte @Nullable []> saver,
+      BiConsumer<Actor<?, ?>, byte[]> restorer) {
+    Actor<?, ?> actor = current.getActivation().getActor();
+    try {
+      byte[] state = actor == null ? null : saver.apply(actor);
+      if (Arrays.equals(state, recordedState)) {
+        return "";
+      }
+      List<String> fields =
+          StepText.compareFields(
+              decodeState(knownKind, recordedState, restorer),
+              decodeState(knownKind, state, restorer));
+      // The same fields in another encoding are the same state.
+      return fields.isEmpty()
+          ? ""
+          : "the saved state differs (recorded -> replayed):\n" + String.join("\n", fields);
+    } catch (RuntimeException e) {
+      return "the saved state cannot be compared: " + e;
+    }
+  }
+
+  private static Map<String, String> decodeState(
+      ActorKind<?, ?> knownKind,
+      byte @Nullable [] state,
+      BiConsumer<Actor<?, ?>, byte[]> restorer) {
+    if (state == null) {
+      return Map.of();
+    }
+    Actor<?, ?> actor = knownKind.factory().get();
+    restorer.accept(actor, state);
+    return ValueText.flatten(actor.getStateView());
+  }
+
+  private void addStep(
+      String input,
+      List<String> outputs,
+      @Nullable Actor<?, ?> actor,
+      String exception,
+      String difference) {
+    Map<String, String> state = actor == null ? Map.of() : ValueText.flatten(actor.getStateView());
+    boolean isWholeState = !context.isDetailed() || shownCount++ % WHOLE_STATE_INTERVAL == 0;
+    ActorStep step =
+        new ActorStep(
+            result.getActor(),
+            header.fencingToken(),
+            inputCount - 1,
+            input,
+            outputs,
+            isWholeState ? state : StepText.findChanges(shownState, state),
+            isWholeState,
+            exception,
+            difference);
+    result.steps.add(new ActivationResult.TimedStep(nowNanos, nowNanos + wallOffsetNanos, step));
+    shownState = state;
+  }
+
+  private void interrupt(String reason) {
+    result.isInterrupted |= runner != null && isInPeriod();
+    runner = null;
+    skipReason = reason;
+  }
+
+  private boolean isInPeriod() {
+    return nowNanos >= context.period().startNanos();
+  }
+}

@@ -1,0 +1,243 @@
+package io.kinetra.replay.actor;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorLocal;
+import io.kinetra.api.StartReason;
+import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.ActivationObserver;
+import io.kinetra.core.actor.ActivationRecord;
+import io.kinetra.core.actor.ActorExecutor;
+import io.kinetra.core.actor.ActorFields;
+import io.kinetra.core.actor.DirectPort;
+import io.kinetra.core.actor.ExecutorEnvironment;
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.NodeClock;
+import io.kinetra.core.actor.Output;
+import io.kinetra.core.actor.Timer;
+import io.kinetra.core.actor.Turn;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.node.recording.ProcessHeader;
+import io.kinetra.node.recording.actor.ActivationHeader;
+import io.kinetra.node.recording.actor.ActivationSnapshot;
+import io.kinetra.node.recording.actor.Handles;
+import io.kinetra.node.recording.actor.RecordedOutput;
+import io.kinetra.replay.source.RecordedProcess;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one activation in a real executor, with this class in the role of its node. */
+final class ActivationRunner
+    implements ActivationObserver, DirectPort, NodeClock, ActivationRecord {
+  final Handles handles = new Handles();
+  private final ActivationHeader header;
+  private final ActorKey key;
+  private final StepText text;
+  private final ActorExecutor executor;
+  private final Activation<?, ?> activation;
+  private final Turn turn = new Turn();
+  private final List<RecordedOutput> outputs = new ArrayList<>();
+  private final List<ActorLocal> locals = new ArrayList<>();
+  private Map<String, byte[]> localStates = Map.of();
+  private Iterator<RecordedOutput> recordedTells = Collections.emptyIterator();
+  private byte @Nullable [] initialSnapshot;
+  private long nowNanos;
+  private long wallOffsetNanos;
+  private boolean isReady = true;
+
+  ActivationRunner(
+      ActorKind<?, ?> kind, ActivationHeader header, ProcessHeader process, StepText text) {
+    this.header = header;
+    this.text = text;
+    key = ActorKey.of(header.kindName(), header.name());
+    Config config = RecordedProcess.readConfig(process, DataConfig.KEYS);
+    executor =
+        new ActorExecutor(
+            new ExecutorEnvironment(
+                process.address().toString(),
+                config.get(DataConfig.REQUEST_TIMEOUT),
+                config.get(DataConfig.MAX_MESSAGE_SIZE),
+                Long.MAX_VALUE,
+                process.id(),
+                this,
+                unused -> this),
+            this);
+    activation = createActivation(kind);
+  }
+
+  private <M, R> Activation<M, R> createActivation(ActorKind<M, R> kind) {
+    Supplier<Actor<M, R>> factory =
+        () -> {
+          Actor<M, R> actor = kind.factory().get();
+          if (initialSnapshot != null) {
+            actor.restoreSnapshot(initialSnapshot);
+          }
+          return actor;
+        };
+    // A kind without parallel execution asks this port whether each tell is accepted.
+    ActorKind<M, R> replayed =
+        ActorKind.of(kind.name(), kind.messageCodec(), kind.replyCodec(), factory);
+    return new Activation<>(
+        kind.isActivatedOnDemand() ? replayed.withActivationOnDemand() : replayed, this, executor);
+  }
+
+  Activation<?, ?> getActivation() {
+    return activation;
+  }
+
+  /** Sets what the actor learns of its node during the next inputs. */
+  void setNodeState(long newNowNanos, long newWallOffsetNanos, boolean newIsReady) {
+    nowNanos = newNowNanos;
+    wallOffsetNanos = newWallOffsetNanos;
+    isReady = newIsReady;
+  }
+
+  /**
+   * Returns the outputs of {@code input}; each {@code tell} returns what it did in {@code
+   * recorded}.
+   */
+  List<RecordedOutput> run(Input input, List<RecordedOutput> recorded) {
+    recordedTells =
+        recorded.stream().filter(output -> output.type() == RecordedOutput.Type.TELL).iterator();
+    outputs.clear();
+    turn.begin(activation, Long.MAX_VALUE);
+    turn.setNodeState(header.clusterId(), Long.MAX_VALUE, !isReady, wallOffsetNanos);
+    turn.addInput(input);
+    executor.run(turn, nowNanos);
+    turn.clear();
+    return List.copyOf(outputs);
+  }
+
+  /**
+   * Starts the actor as a move would, which recreates the callbacks of its timers and watches, and
+   * then takes back what that start has changed. Returns false if the start fails.
+   */
+  boolean resume(ActivationSnapshot snapshot) {
+    initialSnapshot = snapshot.state();
+    run(new Input.Start(StartReason.MIGRATED, null), List.of());
+    Actor<?, ?> actor = activation.getActor();
+    if (actor == null) {
+      return false;
+    }
+    ActorFields.restoreFields(actor, snapshot.fields());
+    if (!Arrays.equals(actor.saveSnapshot(), snapshot.state())) {
+      actor.restoreSnapshot(snapshot.state());
+    }
+    localStates = snapshot.locals();
+    locals.forEach(this::restoreLocal);
+    activation.getRandom().setState(snapshot.randomState());
+    List<Object> recreated = new ArrayList<>(handles.listObjects());
+    IdentityHashMap<Object, Long> numbers = new IdentityHashMap<>();
+    for (ActivationSnapshot.Source source : snapshot.sources()) {
+      recreated.stream()
+          .filter(
+              candidate ->
+                  !numbers.containsKey(candidate)
+                      && source.signature().equals(ActivationSnapshot.findSignature(candidate)))
+          .findFirst()
+          .ifPresent(
+              match -> {
+                numbers.put(match, source.handle());
+                if (match instanceof Timer timer) {
+                  timer.setDueNanos(source.dueNanos());
+                }
+              });
+    }
+    handles.restore(numbers, snapshot.handleCount());
+    return Arrays.equals(actor.saveSnapshot(), snapshot.state());
+  }
+
+  private void restoreLocal(ActorLocal local) {
+    byte[] state = localStates.get(local.getClass().getName());
+    if (state != null) {
+      local.restoreSnapshot(state);
+    }
+  }
+
+  /**
+   * A local that the snapshot has was created before it, so its creation must draw no random number
+   * now.
+   */
+  @Override
+  public <T extends ActorLocal> T createLocal(Supplier<T> factory) {
+    long randomState = activation.getRandom().getState();
+    T local = factory.get();
+    locals.add(local);
+    if (localStates.containsKey(local.getClass().getName())) {
+      restoreLocal(local);
+      activation.getRandom().setState(randomState);
+    }
+    return local;
+  }
+
+  @Override
+  public void onInput(Input input, long inputNanos, long wallNanos, boolean isNodeReady) {
+    handles.beginInput(input);
+  }
+
+  @Override
+  public void onOutput(Output output, boolean isAccepted) {
+    text.learnCodecs(output);
+    RecordedOutput recorded = RecordedOutput.of(output, isAccepted, handles);
+    if (recorded != null) {
+      outputs.add(recorded);
+    }
+  }
+
+  @Override
+  public void onInputHandled() {
+    handles.endInput();
+  }
+
+  @Override
+  public boolean releaseNow(@Nullable ActivationRecord source, Output output) {
+    return !(output instanceof Output.Tell)
+        || !recordedTells.hasNext()
+        || recordedTells.next().isAccepted();
+  }
+
+  @Override
+  public boolean isReady() {
+    return isReady;
+  }
+
+  @Override
+  public long getClusterId() {
+    return header.clusterId();
+  }
+
+  @Override
+  public long getWallOffsetNanos() {
+    return wallOffsetNanos;
+  }
+
+  @Override
+  public long readNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long readWallMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(nowNanos + wallOffsetNanos);
+  }
+
+  @Override
+  public ActorKey getKey() {
+    return key;
+  }
+
+  @Override
+  public long getFencingToken() {
+    return header.fencingToken();
+  }
+}

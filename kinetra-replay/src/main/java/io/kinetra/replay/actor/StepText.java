@@ -1,0 +1,207 @@
+package io.kinetra.replay.actor;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Effect;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Output;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.node.recording.actor.Handles;
+import io.kinetra.node.recording.actor.RecordedInput;
+import io.kinetra.node.recording.actor.RecordedOutput;
+import io.kinetra.verify.trace.Records;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes inputs and outputs with the application's codecs. */
+final class StepText {
+  private final Map<Integer, ActorKind<?, ?>> kindsById = new HashMap<>();
+  private final Map<String, Effect<?, ?>> effectsByName = new HashMap<>();
+
+  StepText(ApplicationCatalog catalog) {
+    catalog.getKinds().forEach(this::addKind);
+    catalog.getEffects().forEach(effect -> effectsByName.put(effect.name(), effect));
+  }
+
+  /**
+   * Learns the codecs of a kind or an effect that the actor calls and its application does not
+   * host.
+   */
+  void learnCodecs(Output output) {
+    if (output instanceof Output.Tell tell) {
+      addKind(tell.target().kind());
+    } else if (output instanceof Call<?> call && call.getType() == Call.Type.EFFECT) {
+      effectsByName.put(call.getEffect().name(), call.getEffect());
+    } else if (output instanceof Call<?> call) {
+      addKind(call.getTarget().kind());
+    }
+  }
+
+  String describeInput(
+      ActorKind<?, ?> kind, RecordedInput.Type type, @Nullable Input input, long handle) {
+    if (input instanceof Input.Message message) {
+      return Records.formatConstant(type) + " " + decode(kind.messageCodec(), message.getPayload());
+    } else if (input instanceof Input.Start start) {
+      return "start ("
+          + Records.formatConstant(start.reason)
+          + ")"
+          + (start.state == null ? "" : " with the previous host's state");
+    } else if (input instanceof Input.Stop stop) {
+      return "stop ("
+          + Records.formatConstant(stop.reason)
+          + ")"
+          + (stop.winner == null ? "" : "; the owner is " + stop.winner.host());
+    } else if (input instanceof Input.Result result) {
+      return "outcome of call " + handle + ": " + describeOutcome(result);
+    } else if (input instanceof Input.Update update) {
+      return "update of "
+          + update.watch.getTarget()
+          + ": "
+          + decode(update.watch.getTarget().kind().replyCodec(), update.payload);
+    } else if (input instanceof Input.WatchChange change) {
+      return "watch of "
+          + change.watch.getTarget()
+          + (change.owner == null ? " ends" : " attaches to " + change.owner.host());
+    }
+    return switch (type) {
+      case EXPIRY -> handle == Handles.NONE ? "a cancelled timer is due" : "timer " + handle;
+      case HAND_OVER -> "request to move";
+      default -> Records.formatConstant(type);
+    };
+  }
+
+  String describeOutput(ActorKind<?, ?> kind, RecordedOutput output, long nowNanos) {
+    String type = Records.formatConstant(output.type());
+    String request = output.handle() == Handles.NONE ? "" : " to request " + output.handle();
+    return switch (output.type()) {
+      case REPLY, PUBLISH -> type + request + " " + decode(kind.replyCodec(), output.payload());
+      case TELL -> type + " " + describeMessage(output) + (output.isAccepted() ? "" : " (refused)");
+      case ASK, CREATE, CREATE_LOCALLY, LOOKUP ->
+          "call " + output.handle() + ": " + type + " " + describeMessage(output);
+      case EFFECT -> {
+        Effect<?, ?> effect = effectsByName.get(output.label());
+        yield "call "
+            + output.handle()
+            + ": effect "
+            + output.label()
+            + " "
+            + decode(effect == null ? null : effect.inputCodec(), output.payload());
+      }
+      case WATCH -> "watch " + output.handle() + " of " + describeMessage(output);
+      case TIMER ->
+          String.format(
+              Locale.ROOT,
+              "timer %d in %.3f ms",
+              output.handle(),
+              (output.number() - nowNanos) / 1e6);
+      case CANCEL -> "cancel " + output.handle();
+      case REJECTION -> "no reply" + request + " (" + output.label().toLowerCase(Locale.ROOT) + ")";
+      case STOP -> "stop (" + output.label().toLowerCase(Locale.ROOT) + ")";
+      case EXCEPTION -> "throw " + output.detail().lines().findFirst().orElse(output.label());
+      case TOKEN_FLOOR -> "raise the token floor to " + output.number();
+    };
+  }
+
+  /**
+   * Returns the fields in which the payloads of two outputs of one type differ, as {@code path: old
+   * -> new}.
+   */
+  List<String> comparePayloads(
+      ActorKind<?, ?> kind, RecordedOutput recorded, RecordedOutput replayed) {
+    Codec<?> codec = findCodec(kind, recorded);
+    if (codec == null
+        || recorded.type() != replayed.type()
+        || !codec.equals(findCodec(kind, replayed))) {
+      return List.of();
+    }
+    try {
+      return compareFields(
+          ValueText.flatten(Codecs.fromBytes(codec, recorded.payload())),
+          ValueText.flatten(Codecs.fromBytes(codec, replayed.payload())));
+    } catch (RuntimeException e) {
+      return List.of("the recorded value cannot be decoded: " + e.getMessage());
+    }
+  }
+
+  static List<String> compareFields(Map<String, String> before, Map<String, String> after) {
+    return findChanges(before, after).keySet().stream()
+        .map(
+            path ->
+                (path.isEmpty() ? "value" : path)
+                    + ": "
+                    + before.getOrDefault(path, "absent")
+                    + " -> "
+                    + after.getOrDefault(path, "absent"))
+        .toList();
+  }
+
+  /** Returns the new text of each changed path, and the empty string for a removed one. */
+  static Map<String, String> findChanges(Map<String, String> before, Map<String, String> after) {
+    Map<String, String> changes = new LinkedHashMap<>(after);
+    changes.entrySet().removeIf(field -> field.getValue().equals(before.get(field.getKey())));
+    before.keySet().stream()
+        .filter(path -> !after.containsKey(path))
+        .forEach(path -> changes.put(path, ""));
+    return changes;
+  }
+
+  private @Nullable Codec<?> findCodec(ActorKind<?, ?> kind, RecordedOutput output) {
+    ActorKind<?, ?> target =
+        output.target() == null ? null : kindsById.get(output.target().getKindId());
+    Effect<?, ?> effect = effectsByName.get(output.label());
+    return switch (output.type()) {
+      case REPLY, PUBLISH -> kind.replyCodec();
+      case TELL, ASK -> target == null ? null : target.messageCodec();
+      case EFFECT -> effect == null ? null : effect.inputCodec();
+      default -> null;
+    };
+  }
+
+  private void addKind(ActorKind<?, ?> kind) {
+    kindsById.put(ActorKey.computeKindId(kind.name()), kind);
+  }
+
+  private String describeMessage(RecordedOutput output) {
+    ActorKey key = Objects.requireNonNull(output.target());
+    ActorKind<?, ?> target = kindsById.get(key.getKindId());
+    boolean hasMessage =
+        output.type() == RecordedOutput.Type.TELL || output.type() == RecordedOutput.Type.ASK;
+    return (target == null ? "" : target.name() + "/")
+        + key.getName()
+        + (hasMessage
+            ? " " + decode(target == null ? null : target.messageCodec(), output.payload())
+            : "");
+  }
+
+  private static String describeOutcome(Input.Result result) {
+    if (!(result.outcome instanceof Outcome.Ok<?> ok)) {
+      return result.outcome.toString();
+    } else if (!(ok.value() instanceof byte[] bytes)) {
+      return ValueText.format(ok.value());
+    } else {
+      Call<?> call = result.call;
+      return decode(
+          call.getType() == Call.Type.EFFECT
+              ? call.getEffect().outputCodec()
+              : call.getTarget().kind().replyCodec(),
+          bytes);
+    }
+  }
+
+  private static String decode(@Nullable Codec<?> codec, byte[] payload) {
+    try {
+      return ValueText.format(codec == null ? payload : Codecs.fromBytes(codec, payload));
+    } catch (RuntimeException e) {
+      return ValueText.format(payload) + " (undecodable: " + e.getMessage() + ")";
+    }
+  }
+}

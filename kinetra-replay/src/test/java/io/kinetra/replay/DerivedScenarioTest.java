@@ -1,0 +1,95 @@
+package io.kinetra.replay;
+
+import static io.kinetra.replay.Recordings.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.kinetra.sim.ScenarioRunner;
+import io.kinetra.sim.SimulationOptions;
+import io.kinetra.verify.report.Report;
+import io.kinetra.verify.scenario.FaultEffect;
+import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.verify.scenario.ScenarioReader;
+import io.kinetra.verify.scenario.Selection;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Records faults on single links, and expects the rerun of the derived scenario to show the same.
+ */
+class DerivedScenarioTest {
+  @TempDir Path directory;
+
+  /**
+   * Returns the share of the control datagrams of a link that a run dropped in some seconds of its
+   * load.
+   */
+  private static double measureLoss(
+      List<Map<String, Object>> datagrams,
+      long startNanos,
+      int from,
+      int to,
+      int firstSecond,
+      int endSecond) {
+    Map<Object, Long> counts =
+        datagrams.stream()
+            .filter(
+                event ->
+                    event.get("from").equals(from)
+                        && event.get("to").equals(to)
+                        && event.get("channel").equals("control"))
+            .filter(event -> (long) event.get("time_ns") >= startNanos + firstSecond * SECOND)
+            .filter(event -> (long) event.get("time_ns") < startNanos + endSecond * SECOND)
+            .collect(Collectors.groupingBy(event -> event.get("event"), Collectors.counting()));
+    return (double) counts.getOrDefault("dropped", 0L) / counts.get("sent");
+  }
+
+  @Test
+  void reproducesEachLinksLossAndDelayAndTheRequestRate() throws IOException {
+    Recordings.record(
+        directory.resolve("nodes"),
+        """
+        duration: 60s
+        cluster: {nodes: 5, machines: 5}
+        workload: {actors: 30, rate: 17, zipf: 0}
+        faults:
+          - {at: 5s, for: 10s, type: loss, from: [1], to: [3], rate: 1}
+          - {at: 25s, for: 20s, type: loss, from: [2], to: [0], rate: 0.4}
+          - {at: 30s, for: 15s, type: delay, from: [4], to: [1], latency: 80ms}
+        """);
+    Replay replay = new Replay(List.of(directory.resolve("nodes")), message -> {});
+    Scenario derived = ScenarioReader.readText(replay.formatScenario());
+    Path output = directory.resolve("rerun");
+
+    Report rerun =
+        ScenarioRunner.run(derived, SimulationOptions.DEFAULT.withOutputDirectory(output));
+
+    assertThat(rerun.violations()).isEmpty();
+    assertThat(derived.workload().actorCount()).isEqualTo(30);
+    assertThat(derived.workload().requestRate()).isCloseTo(17, within(1.7));
+    assertThat(
+            derived.faults().stream()
+                .map(fault -> (FaultEffect.Directed) fault.effect())
+                .map(effect -> List.of(effect.getType(), effect.from(), effect.to()))
+                .distinct())
+        .containsExactlyInAnyOrder(
+            List.of("loss", Selection.ofNodes(1), Selection.ofNodes(3)),
+            List.of("loss", Selection.ofNodes(2), Selection.ofNodes(0)),
+            List.of("delay", Selection.ofNodes(4), Selection.ofNodes(1)));
+    assertThat(derived.faults())
+        .filteredOn(fault -> fault.effect() instanceof FaultEffect.Delay)
+        .extracting(fault -> ((FaultEffect.Delay) fault.effect()).latencyNanos() / 1_000_000)
+        .allSatisfy(millis -> assertThat(millis).isBetween(79L, 82L));
+    List<Map<String, Object>> datagrams = Recordings.exportEvents(output, "datagram");
+    long startNanos = (long) Recordings.exportEvents(output, "phase").get(0).get("time_ns");
+    assertThat(measureLoss(datagrams, startNanos, 1, 3, 6, 14)).isEqualTo(1);
+    assertThat(measureLoss(datagrams, startNanos, 1, 3, 17, 59)).isZero();
+    assertThat(measureLoss(datagrams, startNanos, 2, 0, 25, 45)).isBetween(0.2, 0.6);
+    assertThat(measureLoss(datagrams, startNanos, 0, 2, 0, 59)).isZero();
+  }
+}
