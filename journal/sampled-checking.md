@@ -19,3 +19,12 @@ Its verdict said little: the other machines' nodes counted as missing, so no nod
 
 A machine that was cut off learns of evictions late, by which time the evicted node has been healthy again. So by itself it
 judges only the removals that it saw in consecutive views.
+
+## Cost
+
+Two saturated processes on a busy machine took about 2.0 µs of CPU time for a reply, kernel included. The workload and its
+checks had 17 to 20% of the Java samples (JFR at 2 ms, `traced_share: 0.004`), so they cost at most 400 ns, codecs excluded.
+The order table is the largest item, with 5 to 6%. Keeping each sender's highest sequence, so that the table is only written
+and not read, gave 4.9% twice against 5.1 and 6.1%. That is within the noise, and was dropped.
+
+Six saturated processes as three hosts answered 33 million requests in 15 s, and each host checked its part in a 300 MB heap.

@@ -1,5 +1,5 @@
 # Sparse traffic that needs about 1.4 times the bandwidth of every machine. The excess must be refused,
-# and the failure detector's probes must not wait in full queues.
+# and the failure detector's probes must not wait in full queues. The overload never ends, so the verdict is inconclusive.
 name: network-overload
 duration: 12s
 cluster: {nodes: 240, machines: 8}

@@ -7,6 +7,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.sim.engine.Scheduler;
 import io.kinetra.sim.fabric.Fabric;
 import io.kinetra.sim.fabric.FabricAddresses;
@@ -218,6 +219,33 @@ public final class SimulatedCluster implements AutoCloseable {
   public SimulatedCluster perform(TimelineEvent.OnNode step) {
     conditions.recordNodeCondition(step);
     getNode(step.node()).perform(step);
+    return this;
+  }
+
+  /**
+   * Acts as the operator of a cluster that has lost its quorum and a disk. Every node that does not
+   * answer must be down for good. It takes at most 15 s, and returns as soon as the cluster has
+   * converged, which may be without a command.
+   */
+  public SimulatedCluster recover() {
+    if (simulation.advanceUntil(fabric::isConverged, FaultEffect.Recover.DIAGNOSIS_NANOS)) {
+      return this;
+    }
+    int highestNumber =
+        events.getViewChanges().stream().mapToInt(EventLog.ViewChange::number).max().orElse(0);
+    long tokenFloor = ViewNumbers.toLowestToken(highestNumber + 1);
+    simulation
+        .getSession()
+        .getGlobalWriter()
+        .recordFault(getNowNanos(), 0, true, FaultEffect.Recover.TYPE);
+    int[] nodes = IntStream.range(0, getNodeCount()).filter(this::isRunning).toArray();
+    for (int node : nodes) {
+      perform(new TimelineEvent.Recover(getNowNanos(), node, tokenFloor, node == nodes[0]));
+      if (simulation.advanceUntil(
+          fabric::isConverged, FaultEffect.Recover.LENGTH_NANOS / nodes.length)) {
+        break;
+      }
+    }
     return this;
   }
 

@@ -21,6 +21,7 @@ final class FaultPlayer {
 
   /**
    * Runs {@code cluster} for the scenario's duration, then ends the faults that are still active.
+   * If disks were lost, it then acts as the operator.
    */
   static void playFaults(SimulatedCluster cluster, Scenario scenario) {
     FaultTimeline timeline = FaultTimeline.resolve(scenario);
@@ -58,6 +59,9 @@ final class FaultPlayer {
     for (Step step : steps) {
       cluster.runFor(Duration.ofNanos(startNanos + step.timeNanos() - cluster.getNowNanos()));
       step.action().run();
+    }
+    if (scenario.faults().stream().anyMatch(Fault::losesDisk)) {
+      cluster.recover();
     }
   }
 }

@@ -8,6 +8,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
+import java.util.List;
 
 /** Uses the test kit as an application's tests would. */
 class SimulationRunTest {
@@ -32,6 +33,21 @@ class SimulationRunTest {
 
   private FakeEffect<Long, Long> createStore(SimulationRun run) {
     return new FakeEffect<>(run, Counters.ADD, amount -> storedTotal += amount);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void playsTheOperatorAfterTheLossOfDisks(SimulationRun run) {
+    for (String nodes : List.of("[0, 1]", "all")) {
+      SimulatedCluster cluster = run.startCluster(3, new Counters(), createStore(run), clients);
+      run.runWithFaults(
+          cluster,
+          Duration.ofSeconds(5),
+          "- {at: 1s, type: crash, nodes: " + nodes + ", restart_after: 1s, disk: empty}");
+      long countAfterFaults = confirmedCount;
+      cluster.runUntilConverged(Duration.ofSeconds(10));
+      cluster.runUntil(
+          "further confirmations", RECOVERY_TIMEOUT, () -> confirmedCount > countAfterFaults + 50);
+    }
   }
 
   @SimulationTest(seedCount = 5)

@@ -62,6 +62,26 @@ class ScenarioCommandsTest {
   }
 
   @Test
+  void commandsEndWithStatusFourIfNoPromiseCouldBeTested() throws IOException {
+    Files.writeString(file, "{duration: 5s, cluster: {nodes: 3}, faults: [{type: loss, rate: 1}]}");
+    Result run = execute("run FILE --json --output DIR/out");
+    assertThat(run.status()).isEqualTo(4);
+    assertThat(run.readJson().get("verdict").asText()).isEqualTo("inconclusive");
+    assertThat(execute("check DIR/out").status()).isEqualTo(4);
+    Result search = execute("search FILE --own-faults --seeds 1..2 --json");
+    assertThat(search.status()).isEqualTo(4);
+    assertThat(search.readJson().get("inconclusive_count").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void checkRefusesAnIncompleteReport() throws IOException {
+    Files.writeString(directory.resolve("report.json"), "{\"format_version\": 1, \"report\": {}}");
+    Result check = execute("check --reports DIR");
+    assertThat(check.status()).isEqualTo(ExitStatus.BAD_INPUT);
+    assertThat(check.err()).contains("report.name is missing");
+  }
+
+  @Test
   void runEndsWithStatusOneOnAViolation() throws IOException {
     Result run = execute("run FILE --json " + SHORT_TIMEOUT);
     assertThat(run.status()).isEqualTo(ExitStatus.VIOLATION);

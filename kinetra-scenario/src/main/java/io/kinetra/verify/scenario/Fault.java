@@ -16,6 +16,11 @@ public record Fault(
     this(atNanos, forNanos, everyNanos, effect, false);
   }
 
+  /** Returns whether nodes restart with an empty or a stale disk. */
+  public boolean losesDisk() {
+    return effect instanceof FaultEffect.Crash crash && crash.disk() != DiskState.INTACT;
+  }
+
   public Fault withEffect(FaultEffect newEffect) {
     return new Fault(atNanos, forNanos, everyNanos, newEffect, isExternal);
   }

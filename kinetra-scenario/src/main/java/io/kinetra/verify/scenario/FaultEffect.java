@@ -174,6 +174,9 @@ public sealed interface FaultEffect {
   record Recover(Selection nodes, long tokenFloor) implements OnNodes {
     public static final String TYPE = "recover";
 
+    /** The time after which restarted nodes know what their cluster lacks. */
+    public static final long DIAGNOSIS_NANOS = 10_000_000_000L;
+
     /** The time that the operator takes to ask all selected nodes. */
     public static final long LENGTH_NANOS = 5_000_000_000L;
 

@@ -8,6 +8,7 @@ import static io.kinetra.verify.scenario.ValueParsers.createNumberParser;
 
 import io.kinetra.config.YamlValue;
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.model.ViewNumbers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,7 +20,6 @@ final class FaultReader {
   /** The limit on actions, counted once for each node and repetition; it bounds the timeline. */
   private static final long MAX_ACTION_COUNT = 2_000_000;
 
-  private static final long MAX_TOKEN_FLOOR = 1L << 62;
   private static final int MAX_DRIFT_PPM = 100_000;
   private static final int MAX_BURST_LENGTH = 1_000_000;
   private static final int MAX_CPU_FACTOR = 100_000;
@@ -141,8 +141,7 @@ final class FaultReader {
       case RECOVER ->
           new FaultEffect.Recover(
               selections.readOptional(value, "nodes"),
-              value.parseOrDefault(
-                  "token_floor", text -> ValueParsers.parseInteger(text, 0, MAX_TOKEN_FLOOR), 0L));
+              value.parseOrDefault("token_floor", FaultReader::parseTokenFloor, 0L));
       case CLOCK -> readClock(value);
       case WIRE -> readWire(value);
     };
@@ -196,6 +195,12 @@ final class FaultReader {
 
   private Selection readNodes(YamlValue value) {
     return selections.read(value.getRequired("nodes"));
+  }
+
+  private static long parseTokenFloor(String text) {
+    long tokenFloor = ValueParsers.parseInteger(text, 0, Long.MAX_VALUE);
+    int unused = ViewNumbers.toViewFloor(tokenFloor);
+    return tokenFloor;
   }
 
   private static double readRate(YamlValue value) {

@@ -27,7 +27,7 @@ final class ViewLog implements ViewObserver {
   long computeTokenFloor() {
     int highestNumber =
         decisions.stream().mapToInt(decision -> decision.view().getNumber()).max().orElse(0);
-    return (highestNumber + 1L) << ViewNumbers.TOKEN_COUNTER_BITS;
+    return ViewNumbers.toLowestToken(highestNumber + 1);
   }
 
   List<Decision> listDecisionsAfter(long timeNanos) {

@@ -56,6 +56,7 @@ class WorkloadTest {
     Report.Requests requests = report.requests();
     assertThat(requests.ok() + requests.refused() + requests.unknown())
         .isCloseTo(15_000, within(10L));
+    assertThat(requests.skipped()).isCloseTo(1_000, within(10L));
   }
 
   @Test

@@ -27,6 +27,9 @@ public record LoadSample(
   /** The counter of requests that ended {@code unknown}. */
   public static final String UNKNOWN = "unknown";
 
+  /** The counter of requests that were never sent, because their node had stalled. */
+  public static final String SKIPPED = "skipped";
+
   /** The histogram of the microseconds from a request's scheduled time to its reply. */
   public static final String LATENCY = "latency_us";
 

@@ -13,6 +13,8 @@ final class CallCounts {
     UNKNOWN,
     /** The calls that were refused as {@code overloaded}. */
     OVERLOADED,
+    /** The requests that a stalled node never sent. They are not among the calls. */
+    SKIPPED,
     /** The datagrams that a full queue dropped. */
     DROPPED
   }

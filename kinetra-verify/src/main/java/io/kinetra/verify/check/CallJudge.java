@@ -78,8 +78,8 @@ final class CallJudge {
   }
 
   /**
-   * Returns the share of the calls before the first fault, or in a settled cluster, that overload
-   * failed.
+   * Returns the share of all calls that overload failed before the first fault or in a settled
+   * cluster.
    */
   double computeOverloadShare() {
     // Until the cluster has settled after its formation, P5 does not judge any failure.
@@ -88,9 +88,11 @@ final class CallJudge {
             .filter(this::isCalm)
             .mapToLong(
                 second ->
-                    isSettled(second) ? overloadCounts[second] : calls.get(second, Column.FAILED))
+                    isSettled(second)
+                        ? overloadCounts[second] + calls.get(second, Column.SKIPPED)
+                        : calls.get(second, Column.FAILED))
             .sum();
-    return divideByCalls(count, listSeconds().filter(this::isCalm));
+    return divideByCalls(count, listSeconds());
   }
 
   /** Returns whether there was a fault, and the load's last second was settled after it. */

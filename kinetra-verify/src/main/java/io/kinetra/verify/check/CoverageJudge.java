@@ -46,7 +46,7 @@ final class CoverageJudge {
         && !expected.contains(Expectation.OVERLOAD)) {
       reasons.add(
           format(
-              "the cluster was overloaded: %.1f%% of the calls failed while no fault explained it",
+              "the cluster was overloaded: %.1f%% of the calls failed or were skipped while no fault explained it",
               calls.computeOverloadShare()));
     } else if (calls.computeFailedShare() > MAX_OUTAGE_SHARE && expected.isEmpty()) {
       reasons.add(

@@ -119,6 +119,7 @@ final class TrafficStatistics {
         second, CallCounts.Column.CALLS, failedCount + sample.countValues(LoadSample.LATENCY));
     calls.add(second, CallCounts.Column.FAILED, failedCount);
     calls.add(second, CallCounts.Column.UNKNOWN, unknownCount);
+    calls.add(second, CallCounts.Column.SKIPPED, sample.getCount(LoadSample.SKIPPED));
     calls.add(second, CallCounts.Column.OVERLOADED, overloadedCount);
     return failedCount - overloadedCount;
   }

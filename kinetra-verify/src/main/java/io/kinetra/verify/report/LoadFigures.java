@@ -49,7 +49,8 @@ public final class LoadFigures {
         getHistogram(LoadSample.LATENCY).getTotalCount(),
         refusedCount,
         getCount(LoadSample.UNKNOWN),
-        restartRefusalCount);
+        restartRefusalCount,
+        getCount(LoadSample.SKIPPED));
   }
 
   public Map<String, Long> summarizeRefusals() {

@@ -77,8 +77,13 @@ public record Report(
       @Nullable Double movesPerNewActor,
       @JsonProperty("move_pause_ms") Latency movePause) {}
 
-  /** The ends of the requests that were scheduled during the measured interval. */
-  public record Requests(long ok, long refused, long unknown, long refusedByRestartingCaller) {}
+  /**
+   * The ends of the requests that were scheduled during the measured interval.
+   *
+   * @param skipped those that were never sent, because their node had stalled
+   */
+  public record Requests(
+      long ok, long refused, long unknown, long refusedByRestartingCaller, long skipped) {}
 
   /** Milliseconds from the scheduled send time to the reply. */
   public record Latency(double p50, double p99, double p999, double max) {}

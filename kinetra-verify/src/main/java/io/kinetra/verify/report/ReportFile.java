@@ -6,11 +6,26 @@ import io.kinetra.config.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The report that a run leaves in its output directory, with what merging it needs. */
 public record ReportFile(int formatVersion, Report report) {
   public static final String NAME = "report.json";
   private static final int FORMAT_VERSION = 1;
+  private static final List<String> REQUIRED_FIELDS =
+      List.of(
+          "name",
+          "trace_digest",
+          "violations",
+          "inconclusive_reasons",
+          "warnings",
+          "first_overlaps",
+          "requests",
+          "lookups",
+          "membership",
+          "actors",
+          "coverage",
+          "load");
 
   public static void write(Path directory, Report report) throws IOException {
     Report.MAPPER.writeValue(
@@ -28,6 +43,11 @@ public record ReportFile(int formatVersion, Report report) {
       if (root.path("format_version").asInt() != FORMAT_VERSION) {
         throw new BadInputException(
             file + " is not a run's " + NAME + " of format_version=" + FORMAT_VERSION);
+      }
+      for (String field : REQUIRED_FIELDS) {
+        if (!root.path("report").hasNonNull(field)) {
+          throw new BadInputException(file + " is malformed: report." + field + " is missing");
+        }
       }
       return Report.MAPPER.readerFor(ReportFile.class).<ReportFile>readValue(root).report();
     } catch (JsonProcessingException e) {

@@ -54,7 +54,7 @@ public final class ReportText {
     Report.Requests requests = report.requests();
     addRow(
         "requests",
-        "%,d ok, %,d refused%s, %,d unknown; %,d messages handled",
+        "%,d ok, %,d refused%s, %,d unknown%s; %,d messages handled",
         requests.ok(),
         requests.refused(),
         requests.refusedByRestartingCaller() == 0
@@ -62,6 +62,9 @@ public final class ReportText {
             : String.format(
                 Locale.ROOT, " (%,d by a restarting caller)", requests.refusedByRestartingCaller()),
         requests.unknown(),
+        requests.skipped() == 0
+            ? ""
+            : String.format(Locale.ROOT, ", %,d skipped in stalls", requests.skipped()),
         report.messageCount());
     Report.Latency latency = report.latency();
     addRow(

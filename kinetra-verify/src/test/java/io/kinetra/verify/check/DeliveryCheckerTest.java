@@ -19,7 +19,7 @@ class DeliveryCheckerTest {
   void countsRepliesRefusalsAndTimeouts() {
     history.handle(2, 4, 1, 0).reply(2.001, 4, 1, 0, 1).refuse(3, 1, Refusal.UNAVAILABLE);
     Report report = history.endRequest(4, 6, 2, UNKNOWN, 0).handle(7, 4, 1, 2).assertAccepted(20);
-    assertThat(report.requests()).isEqualTo(new Report.Requests(1, 1, 1, 0));
+    assertThat(report.requests()).isEqualTo(new Report.Requests(1, 1, 1, 0, 0));
     assertThat(report.messageCount()).isEqualTo(2);
     assertThat(report.latency().p99()).isBetween(9.99, 10.01);
   }

@@ -6,6 +6,7 @@ import io.kinetra.verify.scenario.Ramp;
 import io.kinetra.verify.scenario.Scenario;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an action at a fixed mean rate, whatever becomes of earlier ones. Each period has one
@@ -37,6 +38,7 @@ final class ArrivalProcess implements Runnable {
   private final long originNanos;
   private final long endNanos;
   private final LongConsumer action;
+  private LoadTally.@Nullable Counter skipped;
   private long periodIndex;
   private long dueNanos;
 
@@ -63,6 +65,11 @@ final class ArrivalProcess implements Runnable {
     this.action = action;
   }
 
+  /** Counts the arrivals that a stall skips. */
+  void setSkipCounter(LoadTally.Counter counter) {
+    skipped = counter;
+  }
+
   void start() {
     long nowNanos = system.getNanoTime();
     skipUntil(Math.max(nowNanos, originNanos));
@@ -73,7 +80,12 @@ final class ArrivalProcess implements Runnable {
   public void run() {
     long nowNanos = system.getNanoTime();
     if (nowNanos - dueNanos > MAX_LATENESS_NANOS) {
-      skipUntil(nowNanos);
+      long firstIndex = periodIndex;
+      long firstDueNanos = dueNanos;
+      skipUntil(Math.min(nowNanos, endNanos));
+      if (skipped != null) {
+        skipped.add(firstDueNanos, periodIndex - firstIndex);
+      }
     }
     for (int count = 0; dueNanos <= nowNanos && dueNanos < endNanos; count++) {
       if (count == MAX_BATCH_SIZE) {

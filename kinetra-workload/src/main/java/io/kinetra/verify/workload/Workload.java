@@ -7,6 +7,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.WorkloadSpec;
+import io.kinetra.verify.trace.LoadSample;
 import io.kinetra.verify.trace.WorkloadNames;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,7 @@ public final class Workload implements Application {
               scenario,
               originNanos,
               scheduledNanos -> sessions.sendRequest(system, requestRandom, scheduledNanos, null));
+      requests.setSkipCounter(tally.getCounter(LoadSample.SKIPPED));
       requests.start();
     }
     if (spec.lookupRate() > 0) {
