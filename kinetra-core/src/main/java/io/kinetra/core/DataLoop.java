@@ -55,6 +55,7 @@ public final class DataLoop implements Loop {
   private final Directory directory;
   private final Router router;
   private final ActorRuntime actors;
+  private final InboundBatch inbound;
   private long nextProgressNanos;
 
   public DataLoop(
@@ -82,6 +83,7 @@ public final class DataLoop implements Loop {
         new ActorRuntime(
             identity, config, catalog, driver, cluster, time, sender, events, router, directory,
             transfers, output);
+    inbound = new InboundBatch(router, actors, dispatcher::rejectMalformed);
     nextProgressNanos = nowNanos;
   }
 
@@ -95,6 +97,7 @@ public final class DataLoop implements Loop {
       long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     advanceTime(nowNanos);
     links.handleDatagram(time.getNowNanos(), source, buffer, offset, length);
+    inbound.flush();
   }
 
   /** Installs the next snapshot of the control loop. */
@@ -163,6 +166,7 @@ public final class DataLoop implements Loop {
     actors.runTurns();
     actors.poll();
     links.poll(time.getNowNanos());
+    inbound.flush();
     // Messages to this node itself are delivered by the poll above, and may complete a fence.
     actors.poll();
     transfers.reportCompletion();
@@ -248,20 +252,6 @@ public final class DataLoop implements Loop {
 
   /** Passes each link message to the part that handles its type. */
   private final class Dispatcher implements LinkListener, ViewGate.Handler {
-    private final DataPrefetcher prefetcher = new DataPrefetcher();
-
-    @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from removing the reads.
-    private int prefetchChecksum;
-
-    @Override
-    public void previewMessage(WireReader message) {
-      prefetcher.addMessage(DataLoop.this, message);
-    }
-
-    @Override
-    public void prefetchPreviewed() {
-      prefetchChecksum = prefetcher.prefetchAll();
-    }
 
     @Override
     public void onMessage(int slot, int senderRefutation, WireReader message) {
@@ -270,12 +260,14 @@ public final class DataLoop implements Loop {
         DataMessageType type = DataMessageType.read(message);
         switch (type) {
           case TELL, ASK, CREATE, LOOKUP, WATCH ->
-              actors.handleEnvelope(slot, Envelope.read(type, message));
-          case REPLY ->
-              router.handleReply(slot, senderRefutation, RoutingMessages.Reply.read(message));
-          case REFUSED, FAILED, BOUNCE, FLUSH, FLUSHED, SYNC, SYNCED ->
-              router.handleMessage(slot, type.readBody(message));
+              inbound.add(slot, senderRefutation, Envelope.read(type, message));
+          case REPLY -> inbound.add(slot, senderRefutation, RoutingMessages.Reply.read(message));
+          case REFUSED, FAILED, BOUNCE, FLUSH, FLUSHED, SYNC, SYNCED -> {
+            inbound.flush();
+            router.handleMessage(slot, type.readBody(message));
+          }
           default -> {
+            inbound.flush();
             if (type.isViewStamped()) {
               viewGate.handleMessage(slot, message.readVarInt(), type.readBody(message));
             } else {

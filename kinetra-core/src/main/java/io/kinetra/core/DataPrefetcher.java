@@ -66,7 +66,7 @@ public final class DataPrefetcher {
   }
 
   /** Adds a link message of any content. */
-  void addMessage(DataLoop loop, WireReader message) {
+  private void addMessage(DataLoop loop, WireReader message) {
     try {
       DataMessageType type = DataMessageType.read(message);
       if (type.isEnvelope()) {

@@ -25,6 +25,9 @@ final class ActorMailbox extends Mailbox {
 
   boolean isInTurn;
 
+  /** Whether a request was refused for its delay since the actor was last idle. */
+  boolean isShedding;
+
   /** Whether the actor's start callback has yet to return. */
   boolean isStarting;
 

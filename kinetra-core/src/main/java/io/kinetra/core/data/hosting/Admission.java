@@ -18,6 +18,7 @@ final class Admission {
   private static final int OUTCOME_ALLOWANCE_FACTOR = 2;
 
   private static final int ACTOR_SHARE_DIVISOR = 4;
+  private static final int SHEDDING_DIVISOR = 16;
 
   private final LoopTime time;
   private final LinkLayer links;
@@ -95,6 +96,10 @@ final class Admission {
             && mailbox.getByteCount() < maxBytes / ACTOR_SHARE_DIVISOR;
   }
 
+  /**
+   * A burst may fill a mailbox for half of the delay limit. An overload that lasts gains nothing
+   * from so long a queue, which delays every answer and is copied by each garbage collection.
+   */
   private boolean canAnswerInTime(HostedActor actor, Delivery request) {
     ActorMailbox mailbox = actor.mailbox;
     long nowNanos = time.getNowNanos();
@@ -102,8 +107,17 @@ final class Admission {
         mailbox == null || mailbox.getCount() == 0
             ? mailboxes.runQueues.getQueue(actor, true).getDelayNanos(nowNanos)
             : mailbox.getDelayNanos(nowNanos);
-    return 2 * delayNanos <= Math.max(maxDelayNanos, request.getTimeoutNanos() / 2)
-        && !links.isBacklogged(request.callerSlot);
+    long limitNanos =
+        mailbox != null && mailbox.isShedding
+            ? maxDelayNanos / SHEDDING_DIVISOR
+            : maxDelayNanos / 2;
+    if (delayNanos > limitNanos && delayNanos > request.getTimeoutNanos() / 4) {
+      if (mailbox != null && !mailbox.isGateClosed) {
+        mailbox.isShedding = true;
+      }
+      return false;
+    }
+    return !links.isBacklogged(request.callerSlot);
   }
 
   /**

@@ -13,15 +13,6 @@ public interface LinkListener {
    */
   void onMessage(int slot, int senderRefutation, WireReader message);
 
-  /**
-   * Shows one of several messages that {@link #onMessage} is about to handle. The listener may only
-   * prepare for {@link #prefetchPreviewed}, and must not throw.
-   */
-  default void previewMessage(WireReader message) {}
-
-  /** Follows the previews of a batch, so that the cache misses of its messages can overlap. */
-  default void prefetchPreviewed() {}
-
   /** Reports that the link to {@code slot} has stalled, then at most once a second while it is. */
   void onStalled(int slot);
 }

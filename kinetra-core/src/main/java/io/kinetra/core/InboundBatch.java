@@ -1,0 +1,86 @@
+package io.kinetra.core;
+
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.data.hosting.ActorRuntime;
+import io.kinetra.core.data.registry.RegistrationPrefetcher;
+import io.kinetra.core.data.routing.RoutePrefetcher;
+import io.kinetra.core.data.routing.Router;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RoutingMessages;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consecutive messages and replies of one datagram. Their actors and requests are loaded into
+ * the cache together before they are handled in order; journal/actor-executors.md has the
+ * measurements.
+ */
+final class InboundBatch {
+  private static final int CAPACITY = 48;
+
+  /** Fewer misses than this do not repay a second pass. */
+  private static final int MIN_PREFETCH_COUNT = 3;
+
+  private final Router router;
+  private final ActorRuntime actors;
+  private final IntConsumer malformedListener;
+  private final RegistrationPrefetcher registrations = new RegistrationPrefetcher(CAPACITY);
+  private final RoutePrefetcher routes = new RoutePrefetcher(CAPACITY);
+  private final @Nullable DataMessage[] messages = new DataMessage[CAPACITY];
+  private int count;
+  private int slot;
+  private int refutation;
+
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from removing the reads.
+  private int checksum;
+
+  /** Creates an empty batch; {@code malformedListener} gets the slot of a malformed message. */
+  InboundBatch(Router router, ActorRuntime actors, IntConsumer malformedListener) {
+    this.router = router;
+    this.actors = actors;
+    this.malformedListener = malformedListener;
+  }
+
+  /** Adds an {@link Envelope} or a {@link RoutingMessages.Reply}. */
+  void add(int senderSlot, int senderRefutation, DataMessage message) {
+    if (count == CAPACITY || senderSlot != slot || senderRefutation != refutation) {
+      flush();
+      slot = senderSlot;
+      refutation = senderRefutation;
+    }
+    messages[count++] = message;
+  }
+
+  void flush() {
+    if (count >= MIN_PREFETCH_COUNT) {
+      prefetch();
+    }
+    for (int index = 0; index < count; index++) {
+      DataMessage message = Objects.requireNonNull(messages[index]);
+      messages[index] = null;
+      try {
+        if (message instanceof Envelope envelope) {
+          actors.handleEnvelope(slot, envelope);
+        } else {
+          router.handleReply(slot, refutation, (RoutingMessages.Reply) message);
+        }
+      } catch (MalformedMessageException e) {
+        malformedListener.accept(slot);
+      }
+    }
+    count = 0;
+  }
+
+  private void prefetch() {
+    for (int index = 0; index < count; index++) {
+      if (messages[index] instanceof Envelope envelope) {
+        actors.addActivationTo(registrations, envelope.key().getHash());
+      } else if (messages[index] instanceof RoutingMessages.Reply reply) {
+        routes.addAnswer(router, reply.id());
+      }
+    }
+    checksum = registrations.prefetchAll() + routes.prefetchAll();
+  }
+}
