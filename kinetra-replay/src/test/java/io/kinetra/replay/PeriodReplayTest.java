@@ -132,8 +132,10 @@ class PeriodReplayTest {
     for (Map<String, Object> event :
         Recordings.exportEvents(directory.resolve("output"), "datagram")) {
       int change = event.get("event").equals("sent") ? 1 : -1;
-      // A process loses the sends of its last flush interval, at its crash and at the end of the run.
- if ((long) event.get("time_ns") < (event.get("from").equals(3) ? crashNanos : 60 * SECOND) - SECOND) {
+      // A process loses the sends of its last flush interval, at its crash and at the end of the
+      // run.
+      if ((long) event.get("time_ns")
+          < (event.get("from").equals(3) ? crashNanos : 60 * SECOND) - SECOND) {
         assertThat(
                 inFlightCounts.merge(
                     List.of(event.get("from"), event.get("to"), event.get("size")),
