@@ -7,6 +7,7 @@ import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.scenario.NetworkFault;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.TimelineEvent;
+import io.kinetra.sim.fabric.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,15 +23,23 @@ final class FaultPlayer {
   /**
    * Runs {@code cluster} for the scenario's duration, then ends the faults that are still active.
    * If disks were lost, it then acts as the operator.
+   *
+   * @return the processes that were told to leave
    */
-  static void playFaults(SimulatedCluster cluster, Scenario scenario) {
+  static List<SimulatedProcess> playFaults(SimulatedCluster cluster, Scenario scenario) {
     FaultTimeline timeline = FaultTimeline.resolve(scenario);
     List<Step> steps = new ArrayList<>();
+    List<SimulatedProcess> leavers = new ArrayList<>();
     BitSet affectedNodes = new BitSet();
     for (TimelineEvent event : timeline.events()) {
       if (event instanceof TimelineEvent.OnNode step) {
         affectedNodes.set(step.node());
-        steps.add(new Step(step.timeNanos(), () -> cluster.perform(step)));
+        steps.add(new Step(step.timeNanos(), () -> {
+  if (step instanceof TimelineEvent.Leave && cluster.isRunning(step.node())) {
+    leavers.add(cluster.getProcess(step.node()));
+  }
+  cluster.perform(step);
+}));
       }
     }
     for (NetworkFault networkFault : timeline.networkFaults()) {
@@ -63,5 +72,6 @@ final class FaultPlayer {
     if (scenario.faults().stream().anyMatch(Fault::losesDisk)) {
       cluster.recover();
     }
+    return leavers;
   }
 }

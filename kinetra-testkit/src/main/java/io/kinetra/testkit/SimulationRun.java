@@ -10,6 +10,8 @@ import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioReader;
 import io.kinetra.verify.scenario.ScenarioWriter;
+import io.kinetra.sim.fabric.SimulatedProcess;
+import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,7 +107,7 @@ public final class SimulationRun {
 
   /**
    * Like {@link #runWithFaults}, with 2 to 12 faults of any type that the seed chooses, as {@code
-   * kinetra search} does.
+   * kinetra search} does. It then runs until their drains have ended.
    *
    * @return the faults, with times from the start of this call
    */
@@ -118,7 +120,9 @@ public final class SimulationRun {
             + cluster.getNowNanos()
             + ":\n"
             + ScenarioWriter.write(setup.withFaults(faults)));
-    FaultPlayer.playFaults(cluster, setup.withFaults(faults));
+    List<SimulatedProcess> leavers = FaultPlayer.playFaults(cluster, setup.withFaults(faults));
+    // A draining cluster looks converged, and the test cannot know that a node is about to stop.
+    cluster.runUntil("the end of all drains", Duration.ofMinutes(2), () -> Collections.disjoint(leavers, cluster.getProcesses()));
     return faults;
   }
 
