@@ -148,7 +148,7 @@ export const ACTOR_CHECKS = {
 
   *"state-kept"(history) {
     for (const activation of history.activations) {
-      const { events, successor } = activation;
+      const { start, events, successor } = activation;
       const gap = listPairs(events).find(
         ([previous, next]) =>
           next.type !== "restore" && next.count !== previous.count + Number(next.type === "handle"),
@@ -157,9 +157,9 @@ export const ACTOR_CHECKS = {
       const next = successor?.start;
       const isContinued =
         next?.detail === "MIGRATED"
-          ? next.count === last?.count && last.type === "stop" && last.detail === "MIGRATED"
+          ? next.count === last?.count &&
+            history.hasFault(["drain"], start.node, start.timeMs, next.timeMs)
           : (!next && last?.type !== "stop") ||
-            history.isInterruptedMove(last) ||
             history.mayBeLost(activation, next?.timeMs ?? last?.timeMs ?? 0);
       yield [!gap && isContinued, gap, last, next];
     }

@@ -13,9 +13,6 @@
  */
 export const EVICTING_FAULTS = ["kill", "long-pause", "split", "one-way-split", "majority-loss"];
 
-/** The longest time from an actor's stop to its start on a healthy target. */
-const MOVE_MS = 250;
-
 /** The default `actor.request_timeout`, and the documented allowance for noticing it late. */
 export const DEADLINE_MS = 2_000 + 1_000;
 export const FAILOVER_MS = 15_000;
@@ -91,46 +88,6 @@ export class History {
         (nodes.includes(node) || kind === "majority-loss") &&
         startMs <= toMs &&
         endMs >= fromMs,
-    );
-  }
-
-  /**
-   * Returns the events of `activation` and of the activations to which its state moved.
-   *
-   * @param {Activation} activation
-   * @returns {ActorEvent[]}
-   */
-  listEventsAcrossMoves({ events, start }) {
-    const last = events.at(-1) ?? start;
-    const next =
-      last.type === "stop" && last.detail === "MIGRATED"
-        ? this.activationsByActor
-            .get(start.actor)
-            ?.find(
-              ({ start }) =>
-                start.detail === "MIGRATED" &&
-                start.timeMs > last.timeMs &&
-                start.count === last.count,
-            )
-        : undefined;
-    return next ? [...events, ...this.listEventsAcrossMoves(next)] : events;
-  }
-
-  /**
-   * Returns whether `stop` began a move whose target may have failed before it started the actor.
-   *
-   * @param {ActorEvent | undefined} stop
-   */
-  isInterruptedMove(stop) {
-    return (
-      stop?.type === "stop" &&
-      stop.detail === "MIGRATED" &&
-      this.faults.some(
-        ({ kind, startMs, endMs }) =>
-          EVICTING_FAULTS.includes(kind) &&
-          startMs <= stop.timeMs + MOVE_MS &&
-          stop.timeMs <= endMs,
-      )
     );
   }
 

@@ -161,7 +161,7 @@ final class CheckpointSession implements ActorLocal {
       if (!checkOwner(ok.value())) {
         return;
       }
-      StateRewriter loadedRewriter = new StateRewriter(ok.value().state(), schema);
+      StateRewriter loadedRewriter = StateRewriter.createForFirstSave(ok.value().state(), schema);
       loadedRewriter.checkRewritable();
       rewriter = rewriter == null ? loadedRewriter : rewriter;
     }

@@ -6,9 +6,12 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Finds the one SQLite file of a cluster on loopback.
@@ -20,6 +23,9 @@ import java.util.Objects;
  */
 final class DefaultStoreFile {
   static final String FILE_NAME = "kinetra-checkpoints.db";
+
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rw-------");
 
   private final NodeEnvironment environment;
   private final Path ownPath;
@@ -51,6 +57,7 @@ final class DefaultStoreFile {
     }
     if (Files.exists(workingFile)) {
       linkOwnPath(workingFile.toRealPath());
+      restrictToOwner(workingFile.toRealPath());
     }
   }
 
@@ -81,12 +88,20 @@ final class DefaultStoreFile {
   static void createPrivateFile(Path file) throws IOException {
     try {
       if (file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-        Files.createFile(
-            file,
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
       }
     } catch (FileAlreadyExistsException e) {
       return;
+    }
+  }
+
+  /** Release 0.1.0 created the file, and so its journals, readable by everyone. */
+  private static void restrictToOwner(Path file) throws IOException {
+    for (String suffix : List.of("", "-wal", "-shm")) {
+      Path path = Path.of(file + suffix);
+      if (Files.exists(path)) {
+        Files.setPosixFilePermissions(path, OWNER_ONLY);
+      }
     }
   }
 

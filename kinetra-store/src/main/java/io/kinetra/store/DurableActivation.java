@@ -144,6 +144,7 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
         return;
       }
       // The bytes are written as they came, so even a release that cannot read them loses nothing.
+      session.discardUnknownComponents();
       StoredState state = StoredState.fromBytes(migratedState);
       session.write(
           state,

@@ -13,6 +13,7 @@ final class StateRewriter {
   private @Nullable UnknownComponents unknownComponents;
   private @Nullable String readConflict;
   private @Nullable String rewriteConflict;
+  private int keeperHash;
 
   /** {@code storedBytes} is null for an absent checkpoint. */
   StateRewriter(byte @Nullable [] storedBytes, byte[] ownSchema) {
@@ -25,6 +26,19 @@ final class StateRewriter {
       readConflict = e.getMessage();
       rewriteConflict = readConflict;
     }
+  }
+
+  /**
+   * Returns the rewriter for a save without a restore. If an older release kept components in the
+   * store, it could not keep them in the state that it passed on in a move, so this save would
+   * reset them.
+   */
+  static StateRewriter createForFirstSave(byte @Nullable [] storedBytes, byte[] ownSchema) {
+    StateRewriter rewriter = new StateRewriter(storedBytes, ownSchema);
+    if (rewriter.keeperHash != 0 && rewriter.keeperHash != rewriter.computeOwnHash()) {
+      rewriter.rewriteConflict = "it has components that an older release kept; restore it first";
+    }
+    return rewriter;
   }
 
   boolean hasSchema(byte[] schema) {
@@ -53,13 +67,19 @@ final class StateRewriter {
     return new StoredState(
         unknownComponents.insertInto(state.value()),
         unknownComponents.createMergedSchema().toBytes(),
-        state.reminders());
+        state.reminders(),
+        computeOwnHash());
+  }
+
+  private int computeOwnHash() {
+    return Arrays.hashCode(ownSchema) | 1;
   }
 
   private void inspect(StoredState stored) {
     if (ownSchema.length == 0) {
       return;
     }
+    keeperHash = stored.keeperHash();
     Schema schema = Schema.fromBytes(ownSchema);
     boolean hasStoredSchema = stored.schema().length > 0;
     try {

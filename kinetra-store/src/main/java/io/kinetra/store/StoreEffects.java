@@ -96,7 +96,7 @@ final class StoreEffects {
 
   private static Write mergeWrite(Write write, Loaded loaded) {
     StoredState state = StoredState.fromBytes(Objects.requireNonNull(write.state()));
-    StateRewriter rewriter = new StateRewriter(loaded.state(), state.schema());
+    StateRewriter rewriter = StateRewriter.createForFirstSave(loaded.state(), state.schema());
     return new Write(
         write.writer(), write.sequence(), rewriter.rewrite(state).toBytes(), write.wakeUp());
   }

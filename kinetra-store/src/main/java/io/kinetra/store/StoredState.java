@@ -10,14 +10,16 @@ import java.util.Arrays;
 
 /**
  * The content of a checkpoint. Layout: the value; the format version (uint8); the schema (with a
- * length prefix); the reminders; the value's length (int32); a magic number (int64). The value
- * comes first, so a codec can read it as it is. Bytes without the magic number are a value alone.
+ * length prefix); the keeper's hash (int32); the reminders; the value's length (int32); a magic
+ * number (int64). The value comes first, so a codec can read it as it is. Bytes without the magic
+ * number are a value alone.
  *
  * @param value the output of the application's codec
  * @param schema the encoded {@link Schema} of {@code value}, or empty if its codec has none
  * @param reminders the encoded {@link Reminders} of a durable actor, or empty
+ * @param keeperHash the hash of the last writer's own schema if it kept unknown components, or 0
  */
-record StoredState(byte[] value, byte[] schema, byte[] reminders) {
+record StoredState(byte[] value, byte[] schema, byte[] reminders, int keeperHash) {
   private static final byte[] EMPTY = {};
   private static final int VERSION = 1;
 
@@ -25,6 +27,10 @@ record StoredState(byte[] value, byte[] schema, byte[] reminders) {
   private static final long MAGIC = 0xFF_C0_9D_41_52_54_4E_4BL;
 
   private static final int FOOTER_LENGTH = Integer.BYTES + Long.BYTES;
+
+  StoredState(byte[] value, byte[] schema, byte[] reminders) {
+    this(value, schema, reminders, 0);
+  }
 
   static <S> StoredState encode(Codec<S> codec, S state) {
     return new StoredState(Codecs.toBytes(codec, state), getSchema(codec), EMPTY);
@@ -50,10 +56,13 @@ record StoredState(byte[] value, byte[] schema, byte[] reminders) {
       throw new IncompatibleSchemaException(
           "the state has format version=" + version + ", but this release reads " + VERSION);
     }
+    byte[] schema = reader.readBytes();
+    int keeperHash = reader.readInt();
     return new StoredState(
         Arrays.copyOf(bytes, valueLength),
-        reader.readBytes(),
-        reader.readRawBytes(reader.getRemaining()));
+        schema,
+        reader.readRawBytes(reader.getRemaining()),
+        keeperHash);
   }
 
   byte[] toBytes() {
@@ -61,6 +70,7 @@ record StoredState(byte[] value, byte[] schema, byte[] reminders) {
         .writeRawBytes(value, 0, value.length)
         .writeByte(VERSION)
         .writeBytes(schema)
+        .writeInt(keeperHash)
         .writeRawBytes(reminders, 0, reminders.length)
         .writeInt(value.length)
         .writeLong(MAGIC)

@@ -60,6 +60,9 @@ class DefaultStoreFileTest {
     assertThat(startNode(1, "cluster/node-0", "checkout").resolveFile()).isEqualTo(existing);
     assertThat(startNode(2, "cluster/node-1", "elsewhere").resolveFile()).isEqualTo(existing);
 
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(existing)))
+        .isEqualTo("rw-------");
+
     Files.delete(existing);
     assertThatThrownBy(() -> startNode(2, "cluster/node-1", "elsewhere").resolveFile())
         .hasMessageContaining(existing + ", which no longer exists");

@@ -142,6 +142,7 @@ class ReleasedTableTest {
                 + "01"
                 + "1b030b020664616d616765000100067765696768740002000300"
                 + "0600"
+                + "00000000"
                 + "09000000"
                 + "4b4e5452419dc0ff");
     assertThat(Codecs.fromBytes(codec, bytes)).isEqualTo(new Sword(9, 1.5f));

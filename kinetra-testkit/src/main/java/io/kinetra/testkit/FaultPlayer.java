@@ -2,12 +2,12 @@ package io.kinetra.testkit;
 
 import io.kinetra.api.Cancellable;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.sim.fabric.SimulatedProcess;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.FaultTimeline;
 import io.kinetra.verify.scenario.NetworkFault;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.TimelineEvent;
-import io.kinetra.sim.fabric.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -34,12 +34,15 @@ final class FaultPlayer {
     for (TimelineEvent event : timeline.events()) {
       if (event instanceof TimelineEvent.OnNode step) {
         affectedNodes.set(step.node());
-        steps.add(new Step(step.timeNanos(), () -> {
-  if (step instanceof TimelineEvent.Leave && cluster.isRunning(step.node())) {
-    leavers.add(cluster.getProcess(step.node()));
-  }
-  cluster.perform(step);
-}));
+        steps.add(
+            new Step(
+                step.timeNanos(),
+                () -> {
+                  if (step instanceof TimelineEvent.Leave && cluster.isRunning(step.node())) {
+                    leavers.add(cluster.getProcess(step.node()));
+                  }
+                  cluster.perform(step);
+                }));
       }
     }
     for (NetworkFault networkFault : timeline.networkFaults()) {

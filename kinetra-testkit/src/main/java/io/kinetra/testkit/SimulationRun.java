@@ -4,19 +4,19 @@ import io.kinetra.api.Application;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.sim.fabric.SimulatedProcess;
 import io.kinetra.sim.search.ScheduleGenerator;
 import io.kinetra.verify.scenario.ClusterSpec;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.Scenario;
 import io.kinetra.verify.scenario.ScenarioReader;
 import io.kinetra.verify.scenario.ScenarioWriter;
-import io.kinetra.sim.fabric.SimulatedProcess;
-import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -122,7 +122,10 @@ public final class SimulationRun {
             + ScenarioWriter.write(setup.withFaults(faults)));
     List<SimulatedProcess> leavers = FaultPlayer.playFaults(cluster, setup.withFaults(faults));
     // A draining cluster looks converged, and the test cannot know that a node is about to stop.
-    cluster.runUntil("the end of all drains", Duration.ofMinutes(2), () -> Collections.disjoint(leavers, cluster.getProcesses()));
+    cluster.runUntil(
+        "the end of all drains",
+        Duration.ofMinutes(2),
+        () -> Collections.disjoint(leavers, cluster.getProcesses()));
     return faults;
   }
 

@@ -129,6 +129,21 @@ class CheckpointsTest {
   }
 
   @SimulationTest
+  void refusesASaveWithoutARestoreThatWouldResetKeptComponents(SimulationRun run) {
+    run.allowApplicationFailures();
+    SimulatedCluster cluster = startCluster(run);
+    save(cluster, NEW_CODEC, new NewWallet(1, 7));
+    restoreAndStop(cluster, NEW_CODEC);
+    save(cluster, OLD_CODEC, new OldWallet(2));
+    restoreAndStop(cluster, OLD_CODEC);
+
+    // This is the state that a move from the old release to the new one delivers.
+    assertThat(save(cluster, NEW_CODEC, new NewWallet(3, 0))).contains("Unknown");
+
+    assertThat(restoreAndStop(cluster, NEW_CODEC)).isEqualTo(new NewWallet(2, 7).toString());
+  }
+
+  @SimulationTest
   void servesAllStateInAClusterThatIsFoundedAnewOverAnOldTable(SimulationRun run) throws Exception {
     CheckpointStore.Writer oldOwner = new CheckpointStore.Writer("script", "a", 5_000_000L << 36);
     store.save(new CheckpointStore.Write(oldOwner, 9, Codecs.toBytes(Codecs.LONG, 41L)));

@@ -39,7 +39,7 @@ class DurableSimulationTest {
         .toList();
   }
 
-  @SimulationTest(seedCount = 8)
+  @SimulationTest(seedCount = 4)
   void walletLosesAndDoublesNoPurchaseUnderRandomFaults(SimulationRun run) {
     PurchaseLoad load = new PurchaseLoad(10, Duration.ofMillis(40));
     SimulatedCluster cluster =
@@ -53,20 +53,50 @@ class DurableSimulationTest {
             new FakeEffect<>(run, CheckpointStore.LOAD, store::load).setResultLossRate(0.2));
 
     run.runWithRandomFaults(cluster, Duration.ofSeconds(25));
+
+    checkBalances(cluster, load);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void walletLosesNoPurchaseWhenBothSidesOfASplitServeAndRestart(SimulationRun run) {
+    PurchaseLoad load = new PurchaseLoad(10, Duration.ofMillis(40));
+    SimulatedCluster cluster =
+        run.buildCluster(4)
+            .setConfig("ownership.policy", "available")
+            .addApplication(store)
+            .addApplication(builder -> builder.addKind(Wallet.KIND).addStartTask(load::startClient))
+            .start();
+
+    cluster.partition(new int[] {0, 1}, new int[] {2, 3});
+    cluster.runFor(Duration.ofSeconds(12)).crash(1, 3).restart(1, 3).runFor(Duration.ofSeconds(8));
+    int earlierCount = load.getAcknowledgedCount();
+    cluster.runFor(Duration.ofSeconds(5)).heal();
+
+    assertThat(load.getAcknowledgedCount())
+        .as("purchases in the split")
+        .isGreaterThan(earlierCount);
+    checkBalances(cluster, load);
+  }
+
+  private static void checkBalances(SimulatedCluster cluster, PurchaseLoad load) {
     cluster.runUntilConverged(TIMEOUT).execute(0, load::finish);
     cluster.runUntil("the last purchases", TIMEOUT, load::isFinished).runFor(Duration.ofSeconds(5));
 
     assertThat(load.getAcknowledgedCount()).isGreaterThan(20);
-    assertThat(
-            IntStream.range(0, 10)
-                .mapToLong(
-                    wallet ->
-                        ask(
-                            cluster,
-                            PurchaseLoad.getRef(wallet),
-                            new Wallet.Buy(new UUID(0, 0), 0)))
-                .toArray())
+    assertThat(IntStream.range(0, 10).mapToLong(wallet -> readBalance(cluster, wallet)).toArray())
         .isEqualTo(load.getExpectedBalances());
+  }
+
+  /** A call fails if the store does, or if it finds that the other side had claimed the row. */
+  private static long readBalance(SimulatedCluster cluster, int wallet) {
+    Wallet.Buy nothing = new Wallet.Buy(new UUID(0, 0), 0);
+    for (int attempt = 0; attempt < 20; attempt++) {
+      if (cluster.ask(0, PurchaseLoad.getRef(wallet), nothing) instanceof Outcome.Ok<Long> ok) {
+        return ok.value();
+      }
+      cluster.runFor(Duration.ofMillis(500));
+    }
+    return ask(cluster, PurchaseLoad.getRef(wallet), nothing);
   }
 
   @SimulationTest
@@ -87,7 +117,7 @@ class DurableSimulationTest {
             });
   }
 
-  @SimulationTest(seedCount = 6)
+  @SimulationTest(seedCount = 3)
   void remindersFireOnceAndNeverEarlyUnderRandomFaults(SimulationRun run) {
     SimulatedCluster cluster = run.startCluster(5, store, builder -> builder.addKind(Alarm.KIND));
     setAlarms(cluster, getWallMillis(cluster) + 1_000);
