@@ -161,7 +161,7 @@ public final class SocketRun {
         (node, processIndex) ->
             new NodeProcess(
                 launcher,
-                settings.jvmOptions(),
+                JvmLauncher.chooseNodeOptions(scenario.cluster().nodeCount() / (settings.hosts() == null ? 1 : settings.hosts().getHostCount()), settings.jvmOptions()),
                 new NodePlan(
                     scenarioText,
                     addresses,
