@@ -1,5 +1,7 @@
 # Datagrams are shared through one process per machine
 
+Replaced by [routers](machine-routers.md).
+
 ## Problem
 
 At 1,200 nodes and a few hundred requests a second each, a pair of nodes exchanges less than one message a second. So a

@@ -1,8 +1,9 @@
-# steady.yaml for the simulator, with the costs that docs/fleet.md measured on crowded machines.
+# steady.yaml for the simulator, with the costs of crowded machines; docs/simulator.md gives the calibration.
+# Three of the eight cores go to the network stack, the control loops and the hypervisor.
 name: fleet-steady-calibrated
-duration: 10s
-cluster: {nodes: 1200, machines: 40}
-network: {latency: 2ms, jitter: 2ms, bandwidth: 90Mbit, queue: 2MiB}
-workload: {actors: 3000000, lifetime: 33m, rate: 600, lookup_rate: 1, zipf: 0.3, payload: 100B}
+duration: 1s
+cluster: {nodes: 1200, machines: 40, cores: 5}
+network: {latency: 1ms, jitter: 500us, bandwidth: 600Mbit, queue: 2MiB, datagram_rate: 82000}
+workload: {actors: 3000000, lifetime: 33m, rate: 6000, lookup_rate: 1, zipf: 0.3, payload: 100B}
 faults:
-  - {at: 0s, type: slow, nodes: ["0-1199"], factor: 2.4}
+  - {at: 0s, type: slow, nodes: all, factor: 3.7}
