@@ -161,7 +161,10 @@ public final class SocketRun {
         (node, processIndex) ->
             new NodeProcess(
                 launcher,
-                JvmLauncher.chooseNodeOptions(scenario.cluster().nodeCount() / (settings.hosts() == null ? 1 : settings.hosts().getHostCount()), settings.jvmOptions()),
+                JvmLauncher.chooseNodeOptions(
+                    scenario.cluster().nodeCount()
+                        / (settings.hosts() == null ? 1 : settings.hosts().getHostCount()),
+                    settings.jvmOptions()),
                 new NodePlan(
                     scenarioText,
                     addresses,

@@ -38,9 +38,16 @@ public final class JvmLauncher implements AutoCloseable {
 
   /**
    * Halve the optimizing compiler's work, which 30 JVMs on 8 cores otherwise need minutes for. They
-   * are only for such machines, because they cost a saturated loop speed; see journal/fleet-cpu-time.md.
+   * are only for such machines, because they cost a saturated loop speed; see
+   * journal/fleet-cpu-time.md.
    */
-  private static final List<String> CROWDED_OPTIONS = List.of("-XX:MaxInlineLevel=4", "-XX:InlineSmallCode=600", "-XX:FreqInlineSize=100", "-XX:LoopOptsCount=5", "-XX:LoopUnrollLimit=0");
+  private static final List<String> CROWDED_OPTIONS =
+      List.of(
+          "-XX:MaxInlineLevel=4",
+          "-XX:InlineSmallCode=600",
+          "-XX:FreqInlineSize=100",
+          "-XX:LoopOptsCount=5",
+          "-XX:LoopUnrollLimit=0");
 
   private final Set<Process> children = ConcurrentHashMap.newKeySet();
   private final Thread shutdownHook = new Thread(this::killChildren, "kinetra-launcher-shutdown");
@@ -85,10 +92,14 @@ public final class JvmLauncher implements AutoCloseable {
     return command;
   }
 
-  /** Returns the options for each of {@code nodeCount} nodes on this machine, then {@code overrides}. */
+  /**
+   * Returns the options for each of {@code nodeCount} nodes on this machine, then {@code
+   * overrides}.
+   */
   public static List<String> chooseNodeOptions(int nodeCount, List<String> overrides) {
     boolean isCrowded = nodeCount > Runtime.getRuntime().availableProcessors();
-    return Stream.concat(isCrowded ? CROWDED_OPTIONS.stream() : Stream.empty(), overrides.stream()).toList();
+    return Stream.concat(isCrowded ? CROWDED_OPTIONS.stream() : Stream.empty(), overrides.stream())
+        .toList();
   }
 
   /** Starts a child whose stderr is appended to {@code logFile}; stdin and stdout are pipes. */

@@ -71,7 +71,8 @@ public record LinkConfig(
           "The messages per second to other machines from which a machine's nodes share datagrams through routers; 0 means always.");
   public static final ConfigKey<Integer> NODES_PER_ROUTER =
       ConfigKey.ofInt(
-          "link.nodes_per_router", 10,
+          "link.nodes_per_router",
+          10,
           1,
           1_024,
           "One of this many nodes on a machine also works as its router.");
