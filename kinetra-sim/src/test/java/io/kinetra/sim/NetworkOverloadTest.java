@@ -1,5 +1,7 @@
 package io.kinetra.sim;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.verify.report.Report;
@@ -8,17 +10,19 @@ import org.junit.jupiter.api.Test;
 
 /** Sparse traffic above a machine's bandwidth is refused early, and the rest is answered. */
 class NetworkOverloadTest {
-  @Test
-  void overloadEndsInRefusalsInsteadOfTimeouts() {
+  @ParameterizedTest(name = "bandwidth={0}, routerThreshold={1}")
+ @CsvSource({"40Mbit, 1000000000", "22Mbit, 15000"})
+ void overloadEndsInRefusalsInsteadOfTimeouts(String bandwidth, int routerThreshold) {
     Report report =
         ScenarioRunner.run(
             ScenarioReader.readText(
                 """
                 duration: 6s
                 cluster: {nodes: 60, machines: 2}
-                network: {bandwidth: 40Mbit, queue: 2MiB}
+                network: {bandwidth: %s, queue: 2MiB}
+                config: {link.router_threshold: %d}
                 workload: {actors: 3000, rate: 1500, zipf: 0.3, payload: 100B}
-                """),
+                """.formatted(bandwidth, routerThreshold)),
             SimulationOptions.DEFAULT);
 
     assertThat(report.violations()).isEmpty();

@@ -16,7 +16,8 @@ import java.nio.file.attribute.PosixFilePermissions;
  * of its node, so two nodes find each other only if an address means the same to both.
  */
 final class InboxDirectory {
-  private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
+  private static final long MIN_FREE_BYTES = 16 << 20;
+ private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
 
   private final Path directory;
   private final String processNamespace;
@@ -44,9 +45,9 @@ final class InboxDirectory {
     return directory.resolve(prefix + address.formatHost() + "-" + address.port());
   }
 
-  /** Returns whether more rings leave at least half of the file system to others. */
+  /** Returns whether another ring leaves room for the other users of the file system. */
   boolean hasFreeSpace() {
-    return directory.toFile().getUsableSpace() > directory.toFile().getTotalSpace() / 2;
+    return directory.toFile().getUsableSpace() > MIN_FREE_BYTES;
   }
 
   /** Creates the inbox of {@code address}, and removes those that ended processes have left. */
