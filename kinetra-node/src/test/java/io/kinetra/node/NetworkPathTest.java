@@ -1,36 +1,49 @@
 package io.kinetra.node;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.kinetra.core.model.NodeAddress;
-import io.kinetra.api.ActorRef;
-import io.kinetra.api.ActorKind;
-import io.kinetra.core.config.Config;
-import io.kinetra.node.process.FreePorts;
-import java.util.List;
-import io.kinetra.core.transport.Loop;
-import io.kinetra.api.Outcome;
-import io.kinetra.api.Codecs;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.transport.Loop;
+import io.kinetra.node.process.FreePorts;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import java.net.InetAddress;
-import java.net.NetworkInterface;
 
 /** A cluster forms and serves over both address families, and over the shortest MTU of IPv6. */
 @Timeout(120)
 class NetworkPathTest {
   private static final int IPV6_AND_UDP_HEADER_LENGTH = 48;
   private static final ActorKind<String, String> ECHO =
-      ActorKind.<String, String>of("echo", Codecs.STRING, Codecs.STRING, () -> (context, message, reply) -> reply.send(message)).withActivationOnDemand();
+      ActorKind.<String, String>of(
+              "echo",
+              Codecs.STRING,
+              Codecs.STRING,
+              () -> (context, message, reply) -> reply.send(message))
+          .withActivationOnDemand();
 
   @ParameterizedTest(name = "host={0}, mtu={1}, isNative={2}")
-  @CsvSource({"[::1], 1500, true", "[::1], 1280, true", "[::1], 1280, false", "127.0.0.1, 1280, true"})
+  @CsvSource({
+    "[::1], 1500, true",
+    "[::1], 1280, true",
+    "[::1], 1280, false",
+    "127.0.0.1, 1280, true"
+  })
   void servesLongMessages(String host, int mtu, boolean isNative) throws Exception {
-    assumeTrue(NetworkInterface.getByInetAddress(InetAddress.getByName(host)) != null, "no " + host);
-    List<String> addresses = FreePorts.findNodePorts(3).stream().map(port -> host + ":" + port).toList();
+    assumeTrue(
+        NetworkInterface.getByInetAddress(InetAddress.getByName(host)) != null, "no " + host);
+    List<String> addresses =
+        FreePorts.findNodePorts(3).stream().map(port -> host + ":" + port).toList();
     AtomicInteger dropCount = new AtomicInteger();
     try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> builder.addKind(ECHO))) {
       AtomicInteger index = new AtomicInteger();
@@ -41,14 +54,16 @@ class NetworkPathTest {
                       .bind(addresses.get(index.get()))
                       .machine("machine-" + index.getAndIncrement())
                       .seeds(addresses)
-                      .config(Config.DEFAULT.with(NodeConfig.NATIVE_SOCKET, Boolean.toString(isNative)))
+                      .config(
+                          Config.DEFAULT.with(NodeConfig.NATIVE_SOCKET, Boolean.toString(isNative)))
                       .inboundDecorator((channel, next) -> new NarrowPath(mtu, dropCount, next)));
 
       String message = "0123456789".repeat(5_000);
       for (int name = 0; name < 12; name++) {
         ActorRef<String, String> target = ECHO.getRef("name-" + name);
         waitUntil(() -> nodes.get(0).ask(target, "").join() instanceof Outcome.Ok);
-        Outcome.Ok<String> reply = (Outcome.Ok<String>) nodes.get(name % 3).ask(target, message).join();
+        Outcome.Ok<String> reply =
+            (Outcome.Ok<String>) nodes.get(name % 3).ask(target, message).join();
         assertThat(reply.value()).isEqualTo(message);
         assertThat(reply.host()).isIn(addresses);
       }
@@ -58,7 +73,8 @@ class NetworkPathTest {
 
   private record NarrowPath(int mtu, AtomicInteger dropCount, Loop next) implements Loop {
     @Override
-    public void handleDatagram(long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
+    public void handleDatagram(
+        long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
       if (length + IPV6_AND_UDP_HEADER_LENGTH > mtu) {
         dropCount.incrementAndGet();
       } else {

@@ -1,18 +1,17 @@
 package io.kinetra.sim;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.scenario.ScenarioReader;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sparse traffic above a machine's bandwidth is refused early, and the rest is answered. */
 class NetworkOverloadTest {
   @ParameterizedTest(name = "bandwidth={0}, routerThreshold={1}")
- @CsvSource({"40Mbit, 1000000000", "22Mbit, 15000"})
- void overloadEndsInRefusalsInsteadOfTimeouts(String bandwidth, int routerThreshold) {
+  @CsvSource({"40Mbit, 1000000000", "22Mbit, 15000"})
+  void overloadEndsInRefusalsInsteadOfTimeouts(String bandwidth, int routerThreshold) {
     Report report =
         ScenarioRunner.run(
             ScenarioReader.readText(
@@ -22,7 +21,8 @@ class NetworkOverloadTest {
                 network: {bandwidth: %s, queue: 2MiB}
                 config: {link.router_threshold: %d}
                 workload: {actors: 3000, rate: 1500, zipf: 0.3, payload: 100B}
-                """.formatted(bandwidth, routerThreshold)),
+                """
+                    .formatted(bandwidth, routerThreshold)),
             SimulationOptions.DEFAULT);
 
     assertThat(report.violations()).isEmpty();

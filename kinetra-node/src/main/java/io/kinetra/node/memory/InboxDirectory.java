@@ -17,7 +17,7 @@ import java.nio.file.attribute.PosixFilePermissions;
  */
 final class InboxDirectory {
   private static final long MIN_FREE_BYTES = 16 << 20;
- private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
+  private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
 
   private final Path directory;
   private final String processNamespace;
