@@ -1,6 +1,8 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.RecoveryMessages.PeerInfo;
+import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.JoinMessages.ViewNotice;
@@ -63,10 +65,12 @@ final class Bootstrap {
     if (message instanceof DiscoveryRequest request) {
       selector.handlePeer(nowNanos, source, request.sender());
       election.handlePeer(nowNanos, source, request.sender());
+      notifyIfLagging(nowNanos, source, request.sender());
       context.send(source, election.createReply(lifecycle.getState().isLeased(nowNanos)));
     } else if (message instanceof DiscoveryReply reply) {
       selector.handlePeer(nowNanos, source, reply.sender());
       election.handleReply(nowNanos, source, reply);
+      notifyIfLagging(nowNanos, source, reply.sender());
     } else if (message instanceof StateRequest request) {
       if (request.purpose() == Purpose.INITIALIZE) {
         selector.addFounder(source);
@@ -82,6 +86,18 @@ final class Bootstrap {
       return false;
     }
     return true;
+  }
+
+  /** A member of an earlier view may know no member of this one, and would block a recovery. */
+  private void notifyIfLagging(long nowNanos, NodeAddress source, PeerInfo peer) {
+    MemberSession session = lifecycle.getSession();
+    ClusterState state = lifecycle.getState();
+    if (session != null
+        && !state.isLeased(nowNanos)
+        && peer.clusterId() == state.clusterId()
+        && peer.viewNumber() < state.view().getNumber()) {
+      session.getNotices().send(nowNanos, source, /* isPadded= */ false);
+    }
   }
 
   void poll(long nowNanos) {

@@ -161,6 +161,7 @@ final class ClusterSelector {
       blocker = Blocker.of(Blocker.Reason.OTHER_NAME, otherNameSeeds);
     } else if (!hasStoredCluster) {
       boolean isKnown = silentSeeds.isEmpty() && memory.hasResolvedSeeds();
+      memory.setClusterId(isKnown ? 0 : memory.getClusterId());
       blocker =
           Blocker.of(
               isKnown ? Blocker.Reason.NO_CLUSTER : Blocker.Reason.SILENT_SEEDS, silentSeeds);

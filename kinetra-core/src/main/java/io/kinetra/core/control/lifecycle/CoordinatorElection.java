@@ -137,6 +137,7 @@ final class CoordinatorElection {
       peers.removeFirst();
     }
     coordinator = peers.containsKey(coordinator) ? coordinator : NodeAddress.NONE;
+    blocker = coordinator.isNone() ? Blocker.NONE : blocker;
     announce(coordinator);
     announce(memory.getStore().drawContact());
     List<NodeAddress> seeds = memory.getSeeds();

@@ -10,6 +10,8 @@ import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.core.wire.RecoveryMessages.Purpose;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import io.kinetra.core.wire.RecoveryMessages.StateRequest;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -138,7 +140,7 @@ final class RecoveryCoordinator {
     unusedSealNumber = isSeal && ended.isContended() ? 0 : unusedSealNumber;
     if (ended.isContended()
         || (isSeal ? !ended.isComplete() : isQuorumPossible(reports.values()))
-        || !(isForced || includesEveryMember(reports))) {
+        || !(isForced ? knowsCluster(reports.values()) : includesEveryMember(reports))) {
       return;
     }
     if (previousQuery != null && hasSameMemberships(previousQuery.getReports(), reports)) {
@@ -192,6 +194,11 @@ final class RecoveryCoordinator {
     }
   }
 
+  /** A cluster that this process has only heard of may have lost every disk since. */
+  private static boolean knowsCluster(Collection<StateReport> reports) {
+    return reports.stream().anyMatch(report -> report.sender().clusterId() != 0);
+  }
+
   private boolean includesEveryMember(Map<NodeAddress, StateReport> reports) {
     StateStore store = memory.getStore();
     Object2LongOpenHashMap<NodeAddress> memberIds = new Object2LongOpenHashMap<>();
@@ -218,10 +225,23 @@ final class RecoveryCoordinator {
             });
   }
 
-  /** Returns whether the responders that are members can still decide views by themselves. */
-  private static boolean isQuorumPossible(Collection<StateReport> reports) {
+  /**
+   * Returns whether the responders that are members can still decide views by themselves. One in an
+   * earlier view may have been evicted since, which the stored view shows if it is the newest.
+   */
+  private boolean isQuorumPossible(Collection<StateReport> reports) {
+    StateStore store = memory.getStore();
+    int newestNumber = reports.stream().mapToInt(StateReport::memberViewNumber).max().orElse(0);
+    LongSet storedIds =
+        LongOpenHashSet.toSet(store.listMembers().stream().mapToLong(MemberRecord::memberId));
     List<StateReport> members =
-        reports.stream().filter(report -> report.memberViewNumber() > 0).toList();
+        reports.stream()
+            .filter(report -> report.memberViewNumber() > 0)
+            .filter(
+                report ->
+                    newestNumber != store.getViewNumber()
+                        || storedIds.contains(report.sender().memberId()))
+            .toList();
     return members.stream()
         .max(Comparator.comparingInt(StateReport::memberViewNumber))
         .filter(

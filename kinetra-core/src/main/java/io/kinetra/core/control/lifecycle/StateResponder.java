@@ -105,10 +105,15 @@ final class StateResponder {
     return true;
   }
 
-  /** Ends this process's membership, unless it knows a number as high as the seal's. */
+  /**
+   * Ends this process's membership, unless it knows a number as high as the seal's or takes part in
+   * a founding.
+   */
   private boolean trySeal(long nowNanos, NodeAddress source, StateRequest seal) {
     if (!isSealedBy(source, seal.sealNumber())) {
-      if (seal.sealNumber() <= memory.getStore().getHighestViewNumber()) {
+      boolean isPromisedToNewCluster =
+          nowNanos < promiseEndNanos && memory.getStore().getClusterId() == 0;
+      if (seal.sealNumber() <= memory.getStore().getHighestViewNumber() || isPromisedToNewCluster) {
         return false;
       }
       memory.setClusterId(seal.clusterId());

@@ -204,6 +204,19 @@ class AutomaticRecoveryTest {
   }
 
   @Test
+  void countsNoEvictedMemberOfAnEarlierViewTowardsAQuorum() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 3);
+    for (int isolatedIndex : new int[] {1, 2}) {
+      cluster.rules.clear();
+      cluster.split(index -> index == isolatedIndex);
+      cluster.runFor(9 * SECOND);
+    }
+    restartWithOwnDisk(cluster, IntStream.of(0));
+    cluster.rules.clear();
+    cluster.waitUntilConverged(10 * SECOND);
+  }
+
+  @Test
   void needsOneProcessForEachMemberThatHasACopyOfOneDisk() {
     ControlCluster cluster = new ControlCluster(1, 3, Config.DEFAULT);
     cluster.start(0, NO_HINT);

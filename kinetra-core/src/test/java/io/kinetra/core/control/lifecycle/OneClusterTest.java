@@ -71,6 +71,23 @@ class OneClusterTest {
   }
 
   @Test
+  void recoversNoClusterThatEveryDiskHasForgotten() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 3);
+    cluster.monitor.isEnabled = false;
+    IntStream.of(0, 1).forEach(index -> cluster.start(index, NO_HINT));
+    cluster.runFor(SECOND);
+    cluster.start(2, NO_HINT);
+    cluster.runFor(SECOND);
+
+    cluster.get(1).submit(new ControlCommand.Recover());
+    cluster.runFor(20 * SECOND);
+
+    assertThat(cluster.listRunning())
+        .noneMatch(process -> process.getState().isMember())
+        .allMatch(process -> process.getStatus().blocker().reason() == Blocker.Reason.NO_CLUSTER);
+  }
+
+  @Test
   void joinsNeitherOfTwoClustersAmongItsSeeds() {
     ControlCluster cluster = startTwoClusters("", "");
     cluster.get(0).pause(2 * SECOND);
