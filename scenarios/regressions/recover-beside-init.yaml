@@ -2,7 +2,7 @@
 version: 1
 name: recover-beside-init
 seed: 721260
-duration: 77s
+duration: 110s
 cluster: {nodes: 9, machines: 3}
 workload: {actors: 1, rate: 1.75}
 expect: [outage, overload]

@@ -63,6 +63,45 @@ final class FaultFactory {
         new Fault(atNanos, lengthNanos, draws.drawMillis(500, 2_000), action));
   }
 
+  /**
+   * Returns a deploy of wire version 3 on some nodes, its rollback, its deploy on all, and its
+   * activation.
+   */
+  List<Fault> createWireUpgrade(long atNanos) {
+    List<Fault> faults = new ArrayList<>();
+    Selection canaries = select(drawNodes());
+    long timeNanos = atNanos;
+    for (int version : new int[] {3, 2}) {
+      faults.add(
+          new Fault(timeNanos, Fault.UNBOUNDED, 0, new FaultEffect.Wire(canaries, version, false)));
+      faults.add(createRestart(timeNanos, canaries));
+      timeNanos += draws.drawMillis(1_000, 5_000);
+    }
+    faults.add(
+        new Fault(timeNanos, Fault.UNBOUNDED, 0, new FaultEffect.Wire(Selection.ALL, 3, false)));
+    // The command is repeated from the start, and must take effect only after the last restart.
+    faults.add(
+        new Fault(
+            timeNanos,
+            12 * SECOND,
+            SECOND,
+            new FaultEffect.Wire(new Selection.Random(1), 3, true)));
+    List<Integer> order = draws.drawPermutation(cluster.nodeCount());
+    int batchSize = (order.size() + 3) / 4;
+    for (int first = 0; first < order.size(); first += batchSize) {
+      faults.add(
+          createRestart(
+              timeNanos, select(order.subList(first, Math.min(order.size(), first + batchSize)))));
+      timeNanos += draws.drawMillis(1_000, 2_500);
+    }
+    return faults;
+  }
+
+  private Fault createRestart(long atNanos, Selection nodes) {
+    return new Fault(
+        atNanos, Fault.UNBOUNDED, 0, new FaultEffect.Leave(nodes, draws.drawMillis(100, 900)));
+  }
+
   /** Returns a split that outlasts the detection bound, with a crash on its small side. */
   List<Fault> createSplitWithCrash(long atNanos) {
     int nodeCount = cluster.nodeCount();

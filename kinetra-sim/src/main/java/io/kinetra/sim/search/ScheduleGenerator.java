@@ -144,6 +144,9 @@ public final class ScheduleGenerator {
     for (int count = draws.drawLogUniform(2, MAX_FAULT_COUNT); count > 0; count--) {
       faults.add(generateFault(draws.drawElement(kinds)));
     }
+    if (draws.drawChance(8)) {
+      faults.addAll(factory.createWireUpgrade(drawStartNanos()));
+    }
     return addFaults(setup, faults);
   }
 

@@ -80,6 +80,7 @@ class SearchTest {
             "pause",
             "slow",
             "crash",
+            "wire",
             "leave",
             "clock");
     assertThat(faults)

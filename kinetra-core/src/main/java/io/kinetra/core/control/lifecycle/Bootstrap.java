@@ -1,13 +1,13 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
-import io.kinetra.core.control.RecoveryMessages.PeerInfo;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
+import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import io.kinetra.core.wire.RecoveryMessages.Purpose;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import io.kinetra.core.wire.RecoveryMessages.StateRequest;
@@ -96,7 +96,7 @@ final class Bootstrap {
         && !state.isLeased(nowNanos)
         && peer.clusterId() == state.clusterId()
         && peer.viewNumber() < state.view().getNumber()) {
-      session.getNotices().send(nowNanos, source, /* isPadded= */ false);
+      session.getNotices().send(nowNanos, source);
     }
   }
 
