@@ -161,6 +161,7 @@ public final class DataLoop implements Loop {
       output.sendCommand(new ControlCommand.ReportProgress());
     }
     router.expireRequests();
+    router.poll();
     time.getTimers().runDue(nowNanos);
     transfers.sendDue();
     actors.runTurns();

@@ -14,7 +14,7 @@ import java.util.Map;
  * @param attempt the number of earlier transmissions
  * @param firstId the id that the message had when it was submitted
  * @param timeoutMillis a request's timeout if it exceeds {@code actor.request_timeout}, or else 0
- * @param isNameFree whether the primary has just found the name free, and chose the receiver
+ * @param flags a sum of this class's public flags
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record Envelope(
@@ -23,27 +23,38 @@ public record Envelope(
     int attempt,
     long firstId,
     int timeoutMillis,
-    boolean isNameFree,
+    int flags,
     long pinnedToken,
     ActorKey key,
     byte[] payload)
     implements DataMessage {
+  /** The primary has just found the name free, and chose the receiver to start its actor. */
+  public static final int NAME_FREE = 2;
+
+  /** A receiver that knows the host may pass the message on instead of returning it. */
+  public static final int FORWARDABLE = 4;
+
+  /** The message has come through another node than its caller. */
+  public static final int FORWARDED = 8;
+
+  /** An earlier message of the caller to this name may still be on another way. */
+  public static final int OVERTAKING = 16;
+
   private static final int HAS_TIMEOUT = 1;
-  private static final int IS_NAME_FREE = 2;
-  private static final int FLAG_BITS = 3;
+  private static final int FLAG_BITS = 5;
 
   /** Reads the fields that follow the type byte. */
   public static Envelope read(DataMessageType type, WireReader reader) {
     long id = reader.readVarLong();
-    int flags = reader.readVarInt();
-    int attempt = flags >>> FLAG_BITS;
+    int bits = reader.readVarInt();
+    int attempt = bits >>> FLAG_BITS;
     return new Envelope(
         type,
         id,
         attempt,
         attempt == 0 ? id : reader.readVarLong(),
-        (flags & HAS_TIMEOUT) == 0 ? 0 : reader.readVarInt(),
-        (flags & IS_NAME_FREE) != 0,
+        (bits & HAS_TIMEOUT) == 0 ? 0 : reader.readVarInt(),
+        bits & ((1 << FLAG_BITS) - 1) & ~HAS_TIMEOUT,
         reader.readVarLong(),
         ActorKey.read(reader),
         reader.readRawBytes(reader.getRemaining()));
@@ -74,8 +85,10 @@ public record Envelope(
 
   @Override
   public void write(WireWriter writer) {
-    int flags = (timeoutMillis == 0 ? 0 : HAS_TIMEOUT) | (isNameFree ? IS_NAME_FREE : 0);
-    writer.writeVarLong(id).writeVarLong(attempt << FLAG_BITS | flags);
+
+    writer
+        .writeVarLong(id)
+        .writeVarLong(attempt << FLAG_BITS | flags | (timeoutMillis == 0 ? 0 : HAS_TIMEOUT));
     if (attempt != 0) {
       writer.writeVarLong(firstId);
     }
@@ -99,13 +112,26 @@ public record Envelope(
     return pinnedToken == 0 && (type == DataMessageType.TELL || type == DataMessageType.ASK);
   }
 
-  public Envelope createRetry(long newId) {
-    return new Envelope(
-        type, newId, attempt + 1, firstId, timeoutMillis, isNameFree, pinnedToken, key, payload);
+  public boolean hasFlag(int flag) {
+    return (flags & flag) != 0;
   }
 
-  public Envelope withNameFree(boolean isFree) {
+  /** Returns the next transmission, which keeps {@link #NAME_FREE} and gets {@code newFlags}. */
+  public Envelope createRetry(long newId, int newFlags) {
     return new Envelope(
-        type, id, attempt, firstId, timeoutMillis, isFree, pinnedToken, key, payload);
+        type,
+        newId,
+        attempt + 1,
+        firstId,
+        timeoutMillis,
+        (flags & NAME_FREE) | newFlags,
+        pinnedToken,
+        key,
+        payload);
+  }
+
+  public Envelope withFlags(int newFlags) {
+    return new Envelope(
+        type, id, attempt, firstId, timeoutMillis, newFlags, pinnedToken, key, payload);
   }
 }

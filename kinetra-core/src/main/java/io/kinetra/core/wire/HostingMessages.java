@@ -24,16 +24,18 @@ public final class HostingMessages {
   }
 
   /**
-   * Offers the state of the stopped activation with {@code token}, and the messages that waited for
-   * it.
+   * Offers the state of the stopped activation with {@code token}, its callers' watermarks, and the
+   * messages that waited for it.
    */
-  public record Migrate(ActorKey key, long token, byte @Nullable [] state, byte[] messages)
+  public record Migrate(
+      ActorKey key, long token, byte @Nullable [] state, byte[] watermarks, byte[] messages)
       implements DataMessage {
     public static Migrate read(WireReader reader) {
       return new Migrate(
           ActorKey.read(reader),
           reader.readVarLong(),
           reader.readBoolean() ? reader.readBytes() : null,
+          reader.readBytes(),
           reader.readRawBytes(reader.getRemaining()));
     }
 
@@ -50,7 +52,7 @@ public final class HostingMessages {
       if (state != null) {
         writer.writeBytes(state);
       }
-      writer.writeRawBytes(messages, 0, messages.length);
+      writer.writeBytes(watermarks).writeRawBytes(messages, 0, messages.length);
     }
 
     @Override

@@ -96,10 +96,16 @@ public final class PlacementMessages {
     }
   }
 
-  /** Asks for actors that cost up to {@code maxCost}; the receiver keeps {@code minDonorCost}. */
-  public record LoadRequest(long maxCost, long minDonorCost) implements DataMessage {
+  /**
+   * Asks for actors that cost up to {@code maxCost}; the receiver keeps {@code minDonorCost}.
+   *
+   * @param maxIdleCount the limit on idle actors among them, which relieve only a node with more
+   *     actors
+   */
+  public record LoadRequest(long maxCost, long minDonorCost, int maxIdleCount)
+      implements DataMessage {
     public static LoadRequest read(WireReader reader) {
-      return new LoadRequest(reader.readVarLong(), reader.readVarLong());
+      return new LoadRequest(reader.readVarLong(), reader.readVarLong(), reader.readVarInt());
     }
 
     @Override
@@ -109,7 +115,7 @@ public final class PlacementMessages {
 
     @Override
     public void write(WireWriter writer) {
-      writer.writeVarLong(maxCost).writeVarLong(minDonorCost);
+      writer.writeVarLong(maxCost).writeVarLong(minDonorCost).writeVarLong(maxIdleCount);
     }
 
     @Override

@@ -3,6 +3,9 @@ package io.kinetra.core.wire;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -226,18 +229,20 @@ public final class RegistryMessages {
   }
 
   /**
-   * The 32-bit hashes of the names that were not free when the view with {@code viewId} moved
-   * {@code shard}.
+   * For each shard that the view with {@code viewId} moved, the 32-bit hashes of the names that
+   * were not free.
    */
-  public record TakenHashes(int shard, long viewId, IntSet hashes) implements DataMessage {
+  public record TakenHashes(long viewId, Int2ObjectSortedMap<IntSet> hashesByShard)
+      implements DataMessage {
     public static TakenHashes read(WireReader reader) {
-      TakenHashes message =
-          new TakenHashes(
-              reader.readVarInt(),
-              reader.readLong(),
-              new IntOpenHashSet(reader.getRemaining() / Integer.BYTES));
-      while (reader.getRemaining() > 0) {
-        message.hashes.add(reader.readInt());
+      TakenHashes message = new TakenHashes(reader.readLong(), new Int2ObjectAVLTreeMap<>());
+      for (int shard = 0; reader.getRemaining() > 0; ) {
+        shard += reader.readVarInt();
+        IntSet hashes = new IntOpenHashSet(0);
+        for (int count = reader.readVarInt(); count > 0; count--) {
+          hashes.add(reader.readInt());
+        }
+        message.hashesByShard.put(shard, hashes);
       }
       return message;
     }
@@ -249,13 +254,20 @@ public final class RegistryMessages {
 
     @Override
     public void write(WireWriter writer) {
-      writer.writeVarLong(shard).writeLong(viewId);
-      hashes.forEach((int hash) -> writer.writeInt(hash));
+      writer.writeLong(viewId);
+      int previousShard = 0;
+      for (Int2ObjectMap.Entry<IntSet> entry : hashesByShard.int2ObjectEntrySet()) {
+        writer
+            .writeVarLong(entry.getIntKey() - previousShard)
+            .writeVarLong(entry.getValue().size());
+        entry.getValue().forEach((int hash) -> writer.writeInt(hash));
+        previousShard = entry.getIntKey();
+      }
     }
 
     @Override
     public void describe(Map<String, Object> fields) {
-      fields.put("shard", shard);
+      fields.put("shard_count", hashesByShard.size());
     }
   }
 }

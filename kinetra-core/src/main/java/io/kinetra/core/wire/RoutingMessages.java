@@ -93,12 +93,19 @@ public final class RoutingMessages {
     }
   }
 
-  /** Returns a message that was not handled; {@code suggestedSlot} is where to try next, or -1. */
-  public record Bounce(int suggestedSlot, int suggestedGeneration, Envelope envelope)
+  /**
+   * Returns a message that was not handled; {@code suggestedSlot} is where to try next, or -1. With
+   * {@code needsFlush}, an earlier message may still be on its way from the sender to the host.
+   */
+  public record Bounce(
+      int suggestedSlot, int suggestedGeneration, boolean needsFlush, Envelope envelope)
       implements DataMessage {
     public static Bounce read(WireReader reader) {
       return new Bounce(
-          reader.readVarInt() - 1, reader.readVarInt(), Envelope.readWithType(reader));
+          reader.readVarInt() - 1,
+          reader.readVarInt(),
+          reader.readBoolean(),
+          Envelope.readWithType(reader));
     }
 
     @Override
@@ -109,7 +116,7 @@ public final class RoutingMessages {
     @Override
     public void write(WireWriter writer) {
       writer.writeVarLong(suggestedSlot + 1L);
-      writer.writeVarLong(suggestedGeneration);
+      writer.writeVarLong(suggestedGeneration).writeBoolean(needsFlush);
       envelope.write(writer.writeByte(envelope.type().getCode()));
     }
 
@@ -117,6 +124,34 @@ public final class RoutingMessages {
     public void describe(Map<String, Object> fields) {
       fields.put("suggested_slot", suggestedSlot);
       fields.put("suggested_generation", suggestedGeneration);
+      envelope.describe(fields);
+    }
+  }
+
+  /** A request of another member, for an actor that the receiver probably hosts. */
+  public record Forward(int callerSlot, int callerGeneration, Envelope envelope)
+      implements DataMessage {
+    public static Forward read(WireReader reader) {
+      return new Forward(reader.readVarInt(), reader.readVarInt(), Envelope.readWithType(reader));
+    }
+
+    @Override
+    public DataMessageType type() {
+      return DataMessageType.FORWARD;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      envelope.write(
+          writer
+              .writeVarLong(callerSlot)
+              .writeVarLong(callerGeneration)
+              .writeByte(envelope.type().getCode()));
+    }
+
+    @Override
+    public void describe(Map<String, Object> fields) {
+      fields.put("caller_slot", callerSlot);
       envelope.describe(fields);
     }
   }
@@ -170,10 +205,13 @@ public final class RoutingMessages {
     }
   }
 
-  /** Asks for a {@link Synced}; a sender that is leaving must get no further message. */
-  public record Sync(long id, boolean isLeaving) implements DataMessage {
+  /**
+   * Asks for a {@link Synced}; a sender that is leaving must get no further message. With {@code
+   * awaitsForwards}, the answer also follows the arrival of all that the receiver has forwarded.
+   */
+  public record Sync(long id, boolean isLeaving, boolean awaitsForwards) implements DataMessage {
     public static Sync read(WireReader reader) {
-      return new Sync(reader.readVarLong(), reader.readBoolean());
+      return new Sync(reader.readVarLong(), reader.readBoolean(), reader.readBoolean());
     }
 
     @Override
@@ -184,7 +222,7 @@ public final class RoutingMessages {
     @Override
     public void write(WireWriter writer) {
       writer.writeVarLong(id);
-      writer.writeBoolean(isLeaving);
+      writer.writeBoolean(isLeaving).writeBoolean(awaitsForwards);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import java.util.HexFormat;
@@ -31,16 +32,25 @@ class DataMessageTest {
   }
 
   private static Envelope createEnvelope(DataMessageType type) {
-    return new Envelope(type, 300, 0, 300, 0, false, 0, KEY, PAYLOAD);
+    return new Envelope(type, 300, 0, 300, 0, 0, 0, KEY, PAYLOAD);
   }
 
   static List<Golden> listGoldenMessages() {
     return List.of(
         new Golden(createEnvelope(DataMessageType.TELL), false, "00 ac02 00 00 KEY 5566"),
         new Golden(
-            new Envelope(DataMessageType.ASK, 9, 2, 4, 5_000, true, 7, KEY, PAYLOAD),
+            new Envelope(
+                DataMessageType.ASK,
+                9,
+                2,
+                4,
+                5_000,
+                Envelope.NAME_FREE | Envelope.OVERTAKING,
+                7,
+                KEY,
+                PAYLOAD),
             false,
-            "01 09 13 04 8827 07 KEY 5566"),
+            "01 09 53 04 8827 07 KEY 5566"),
         new Golden(createEnvelope(DataMessageType.CREATE), false, "02 ac02 00 00 KEY 5566"),
         new Golden(createEnvelope(DataMessageType.LOOKUP), false, "03 ac02 00 00 KEY 5566"),
         new Golden(createEnvelope(DataMessageType.WATCH), false, "04 ac02 00 00 KEY 5566"),
@@ -49,12 +59,17 @@ class DataMessageTest {
             new RoutingMessages.Refused(1, Refusal.QUARANTINED, "x"), false, "06 01 08 0178"),
         new Golden(new RoutingMessages.Failed(1, "x"), false, "07 01 0178"),
         new Golden(
-            new RoutingMessages.Bounce(-1, 3, createEnvelope(DataMessageType.ASK)),
+            new RoutingMessages.Bounce(-1, 3, true, createEnvelope(DataMessageType.ASK)),
             false,
-            "08 00 03 01 ac02 00 00 KEY 5566"),
+            "08 00 03 01 01 ac02 00 00 KEY 5566"),
         new Golden(new RoutingMessages.Flush(2, KEY, true), false, "09 02 KEY 01"),
         new Golden(new RoutingMessages.Flushed(2, KEY), false, "0a 02 KEY"),
-        new Golden(new RoutingMessages.Sync(2, true), false, "0b 02 01"),
+        new Golden(new RoutingMessages.Sync(2, true, false), false, "0b 02 01 00"),
+        new Golden(
+            new RoutingMessages.Forward(
+                2, 3, createEnvelope(DataMessageType.ASK).withFlags(Envelope.FORWARDED)),
+            false,
+            "21 02 03 01 ac02 08 00 KEY 5566"),
         new Golden(new RoutingMessages.Synced(2), false, "0c 02"),
         new Golden(new WatchMessages.Update(1, 2, 3, PAYLOAD), false, "0d 01 02 03 5566"),
         new Golden(new WatchMessages.Terminated(1), false, "0e 01"),
@@ -78,13 +93,13 @@ class DataMessageTest {
             true,
             "18 01 02 03 01 0400000000000000 05"),
         new Golden(
-            new HostingMessages.Migrate(KEY, 1, new byte[] {0x77}, PAYLOAD),
+            new HostingMessages.Migrate(KEY, 1, new byte[] {0x77}, new byte[] {0x11}, PAYLOAD),
             true,
-            "19 KEY 01 01 0177 5566"),
+            "19 KEY 01 01 0177 0111 5566"),
         new Golden(
-            new RegistryMessages.TakenHashes(1, 2, IntSet.of(3)),
+            new RegistryMessages.TakenHashes(2, Int2ObjectSortedMaps.singleton(1, IntSet.of(3))),
             true,
-            "1a 01 0200000000000000 03000000"),
+            "1a 0200000000000000 01 01 03000000"),
         new Golden(new HostingMessages.Quarantine(KEY, 1, 2), false, "1b KEY 01 02"),
         new Golden(
             new PlacementMessages.Proposal(KEY, KEY, true, new PairRates(false, 1, 2, 0, 4)),
@@ -93,7 +108,7 @@ class DataMessageTest {
         new Golden(new PlacementMessages.Invitation(KEY, true, false), false, "1d KEY 01 00"),
         new Golden(
             new PlacementMessages.LoadReport(new Load(1, 2), 3, true), false, "1e 01 02 03 01"),
-        new Golden(new PlacementMessages.LoadRequest(1, 2), false, "1f 01 02"),
+        new Golden(new PlacementMessages.LoadRequest(1, 2, 3), false, "1f 01 02 03"),
         new Golden(new PlacementMessages.LoadTransfer(new Load(1, 2)), false, "20 01 02"));
   }
 
@@ -129,7 +144,7 @@ class DataMessageTest {
     assertThatThrownBy(() -> decode(new byte[] {(byte) 200}))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("code=200");
-    assertThatThrownBy(() -> decode(new byte[] {8, 0, 0, 8}))
+    assertThatThrownBy(() -> decode(new byte[] {8, 0, 0, 0, 8}))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("type=BOUNCE");
   }

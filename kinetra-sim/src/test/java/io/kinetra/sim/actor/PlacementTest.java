@@ -107,6 +107,24 @@ class PlacementTest {
   }
 
   @Test
+  void leavesIdleActorsWhereTheyAreBesideAHotOne() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).start()) {
+      ActorRef<Command, Long> hot = startSessions(cluster, "session-", 800).get(0);
+      Command script = ledger.createScript(context -> {});
+
+      cluster.execute(
+          0,
+          system ->
+              system.scheduleAtFixedRate(
+                  1_000_000, (skippedCount, latenessNanos) -> system.tell(hot, script)));
+      cluster.runFor(Duration.ofSeconds(60));
+
+      // At most the differences between the nodes' numbers of actors are evened out.
+      assertThat(countMoves(cluster)).isLessThan(30);
+    }
+  }
+
+  @Test
   void neverStopsAnActorWithoutState() {
     try (SimulatedCluster cluster = ledger.createBuilder(1, 2).setSpareNodeCount(1).start()) {
       startSessions(cluster, "immovable-", 1_000);

@@ -35,6 +35,7 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.RegistryMessages;
+import io.kinetra.core.wire.RoutingMessages;
 import io.kinetra.core.wire.WatchMessages;
 import java.util.Comparator;
 import java.util.List;
@@ -97,7 +98,7 @@ public final class ActorRuntime {
     effects = new Effects(config, catalog, time, output, environment.nodeAddress());
     watches = new Watches(config, cluster, sender, router, mailboxes, admission);
     subscriptions = new Subscriptions(cluster, sender, config.get(DataConfig.MAX_PENDING_REQUESTS));
-    releases = new Releases(registrar, sender.getLinks());
+    releases = new Releases(registrar, sender, cluster, time);
     activations =
         new Activations(
             cluster, time, events, registrar, responder, mailboxes, subscriptions, releases);
@@ -200,6 +201,7 @@ public final class ActorRuntime {
       case MIGRATED -> moves.departures.handleMigrated(slot, (HostingMessages.Migrated) message);
       case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
           moves.policy.handleMessage(slot, message);
+      case FORWARD -> deliveries.handleForward((RoutingMessages.Forward) message);
       case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->
           throw new IllegalArgumentException("type=" + message.type() + " is not a host's message");
@@ -286,7 +288,9 @@ public final class ActorRuntime {
       return time.getNowNanos();
     }
     return isRunning
-        ? Math.min(cluster.getState().leaseExpiryNanos(), moves.getNextDeadlineNanos())
+        ? Math.min(
+            cluster.getState().leaseExpiryNanos(),
+            Math.min(moves.getNextDeadlineNanos(), releases.getNextDeadlineNanos()))
         : Long.MAX_VALUE;
   }
 

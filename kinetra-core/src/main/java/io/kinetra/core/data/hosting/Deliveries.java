@@ -14,8 +14,10 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.Resolution;
 import io.kinetra.core.data.routing.LocalReceiver;
 import io.kinetra.core.data.routing.Responder;
+import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RoutingMessages;
 import org.jspecify.annotations.Nullable;
 
 /** Validates each incoming envelope, and queues, answers, bounces or refuses it. */
@@ -93,6 +95,15 @@ final class Deliveries implements LocalReceiver {
     refuseIfSet(slot, envelope, route(slot, envelope, null));
   }
 
+  /** Handles a request that another member has passed on, unless its caller has left. */
+  void handleForward(RoutingMessages.Forward forward) {
+    View view = cluster.getView();
+    if (view.isOccupied(forward.callerSlot())
+        && view.getGeneration(forward.callerSlot()) == forward.callerGeneration()) {
+      handleEnvelope(forward.callerSlot(), forward.envelope());
+    }
+  }
+
   @Override
   public @Nullable Refusal receiveLocally(Envelope envelope, @Nullable ActorKey sender) {
     return route(cluster.getSelfSlot(), envelope, sender);
@@ -124,7 +135,7 @@ final class Deliveries implements LocalReceiver {
     if (actor == null || !(actor.isRegistered() || actor.isInTransit())) {
       return handleUnhosted(message, isBlocked || actor != null);
     }
-    if (isBlocked || !actor.tryBuffer(cluster.getView(), message.callerSlot, message.envelope)) {
+    if (isBlocked || !actor.tryBuffer(message.callerSlot, message.envelope)) {
       int target = actor.getRedirectSlot();
       bounce(message, target < 0 ? cluster.getSelfSlot() : target);
     }
@@ -135,7 +146,7 @@ final class Deliveries implements LocalReceiver {
   private @Nullable Refusal handleUnhosted(Delivery message, boolean mustWait) {
     Envelope envelope = message.envelope;
     Resolution resolution = directory.resolve(envelope.key());
-    if (envelope.isNameFree()
+    if (envelope.hasFlag(Envelope.NAME_FREE)
         && !mustWait
         && !isPrimary(envelope)
         && kinds.canHost(envelope.key())) {
@@ -143,7 +154,7 @@ final class Deliveries implements LocalReceiver {
       return refusal != null ? refusal : arrivals.tryStart(message.callerSlot, envelope);
     }
     if (resolution.status() == Resolution.Status.ELSEWHERE) {
-      bounce(message, resolution.slot());
+      responder.redirect(message.callerSlot, envelope, resolution.slot());
     } else if (resolution.status() == Resolution.Status.UNAVAILABLE) {
       return Refusal.UNAVAILABLE;
     } else if (!kinds.canHost(envelope.key())) {
@@ -217,7 +228,7 @@ final class Deliveries implements LocalReceiver {
     if (envelope.pinnedToken() != 0 && envelope.pinnedToken() != actor.getFencingToken()) {
       return Refusal.NOT_FOUND;
     }
-    if (actor.isOvertaken(cluster.getView(), message.callerSlot, envelope)) {
+    if (!actor.tryAcceptInOrder(cluster.getView(), message.callerSlot, envelope)) {
       return Refusal.UNAVAILABLE;
     }
     if (!message.isRequest() && envelope.type() != DataMessageType.TELL) {

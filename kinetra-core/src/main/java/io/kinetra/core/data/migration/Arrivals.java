@@ -50,10 +50,11 @@ public final class Arrivals {
       isCreationUnanswered = reason == StartReason.CREATED;
     }
 
-    void claim(ActorKey key, @Nullable Predecessor predecessor) {
+    void claim(ActorKey key, @Nullable Predecessor predecessor, @Nullable Watermarks watermarks) {
       directory.removeMoveHint(key);
       actor = host.claim(key, predecessor, this);
       actor.transit = this;
+      actor.watermarks = watermarks;
     }
 
     @Override
@@ -69,12 +70,7 @@ public final class Arrivals {
     @Override
     public void onStarted(long token) {
       MovableActor started = finish(Answer.STARTED);
-      carried.forEach(
-          cluster.getView(),
-          (slot, envelope) -> {
-            started.noteCarriedMessage(cluster.getView(), slot, envelope);
-            deliver(started, slot, envelope);
-          });
+      carried.forEach(cluster.getView(), (slot, envelope) -> deliver(started, slot, envelope));
       received.forEach(
           cluster.getView(),
           (slot, envelope) -> {
@@ -175,7 +171,12 @@ public final class Arrivals {
     } else {
       Predecessor predecessor = new Predecessor(slot, generation, message.token(), 0);
       startSuccessor(
-          key, predecessor, message.state(), MessageBuffer.fromBytes(message.messages()), listener);
+          key,
+          predecessor,
+          message.state(),
+          Watermarks.decode(message.watermarks()),
+          MessageBuffer.fromBytes(message.messages()),
+          listener);
     }
   }
 
@@ -190,7 +191,7 @@ public final class Arrivals {
     if (!arrival.tryBuffer(slot, envelope)) {
       return Refusal.OVERLOADED;
     }
-    arrival.claim(envelope.key(), null);
+    arrival.claim(envelope.key(), null, null);
     return null;
   }
 
@@ -199,10 +200,11 @@ public final class Arrivals {
       ActorKey key,
       Predecessor predecessor,
       byte @Nullable [] state,
+      @Nullable Watermarks watermarks,
       MessageBuffer carried,
       Consumer<Answer> listener) {
     StartReason reason = state == null ? StartReason.ON_DEMAND : StartReason.MIGRATED;
-    new Arrival(reason, state, carried, listener).claim(key, predecessor);
+    new Arrival(reason, state, carried, listener).claim(key, predecessor, watermarks);
   }
 
   /** Delivers a buffered message, or refuses it if an earlier one has ended the actor. */

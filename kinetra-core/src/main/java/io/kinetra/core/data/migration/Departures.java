@@ -310,6 +310,7 @@ public final class Departures {
               actor.getKey(),
               actor.getFencingToken(),
               departure.state,
+              Watermarks.encode(actor.watermarks, cluster.getView()),
               departure.messages.toBytes()));
 
       departure.phase = Phase.OFFERED;
@@ -386,6 +387,7 @@ public final class Departures {
               actor.getFencingToken(),
               offerViewNumber),
           departure.state,
+          actor.watermarks,
           departure.messages,
           answer -> {
             if (answer != Answer.STARTED && departure.state != null) {

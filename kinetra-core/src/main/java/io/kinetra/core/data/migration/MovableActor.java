@@ -5,15 +5,13 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.registry.Registration;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.Envelope;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The data loop's record of an activation, as far as moves are concerned. */
 public abstract class MovableActor extends Registration {
   @Nullable Transit transit;
 
-  /** For each calling node, the first id of its last message that came with the actor's state. */
-  private @Nullable Long2LongOpenHashMap carriedIds;
+  @Nullable Watermarks watermarks;
 
   protected MovableActor(ActorKey key) {
     super(key);
@@ -42,10 +40,8 @@ public abstract class MovableActor extends Registration {
   }
 
   /** Keeps a message until the move is over; returns false if it has to be returned instead. */
-  public final boolean tryBuffer(View view, int slot, Envelope envelope) {
-    return transit != null
-        && !isOvertaken(view, slot, envelope)
-        && transit.tryBuffer(slot, envelope);
+  public final boolean tryBuffer(int slot, Envelope envelope) {
+    return transit != null && transit.tryBuffer(slot, envelope);
   }
 
   /** Returns the member that has been sent this actor's state, or -1. */
@@ -67,12 +63,15 @@ public abstract class MovableActor extends Registration {
     }
   }
 
-  /**
-   * Returns whether a later message of this caller came with the actor's state. That happens if the
-   * caller gave up on this node, and sent later messages to the previous host.
-   */
-  public final boolean isOvertaken(View view, int slot, Envelope envelope) {
-    return carriedIds != null && envelope.firstId() < carriedIds.get(getCallerKey(view, slot));
+  /** Returns false if a later message of the caller in {@code slot} has overtaken this one. */
+  public final boolean tryAcceptInOrder(View view, int slot, Envelope envelope) {
+    if (watermarks == null && !envelope.hasFlag(Envelope.OVERTAKING)) {
+      return true;
+    }
+    Watermarks marks = watermarks == null ? new Watermarks() : watermarks;
+    boolean isAccepted = marks.tryAccept(view, slot, envelope);
+    watermarks = marks.isEmpty() ? null : marks;
+    return isAccepted;
   }
 
   /**
@@ -91,14 +90,5 @@ public abstract class MovableActor extends Registration {
     if (transit instanceof Departure departure) {
       departure.handleDecline(result);
     }
-  }
-
-  final void noteCarriedMessage(View view, int slot, Envelope envelope) {
-    carriedIds = carriedIds == null ? new Long2LongOpenHashMap(2) : carriedIds;
-    carriedIds.put(getCallerKey(view, slot), envelope.firstId());
-  }
-
-  private static long getCallerKey(View view, int slot) {
-    return (long) view.getGeneration(slot) << Integer.SIZE | slot;
   }
 }

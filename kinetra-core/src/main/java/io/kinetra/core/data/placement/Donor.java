@@ -21,6 +21,10 @@ final class Donor {
   private final Mover mover;
   private final Predicate<PlacedActor> isHeldByMachine;
   private List<List<PlacedActor>> groups = List.of();
+
+  /** The idle actors that the current donation may still include. */
+  private int idleAllowance;
+
   private long groupingExpiryNanos = Long.MIN_VALUE;
 
   Donor(
@@ -46,7 +50,7 @@ final class Donor {
    * Starts to move groups that cost at most {@code maxCost} together; returns their load. Groups
    * whose hub has its primary on the target go first, because callers then reach it in one hop.
    */
-  Load donate(int slot, long maxCost) {
+  Load donate(int slot, long maxCost, int maxIdleCount) {
     if (maxCost <= 0 || !mover.canStartMoves()) {
       return Load.NONE;
     }
@@ -54,7 +58,11 @@ final class Donor {
       groups = Groups.find(registrar.listAll(), time.getNowNanos());
       groupingExpiryNanos = time.getNowNanos() + GROUPING_NANOS;
     }
+    idleAllowance = maxIdleCount;
     Load moved = moveGroups(slot, maxCost, Load.NONE, primary -> primary == slot);
+    if (moved.actorCount() > 0) {
+      return moved; // Other donors may have more such groups.
+    }
     moved = moveGroups(slot, maxCost, moved, primary -> primary != cluster.getSelfSlot());
     return moveGroups(slot, maxCost, moved, primary -> true);
   }
@@ -74,11 +82,14 @@ final class Donor {
         continue;
       }
       long groupCost = computeCost(group);
+      int idleCount = groupCost < 2 * LoadMeter.COST_PER_ACTOR * group.size() ? group.size() : 0;
       if (cost + groupCost <= maxCost
+          && idleCount <= idleAllowance
           && group.stream().allMatch(actor -> mover.canMove(actor, slot))
           && (isSameMachine || group.stream().noneMatch(isHeldByMachine))) {
         group.forEach(actor -> mover.startMove(actor, slot, MoveCause.LOAD));
         cost += groupCost;
+        idleAllowance -= idleCount;
         actorCount += group.size();
       }
     }

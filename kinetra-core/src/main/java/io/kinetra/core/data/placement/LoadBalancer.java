@@ -1,6 +1,7 @@
 package io.kinetra.core.data.placement;
 
 import io.kinetra.core.wire.Load;
+import io.kinetra.core.wire.PlacementMessages.LoadRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,8 @@ final class LoadBalancer {
     /** Sends this node's load; {@code meanCost} is 0 unless it has load to give away. */
     void sendReport(int slot, Load load, long meanCost, boolean expectsReport);
 
-    /** Asks for actors that cost up to {@code maxCost}; the donor keeps {@code minDonorCost}. */
-    void sendRequest(int slot, long maxCost, long minDonorCost);
+    /** Asks for actors; see {@link LoadRequest}. */
+    void sendRequest(int slot, LoadRequest request);
   }
 
   private enum State {
@@ -63,6 +64,17 @@ final class LoadBalancer {
   private static final int MAX_REPORT_COUNT = 96;
   private static final int PROBES_PER_ROUND = 4;
   private static final int ADMISSION_PROBE_COUNT = 2;
+
+  /** A moderate imbalance must last this long. */
+  private static final long PERSISTENCE_NANOS = 4_000_000_000L;
+
+  private static final double LARGE_DEVIATION = 0.5;
+
+  /**
+   * A node that has given load takes none for this long, and the reverse, so that none oscillates.
+   */
+  private static final long DIRECTION_NANOS = 15_000_000_000L;
+
   private static final long MEAN_NANOS = 15_000_000_000L;
   private static final long STRICT_NANOS = 120_000_000_000L;
   private static final long REPORT_NANOS = 4_000_000_000L;
@@ -88,6 +100,9 @@ final class LoadBalancer {
   private long restEndNanos = Long.MIN_VALUE;
   private long lastProgressNanos;
   private long meanExpiryNanos;
+  private long farSinceNanos = Long.MAX_VALUE;
+  private long receiptBanNanos = Long.MIN_VALUE;
+  private long donationBanNanos = Long.MIN_VALUE;
   private long strictUntilNanos = Long.MIN_VALUE;
   private int extraProbeCount;
 
@@ -136,6 +151,7 @@ final class LoadBalancer {
       mean = null;
     }
     if (state != State.BALANCED && nowNanos - lastProgressNanos > STALL_NANOS) {
+      surveyEndNanos = nowNanos;
       state = State.BALANCED;
       restEndNanos = nowNanos + STALL_NANOS;
     }
@@ -184,11 +200,20 @@ final class LoadBalancer {
   void handleTransfer(long nowNanos, int slot, Load moved) {
     reservations.remove(slot);
     addMoved(nowNanos, slot, moved);
+    donationBanNanos = moved.actorCount() == 0 ? donationBanNanos : nowNanos + DIRECTION_NANOS;
+  }
+
+  /** Returns the highest cost that this node may give in answer to {@code request}. */
+  long getDonationLimit(long nowNanos, LoadRequest request) {
+    return nowNanos < donationBanNanos
+        ? 0
+        : Math.min(request.maxCost(), getLoad().cost() - request.minDonorCost());
   }
 
   /** Notes that this node has begun to move {@code moved} to the member in {@code slot}. */
   void handleDonation(long nowNanos, int slot, Load moved) {
     addMoved(nowNanos, slot, new Load(-moved.cost(), -moved.actorCount()));
+    receiptBanNanos = moved.actorCount() == 0 ? receiptBanNanos : nowNanos + DIRECTION_NANOS;
   }
 
   private void addMoved(long nowNanos, int slot, Load moved) {
@@ -224,9 +249,11 @@ final class LoadBalancer {
             Math.min(maxOwnCost - ownCost, donor.cost() - minDonorCost));
     // Each transfer makes its donor list and group its actors.
     if (cost >= Math.max(LoadMeter.COST_PER_ACTOR, maxOwnCost / 100)
-        && !reservations.containsKey(slot)) {
+        && !reservations.containsKey(slot)
+        && nowNanos >= receiptBanNanos) {
       reservations.put(slot, new Reservation((long) cost, nowNanos + RESERVATION_NANOS));
-      peers.sendRequest(slot, (long) cost, (long) minDonorCost);
+      int maxIdleCount = Math.max(0, donor.actorCount() - getLoad().actorCount()) / 2;
+      peers.sendRequest(slot, new LoadRequest((long) cost, (long) minDonorCost, maxIdleCount));
     }
   }
 
@@ -250,7 +277,14 @@ final class LoadBalancer {
     Load own = getLoad();
     double deviation = (double) own.cost() / Math.max(1, currentMean.cost()) - 1;
     if (state == State.BALANCED) {
-      if (isActive(nowNanos) && isFarFrom(own, currentMean, nowNanos)) {
+      boolean isFar = isActive(nowNanos) && isFarFrom(own, currentMean, nowNanos);
+      farSinceNanos = isFar ? Math.min(farSinceNanos, nowNanos) : Long.MAX_VALUE;
+      surveyEndNanos =
+          isFar ? Math.max(surveyEndNanos, nowNanos + SURVEY_NANOS / 3) : surveyEndNanos;
+      if (isFar
+          && (nowNanos - farSinceNanos >= PERSISTENCE_NANOS
+              || Math.abs(deviation) > LARGE_DEVIATION)) {
+        farSinceNanos = Long.MAX_VALUE;
         state = deviation > 0 ? State.OVERLOADED : State.UNDERLOADED;
         lastProgressNanos = nowNanos;
       }
@@ -267,6 +301,7 @@ final class LoadBalancer {
           Math.max(threshold, NOISE_FACTOR / Math.sqrt(Math.max(1, reference.actorCount())));
     }
     return higherCost >= MIN_PROBING_COST
-        && Math.abs(load.cost() - reference.cost()) > threshold * reference.cost();
+        && Math.abs(load.cost() - reference.cost())
+            > threshold * reference.cost() + NOISE_FACTOR * LoadMeter.estimateNoise(reference);
   }
 }

@@ -79,8 +79,8 @@ final class LoadExchange implements LoadBalancer.Peers {
   }
 
   @Override
-  public void sendRequest(int slot, long maxCost, long minDonorCost) {
-    sender.send(slot, new LoadRequest(maxCost, minDonorCost));
+  public void sendRequest(int slot, LoadRequest request) {
+    sender.send(slot, request);
   }
 
   private int drawBackup() {

@@ -6,13 +6,15 @@ import io.kinetra.core.wire.Load;
  * Turns a node's counters into one smoothed cost, in nanoseconds of work per second.
  *
  * <p>The cost is the handler time, plus a fixed amount for each message, which stands for the
- * runtime's work, and one for each actor, which stands for its memory. The first 2% of a core of
- * handler time do not count: at that level, scheduling noise and cold caches outweigh the handlers.
+ * runtime's work, and one for each actor, which stands for its memory. The first tenth of a core of
+ * handler time does not count, and neither does a spike: handlers are timed by the wall clock, so a
+ * busy machine makes them look slow.
  */
 final class LoadMeter {
   static final long COST_PER_ACTOR = 2_000;
   private static final long NANOS_PER_MESSAGE = 2_000;
-  private static final double IGNORED_HANDLER_NANOS_PER_SECOND = 20_000_000;
+  private static final double IGNORED_HANDLER_NANOS_PER_SECOND = 100_000_000;
+  private static final double MAX_SPIKE_NANOS_PER_SECOND = 100_000_000;
   private static final double SMOOTHING_NANOS = 4e9;
 
   private long lastNanos;
@@ -37,7 +39,9 @@ final class LoadMeter {
     double elapsedNanos = Math.max(1, nowNanos - lastNanos);
     double weight = elapsedNanos / (elapsedNanos + SMOOTHING_NANOS);
     messageRate += weight * ((handledCount - lastHandledCount) * 1e9 / elapsedNanos - messageRate);
-    handlerRate += weight * ((handlerNanos - lastHandlerNanos) * 1e9 / elapsedNanos - handlerRate);
+    double sampleRate = (handlerNanos - lastHandlerNanos) * 1e9 / elapsedNanos;
+    handlerRate +=
+        weight * Math.min(sampleRate - handlerRate, handlerRate + MAX_SPIKE_NANOS_PER_SECOND);
     correction -= weight * correction;
     double remainingCount = expectedCount - (currentActorCount - actorCount);
     expectedCount =
@@ -60,6 +64,14 @@ final class LoadMeter {
     double activity = computeActivityCost(messageRate, handlerRate) + correction;
     int count = (int) Math.max(0, Math.round(actorCount + expectedCount));
     return new Load(Math.max(0, (long) activity) + COST_PER_ACTOR * count, count);
+  }
+
+  /**
+   * Returns the standard deviation that random arrivals of messages give a cost like {@code load}.
+   */
+  static double estimateNoise(Load load) {
+    double messageCost = Math.max(0, load.cost() - COST_PER_ACTOR * load.actorCount());
+    return Math.sqrt(messageCost * NANOS_PER_MESSAGE / (2 * SMOOTHING_NANOS / 1e9));
   }
 
   /** Returns what an actor with these rates per second contributes to this node's cost. */

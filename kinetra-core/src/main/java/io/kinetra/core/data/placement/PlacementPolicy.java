@@ -137,8 +137,8 @@ public final class PlacementPolicy implements Drain.Planner {
     } else if (message instanceof Invitation invitation) {
       colocation.handleInvitation(slot, invitation);
     } else if (message instanceof LoadRequest request) {
-      long surplus = meter.getLoad().cost() - request.minDonorCost();
-      Load moved = donor.donate(slot, Math.min(request.maxCost(), surplus));
+      Load moved =
+          donor.donate(slot, balancer.getDonationLimit(nowNanos, request), request.maxIdleCount());
       balancer.handleDonation(nowNanos, slot, moved);
       sender.send(slot, new LoadTransfer(moved));
     } else if (message instanceof LoadTransfer transfer) {

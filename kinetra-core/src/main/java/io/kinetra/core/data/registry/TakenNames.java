@@ -7,7 +7,10 @@ import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
 import io.kinetra.core.wire.RegistryMessages;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
@@ -21,6 +24,14 @@ import java.util.List;
 final class TakenNames {
   /** A shard with more names is not handed over, which bounds the message at 256 KiB. */
   private static final int MAX_NAME_COUNT = 65_536;
+
+  private static final int BATCH_LENGTH = 1_024;
+
+  /** The shards of one message, and about how many bytes they take. */
+  private static final class Batch {
+    final Int2ObjectSortedMap<IntSet> hashesByShard = new Int2ObjectAVLTreeMap<>();
+    int length;
+  }
 
   private final ClusterContext cluster;
   private final LoopTime time;
@@ -72,29 +83,41 @@ final class TakenNames {
         hashes.add(getShortHash(key));
       }
     }
-    long viewId = cluster.getView().getId();
+    Int2ObjectOpenHashMap<Batch> batches = new Int2ObjectOpenHashMap<>();
     for (Shard shard : lost) {
       IntSet hashes = outgoing.get(shard.index);
       if (hashes != null && hashes.size() <= MAX_NAME_COUNT) {
         int primary = cluster.getShards().getPrimary(shard.index);
-        transfers.addFirst(
-            () ->
-                sender.send(
-                    primary, new RegistryMessages.TakenHashes(shard.index, viewId, hashes)));
+        Batch batch = batches.get(primary);
+        if (batch == null || batch.length >= BATCH_LENGTH) {
+          batch = queueBatch(primary);
+          batches.put(primary, batch);
+        }
+        batch.hashesByShard.put(shard.index, hashes);
+        batch.length += 2 + Integer.BYTES * hashes.size();
       }
     }
   }
 
+  private Batch queueBatch(int primary) {
+    Batch batch = new Batch();
+    long viewId = cluster.getView().getId();
+    transfers.addFirst(
+        () -> sender.send(primary, new RegistryMessages.TakenHashes(viewId, batch.hashesByShard)));
+    return batch;
+  }
+
   /** Accepts hashes only for a shard acquired in the very view in which their sender lost it. */
   void handleMessage(int slot, RegistryMessages.TakenHashes message) {
-    Shard shard = shards.find(message.shard());
-    if (shard == null
-        || shard.acquisition.viewId != message.viewId()
-        || shard.isReady(time.getNowNanos())) {
-      return;
+    for (Int2ObjectMap.Entry<IntSet> entry : message.hashesByShard().int2ObjectEntrySet()) {
+      Shard shard = shards.find(entry.getIntKey());
+      if (shard != null
+          && shard.acquisition.viewId == message.viewId()
+          && !shard.isReady(time.getNowNanos())) {
+        hashesByShard.put(shard.index, entry.getValue());
+        shard.formerPrimary = slot;
+      }
     }
-    hashesByShard.put(shard.index, message.hashes());
-    shard.formerPrimary = slot;
   }
 
   /** Forgets the hashes of the shards that are ready or no longer owned. */

@@ -8,6 +8,7 @@ import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.link.AckFence;
+import io.kinetra.core.data.link.LinkStatus;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.random.SeededRandom;
 import java.util.ArrayDeque;
@@ -46,6 +47,7 @@ public final class TransferQueue {
   /** An estimate of the members that share the rate: each moved shard has about one sender. */
   private int senderCount = 1;
 
+  private final TransferGovernor governor = new TransferGovernor();
   private int fencedView;
   private @Nullable AckFence fence;
 
@@ -70,6 +72,11 @@ public final class TransferQueue {
 
   /** Sets the rate for the transfers of a new view; call it before they are added. */
   public void handleView(ShardTable previous) {
+    if (queue.isEmpty()) {
+      LinkStatus links = sender.getLinks().getStatus();
+      governor.reset(time.getNowNanos(), links.sentMessageCount(), countTimeouts(links));
+      busyUntilNanos = Math.max(busyUntilNanos, time.getNowNanos());
+    }
     int movedCount = 0;
     for (int shard = 0; shard < ShardTable.SHARD_COUNT && movedCount < MASS_MOVE_COUNT; shard++) {
       movedCount += cluster.getShards().hasSamePrimary(shard, previous) ? 0 : 1;
@@ -96,6 +103,10 @@ public final class TransferQueue {
         Math.max(busyUntilNanos, time.getNowNanos() + Math.floorMod(hash, spreadNanos + 1));
   }
 
+  private static long countTimeouts(LinkStatus links) {
+    return links.retransmittedDatagramCount() + links.routedTimeoutCount();
+  }
+
   private long getBytesPerSecond() {
     return Math.max(MIN_BYTES_PER_SECOND, clusterBytesPerSecond / senderCount);
   }
@@ -112,7 +123,13 @@ public final class TransferQueue {
       return;
     }
     long nowNanos = time.getNowNanos();
-    long bytesPerSecond = getBytesPerSecond();
+    if (nowNanos < busyUntilNanos - BURST_NANOS) {
+      return;
+    }
+    LinkStatus links = sender.getLinks().getStatus();
+    governor.update(
+        nowNanos, nowNanos - busyUntilNanos, links.sentMessageCount(), countTimeouts(links));
+    long bytesPerSecond = (long) (governor.getFactor() * getBytesPerSecond());
     busyUntilNanos = Math.max(busyUntilNanos, nowNanos);
     for (int i = 0;
         i < MAX_TRANSFERS_PER_POLL && !queue.isEmpty() && busyUntilNanos < nowNanos + BURST_NANOS;

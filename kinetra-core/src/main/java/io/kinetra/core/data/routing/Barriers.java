@@ -73,7 +73,7 @@ final class Barriers {
           }
         });
     if (!log.names.isEmpty()) {
-      routes.forEachSlotAbandonedSince(log.sinceId, action);
+      routes.getAbandoned().forEachSlotSince(log.sinceId, action);
     }
   }
 

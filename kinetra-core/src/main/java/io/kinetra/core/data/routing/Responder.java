@@ -27,8 +27,11 @@ public final class Responder {
 
   private final Int2LongOpenHashMap barrierIds = new Int2LongOpenHashMap(0);
   private final PendingRequests requests;
+  private final Forwarder forwarder;
 
-  Responder(ClusterContext cluster, DataSender sender, PendingRequests requests) {
+  Responder(
+      ClusterContext cluster, DataSender sender, PendingRequests requests, Forwarder forwarder) {
+    this.forwarder = forwarder;
     this.requests = requests;
     this.cluster = cluster;
     this.sender = sender;
@@ -91,14 +94,26 @@ public final class Responder {
     barrierIds.put(slot, Math.max(id, barrierIds.get(slot)));
   }
 
+  /** Forwards a message to {@code hostSlot} if it allows that, and otherwise bounces it. */
+  public void redirect(int slot, Envelope envelope, int hostSlot) {
+    if (!envelope.hasFlag(Envelope.FORWARDABLE)
+        || isBlocked(slot, envelope.key())
+        || !forwarder.tryForward(slot, envelope, hostSlot)) {
+      bounce(slot, envelope, hostSlot);
+    }
+  }
+
   /** Returns an unhandled message to its caller, naming {@code suggestedSlot} or -1. */
   public void bounce(int slot, Envelope envelope, int suggestedSlot) {
-    sendBounce(slot, envelope.withNameFree(false), suggestedSlot);
+    sendBounce(slot, envelope.withFlags(envelope.flags() & Envelope.FORWARDED), suggestedSlot);
   }
 
   /** Returns a message for a free name to its caller, to start the actor on {@code hostSlot}. */
   public void delegateStart(int slot, Envelope envelope, int hostSlot) {
-    sendBounce(slot, envelope.withNameFree(true), hostSlot);
+    sendBounce(
+        slot,
+        envelope.withFlags((envelope.flags() & Envelope.FORWARDED) | Envelope.NAME_FREE),
+        hostSlot);
   }
 
   private void sendBounce(int slot, Envelope envelope, int suggestedSlot) {
@@ -108,11 +123,14 @@ public final class Responder {
     }
     blockedNames
         .computeIfAbsent(slot, unused -> new Object2LongOpenHashMap<>(2))
-        .put(envelope.key(), envelope.id());
+        .mergeLong(envelope.key(), envelope.id(), Math::max);
     sender.send(
         slot,
         new RoutingMessages.Bounce(
-            suggestedSlot, cluster.getView().getGeneration(suggestedSlot), envelope));
+            suggestedSlot,
+            cluster.getView().getGeneration(suggestedSlot),
+            forwarder.hasForward(slot, envelope.key()),
+            envelope));
   }
 
   void handleFlush(int slot, RoutingMessages.Flush flush) {
@@ -128,7 +146,7 @@ public final class Responder {
     }
     if (flush.expectsAnswer()) {
       noteBarrier(slot, flushId);
-      sender.send(slot, new RoutingMessages.Flushed(flushId, key));
+      forwarder.sendFlushed(slot, new RoutingMessages.Flushed(flushId, key));
     }
   }
 

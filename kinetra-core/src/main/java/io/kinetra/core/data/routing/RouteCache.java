@@ -60,6 +60,10 @@ final class RouteCache {
     putRoute(key, (long) cluster.getView().getGeneration(slot) << SLOT_BITS | slot, nextId);
   }
 
+  int getCount() {
+    return recent.size() + older.size();
+  }
+
   void remove(ActorKey key) {
     recent.removeLong(key);
     older.removeLong(key);

@@ -122,7 +122,7 @@ final class RouteChanges {
     RouteChange change = new RouteChange(key, oldSlot);
     routeChanges.put(key, change);
     if (cluster.isUnresponsive(oldSlot)) {
-      routes.abandon(oldSlot);
+      routes.abandon(oldSlot, key);
 
       scheduleRelease(change);
     } else {
@@ -146,7 +146,7 @@ final class RouteChanges {
     if (request != null) {
       request.slot = Request.NOT_IN_FLIGHT;
     }
-    RouteChange change = findRouteChangeForBounce(slot, envelope);
+    RouteChange change = findRouteChangeForBounce(slot, envelope, bounce.needsFlush());
     if (change == null) {
       sendFlush(envelope.key(), slot, envelope.id(), false);
       refuse(envelope, Refusal.UNAVAILABLE);
@@ -177,7 +177,7 @@ final class RouteChanges {
   void abandonFlushes(IntPredicate filter) {
     for (RouteChange change : new ArrayList<>(routeChanges.values())) {
       if (change.flushId != 0 && filter.test(change.oldSlot)) {
-        routes.abandon(change.oldSlot);
+        routes.abandon(change.oldSlot, change.key);
         change.flushId = 0;
         scheduleRelease(change);
       }
@@ -187,19 +187,23 @@ final class RouteChanges {
   /**
    * Returns the route change that may send a bounced message again, or null if that could reorder.
    */
-  private @Nullable RouteChange findRouteChangeForBounce(int slot, Envelope envelope) {
-    if (routes.mayBeOvertaken(slot, envelope.id())) {
+  private @Nullable RouteChange findRouteChangeForBounce(
+      int slot, Envelope envelope, boolean needsFlush) {
+    ActorKey key = envelope.key();
+    boolean wasForwarded = envelope.hasFlag(Envelope.FORWARDED);
+    if (wasForwarded
+        ? contains(key) || !routes.isLastUncached(key, envelope.id())
+        : routes.mayBeOvertaken(slot, key, envelope.id())) {
       return null;
     }
-    ActorKey key = envelope.key();
     RouteChange change = routeChanges.get(key);
     if (change != null) {
       return change.oldSlot == slot && change.flushId != 0 ? change : null;
     }
     change = new RouteChange(key, slot);
     routeChanges.put(key, change);
-    if (routes.getLastSentId(slot) == envelope.id()) {
-      // Nothing was sent to that node after this message, so no further bounce can follow.
+    if (wasForwarded || (!needsFlush && routes.getLastSentId(slot) == envelope.id())) {
+      // Nothing was sent that way after this message, so no further bounce can follow.
       sendFlush(key, slot, envelope.id(), false);
     } else {
       requestFlush(change);
@@ -253,7 +257,8 @@ final class RouteChanges {
   }
 
   private void resend(Envelope message, int slot) {
-    Envelope retry = message.createRetry(routes.allocateId());
+    Envelope retry =
+        message.createRetry(routes.allocateId(), routes.getAbandoned().getFlags(message.key()));
     if (retry.type() != DataMessageType.TELL) {
       Request request = requests.find(message.id());
       if (request == null) {

@@ -2,19 +2,22 @@ package io.kinetra.core.data.routing;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 
 /** Chooses the node for each message, and knows where earlier messages may still be in flight. */
 final class RouteTable {
+  private static final int UNCACHED_ID_COUNT = 4_096;
+  private static final int SMALL_CACHE_COUNT = 4_096;
+  private static final int REPLIED_HASH_COUNT = 2_048;
+
   private final ClusterContext cluster;
   private final LoopTime time;
   private final EventSink events;
@@ -30,20 +33,38 @@ final class RouteTable {
   /** For each shard with a negative target, the id of the first flush. */
   private final Int2LongOpenHashMap shardFlushIds = new Int2LongOpenHashMap();
 
-  /** For each slot, the id below which a bounce must not be sent again. */
-  private final Int2LongOpenHashMap abandonedBeforeIds = new Int2LongOpenHashMap();
+  /**
+   * For each residue of shards, the lower bits of the id of its last message without a cached
+   * route.
+   */
+  private final int[] lastUncachedIds = new int[UNCACHED_ID_COUNT];
+
+  /** Hashes of names whose host a reply has shown once; a route is cached at the second time. */
+  private final int[] repliedHashes = new int[REPLIED_HASH_COUNT];
+
+  private final AbandonedRoutes abandoned;
 
   private final IntOpenHashSet leavingSlots = new IntOpenHashSet();
   private long[] lastSentIds = new long[0];
   private long[] lastOneWayIds = new long[0];
   private long nextId = 1;
 
-  RouteTable(ClusterContext cluster, LoopTime time, EventSink events, int cacheCapacity) {
+  RouteTable(
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
+      EventSink events,
+      int cacheCapacity) {
     this.cluster = cluster;
     this.time = time;
     this.events = events;
     cache = new RouteCache(cluster, time, cacheCapacity);
     defaults = new DefaultRoutes(cluster, time);
+    abandoned = new AbandonedRoutes(cluster, time, sender, this::allocateId);
+  }
+
+  AbandonedRoutes getAbandoned() {
+    return abandoned;
   }
 
   /** Returns the id that the next envelope or flush will get. */
@@ -81,6 +102,13 @@ final class RouteTable {
     lastOneWayIds = Arrays.copyOf(lastOneWayIds, lastSentIds.length);
     defaults.handleView(previous);
     leavingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
+    for (int shard = 0; shard < shardTargets.length && cluster.getState().isMember(); shard++) {
+      int slot = Math.abs(shardTargets[shard]) - 1;
+      if (previous.getView().isOccupied(slot)
+          && !cluster.getShards().hasSameMember(slot, previous)) {
+        abandoned.addUnresolved(slot, previous.getView().getGeneration(slot), shard, nextId);
+      }
+    }
   }
 
   void markLeaving(int slot) {
@@ -106,10 +134,33 @@ final class RouteTable {
         }
         return ~previous;
       }
-      abandon(previous);
+      abandon(previous, key);
     }
     shardTargets[shard] = (short) (target + 1);
+    lastUncachedIds[shard % UNCACHED_ID_COUNT] = (int) id;
     return target;
+  }
+
+  /**
+   * Returns whether message {@code id} had no cached route, and none for {@code key} has followed.
+   */
+  boolean isLastUncached(ActorKey key, long id) {
+    return lastUncachedIds[ShardTable.getShard(key) % UNCACHED_ID_COUNT] == (int) id;
+  }
+
+  /**
+   * Notes that {@code hostSlot} has answered a request that went to another member, and that
+   * nothing else is in flight for {@code key}. Names that are used once would fill a large cache
+   * with routes that slow down the lookups of the others.
+   */
+  void learnHost(ActorKey key, int hostSlot) {
+    int index = (int) (key.getHash() >>> Integer.SIZE) & (REPLIED_HASH_COUNT - 1);
+    if ((cache.getCount() < SMALL_CACHE_COUNT || repliedHashes[index] == key.hashCode())
+        && !isLeaving(hostSlot)) {
+      cache.put(key, hostSlot, nextId);
+      events.onRoute(time.getNowNanos(), key, cluster.getView().getAddress(hostSlot));
+    }
+    repliedHashes[index] = key.hashCode();
   }
 
   /** Returns whether the next message for {@code key} would go to {@code slot}. */
@@ -122,15 +173,6 @@ final class RouteTable {
   int findLastSlot(ActorKey key) {
     int cached = cache.findSlot(key, nextId);
     return cached >= 0 ? cached : Math.abs(shardTargets[ShardTable.getShard(key)]) - 1;
-  }
-
-  /** Passes on the members that a message with at least {@code id} may have been abandoned at. */
-  void forEachSlotAbandonedSince(long id, IntConsumer action) {
-    for (Int2LongMap.Entry entry : abandonedBeforeIds.int2LongEntrySet()) {
-      if (entry.getLongValue() > id) {
-        action.accept(entry.getIntKey());
-      }
-    }
   }
 
   /** Notes that all that was sent to {@code slot} before {@code flushId} is handled or bounced. */
@@ -150,6 +192,7 @@ final class RouteTable {
    */
   int reroute(ActorKey key, int suggestedSlot, int bouncerSlot) {
     int shard = ShardTable.getShard(key);
+    lastUncachedIds[shard % UNCACHED_ID_COUNT] = (int) allocateId();
     int defaultSlot = defaults.selectSlot(shard);
     int slot = suggestedSlot;
     if (slot < 0 || isLeaving(slot)) {
@@ -169,13 +212,13 @@ final class RouteTable {
   }
 
   /** Stops waiting for {@code slot}: later messages may overtake those in flight to it. */
-  void abandon(int slot) {
-    abandonedBeforeIds.put(slot, nextId);
+  void abandon(int slot, ActorKey key) {
+    abandoned.add(slot, ShardTable.getShard(key), nextId);
   }
 
   /** Returns whether a later message may have overtaken message {@code id} to {@code slot}. */
-  boolean mayBeOvertaken(int slot, long id) {
-    return id < abandonedBeforeIds.get(slot) || cache.mayHaveForgotten(id);
+  boolean mayBeOvertaken(int slot, ActorKey key, long id) {
+    return abandoned.contains(slot, ShardTable.getShard(key), id) || cache.mayHaveForgotten(id);
   }
 
   boolean isLeaving(int slot) {

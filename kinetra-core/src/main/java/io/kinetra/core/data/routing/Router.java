@@ -36,6 +36,8 @@ public final class Router {
   private final long defaultTimeoutNanos;
   private final Barriers barriers;
   private final Responder responder;
+  private final Forwarder forwarder;
+  private final boolean isForwarding;
   private @Nullable LocalReceiver localReceiver;
   private boolean isLeaving;
 
@@ -45,9 +47,11 @@ public final class Router {
     this.time = time;
     this.sender = sender;
     maxPendingCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
-    routes = new RouteTable(cluster, time, events, config.get(DataConfig.ROUTE_CACHE_SIZE));
+    routes = new RouteTable(cluster, time, sender, events, config.get(DataConfig.ROUTE_CACHE_SIZE));
     requests = new PendingRequests(time);
-    responder = new Responder(cluster, sender, requests);
+    forwarder = new Forwarder(cluster, time, sender);
+    isForwarding = config.get(DataConfig.IS_FORWARDING);
+    responder = new Responder(cluster, sender, requests, forwarder);
     routeChanges =
         new RouteChanges(
             cluster,
@@ -108,9 +112,10 @@ public final class Router {
   public boolean isFlushable(OutputLog log) {
     IntList slots = new IntArrayList();
     barriers.forEachPeer(log, slots::add);
-    return slots
-        .intStream()
-        .noneMatch(slot -> cluster.getView().isOccupied(slot) && cluster.isUnresponsive(slot));
+    return time.getNowNanos() >= cluster.getState().fenceNanos()
+        && slots
+            .intStream()
+            .noneMatch(slot -> cluster.getView().isOccupied(slot) && cluster.isUnresponsive(slot));
   }
 
   /** Returns the member to which the last message for {@code key} went, or -1. */
@@ -140,6 +145,15 @@ public final class Router {
   }
 
   public void handleReply(int slot, int refutation, RoutingMessages.Reply reply) {
+    Request request = requests.find(reply.id());
+    if (request != null && request.slot != slot) {
+      ActorKey key = request.target.key();
+      if (routes.isLastUncached(key, request.id)
+          && !routeChanges.contains(key)
+          && request.isForwardable) {
+        routes.learnHost(key, slot);
+      }
+    }
     requests.handleReply(reply.id(), slot, refutation, reply.token(), reply.payload());
   }
 
@@ -159,7 +173,9 @@ public final class Router {
     } else if (message instanceof RoutingMessages.Sync sync) {
       handleSync(slot, sync);
     } else {
-      barriers.handleSynced(slot, ((RoutingMessages.Synced) message).id());
+      long id = ((RoutingMessages.Synced) message).id();
+      barriers.handleSynced(slot, id);
+      routes.getAbandoned().handleSynced(slot, id);
     }
   }
 
@@ -188,7 +204,14 @@ public final class Router {
 
   public void handleGenerationEnd() {
     barriers.clear();
+    forwarder.handleGenerationEnd();
+    routes.getAbandoned().handleGenerationEnd();
     isLeaving = false;
+  }
+
+  /** Sends the answers that waited for acknowledgements. */
+  public void poll() {
+    forwarder.poll();
   }
 
   public void expireRequests() {
@@ -205,6 +228,7 @@ public final class Router {
         requests.getRefusedCount(),
         requests.getUnknownCount(),
         routeChanges.getBounceCount(),
+        forwarder.getForwardCount(),
         routeChanges.getDroppedTellCount());
   }
 
@@ -222,7 +246,9 @@ public final class Router {
 
   /** A request to a member that has drained may have moved with its actor, which then answers. */
   private void handleHostRemoval(Request request, ShardTable previous) {
-    if (cluster.getState().isMember() && previous.getView().isDraining(request.slot)) {
+    if (cluster.getState().isMember()
+        && previous.getView().isOccupied(request.slot)
+        && previous.getView().isDraining(request.slot)) {
       request.slot = Request.UNKNOWN_SLOT;
     } else {
       requests.completeAsUnknown(request, "the host or the caller left the view");
@@ -240,7 +266,11 @@ public final class Router {
     if (sync.isLeaving()) {
       routes.markLeaving(slot);
     }
-    sender.send(slot, new RoutingMessages.Synced(sync.id()));
+    if (sync.awaitsForwards()) {
+      forwarder.sendAfterAll(slot, new RoutingMessages.Synced(sync.id()));
+    } else {
+      sender.send(slot, new RoutingMessages.Synced(sync.id()));
+    }
   }
 
   /** A lookup has no effect, so unlike other requests it can be repeated on another route. */
@@ -283,9 +313,17 @@ public final class Router {
       return Refusal.UNAVAILABLE;
     }
     long id = routes.allocateId();
+    // An actor usually calls the same names again, and its move would have to wait for forwards.
+    boolean isForwardable =
+        isForwarding
+            && source == null
+            && type == DataMessageType.ASK
+            && slot >= 0
+            && routes.isLastUncached(key, id);
+    int flags = routes.getAbandoned().getFlags(key) | (isForwardable ? Envelope.FORWARDABLE : 0);
     Envelope envelope =
         new Envelope(
-            type, id, 0, id, getTimeoutMillis(request), false, target.pinnedToken(), key, payload);
+            type, id, 0, id, getTimeoutMillis(request), flags, target.pinnedToken(), key, payload);
     Refusal refusal;
     if (slot < 0) {
       refusal = routeChanges.tryHold(envelope) ? null : Refusal.OVERLOADED;
@@ -300,6 +338,7 @@ public final class Router {
       routes.noteSent(slot, envelope);
     }
     if (refusal == null && request != null) {
+      request.isForwardable = isForwardable;
       request.slot = slot;
       requests.add(request, id);
     }

@@ -10,4 +10,5 @@ public record RoutingStatus(
     long refusedCount,
     long unknownCount,
     long bounceCount,
+    long forwardCount,
     long droppedTellCount) {}

@@ -64,7 +64,7 @@ public final class SendBarrier {
     this.names = names;
     this.isLeaving = isLeaving;
     boundId = routes.peekId();
-    replyFence = names == null ? sender.getLinks().createFence() : () -> true;
+    replyFence = names == null ? sender.createFence() : () -> true;
   }
 
   /** Returns whether the barrier is complete, and starts another round if one is needed. */
@@ -77,7 +77,9 @@ public final class SendBarrier {
       isComplete =
           awaited.isEmpty()
               && !routeChanges.holdsMessageBefore(boundId, names)
-              && replyFence.isComplete();
+              && replyFence.isComplete()
+              // An evicted peer can accept late output until its lease has expired.
+              && time.getNowNanos() >= cluster.getState().fenceNanos();
     }
     return isComplete;
   }
@@ -134,7 +136,8 @@ public final class SendBarrier {
     for (int count = 0; count < BURST_PEER_COUNT && !unsentSlots.isEmpty(); count++) {
       int slot = unsentSlots.dequeueInt();
       if (awaited.containsKey(slot)) {
-        sender.send(slot, new RoutingMessages.Sync(roundId, isLeaving));
+        sender.send(
+            slot, new RoutingMessages.Sync(roundId, isLeaving, /* awaitsForwards= */ false));
       }
     }
     if (!unsentSlots.isEmpty()) {

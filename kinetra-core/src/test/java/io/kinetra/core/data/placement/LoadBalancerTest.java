@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.Load;
+import io.kinetra.core.wire.PlacementMessages.LoadRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +23,7 @@ class LoadBalancerTest {
   private final SeededRandom random = new SeededRandom(1);
   private final List<Node> nodes = new ArrayList<>();
   private final ArrayDeque<Runnable> network = new ArrayDeque<>();
+  private LongSupplier handlerTimes = () -> 0;
   private long nowNanos;
   private long moveCount;
   private long reportCount;
@@ -31,12 +34,14 @@ class LoadBalancerTest {
     final LoadBalancer balancer = new LoadBalancer(meter, this);
     int actorCount;
     long handledCount;
+    long handlerNanos;
     int budget;
 
     void measure() {
       handledCount += (long) MESSAGES_PER_ROUND * actorCount;
       budget = Math.min(4 * MOVES_PER_ROUND, budget + MOVES_PER_ROUND);
-      meter.update(nowNanos, handledCount, 0, actorCount);
+      handlerNanos += handlerTimes.getAsLong();
+      meter.update(nowNanos, handledCount, handlerNanos, actorCount);
     }
 
     @Override
@@ -58,13 +63,13 @@ class LoadBalancerTest {
     }
 
     @Override
-    public void sendRequest(int peer, long maxCost, long minDonorCost) {
-      network.add(() -> nodes.get(peer).donate(this, maxCost, minDonorCost));
+    public void sendRequest(int peer, LoadRequest request) {
+      network.add(() -> nodes.get(peer).donate(this, request));
     }
 
-    void donate(Node receiver, long maxCost, long minDonorCost) {
+    void donate(Node receiver, LoadRequest request) {
       long actorCost = meter.computeActorCost(4 * MESSAGES_PER_ROUND, 0);
-      long cost = Math.min(maxCost, meter.getLoad().cost() - minDonorCost);
+      long cost = balancer.getDonationLimit(nowNanos, request);
       int count = (int) Math.max(0, Math.min(budget, cost / actorCost));
       Load moved = new Load(count * actorCost, count);
       budget -= count;
@@ -120,6 +125,17 @@ class LoadBalancerTest {
     long settledCount = moveCount;
     runFor(30);
     assertThat(moveCount - settledCount).isLessThanOrEqualTo(settledCount / 100);
+  }
+
+  @Test
+  void ignoresHandlersThatABusyMachinePreempts() {
+    handlerTimes = () -> 10_000_000 + (random.nextInt(10) == 0 ? random.nextInt(200_000_000) : 0);
+    start(5, slot -> 150);
+    nodes.forEach(node -> node.balancer.noteMoves(nowNanos));
+
+    runFor(300);
+
+    assertThat(moveCount).isZero();
   }
 
   @Test
