@@ -79,9 +79,9 @@ public final class CompositeEventSink implements EventSink {
   }
 
   @Override
-  public void onLoad(long nowNanos, long handlerNanos) {
+  public void onLoad(long nowNanos, long handlerNanos, long handledCount) {
     for (EventSink sink : sinks) {
-      sink.onLoad(nowNanos, handlerNanos);
+      sink.onLoad(nowNanos, handlerNanos, handledCount);
     }
   }
 

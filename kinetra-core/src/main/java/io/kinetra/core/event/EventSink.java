@@ -68,8 +68,10 @@ public interface EventSink {
       MoveCause cause,
       long pauseNanos) {}
 
-  /** Reports, about every second, how long all actors of this process have run. */
-  default void onLoad(long nowNanos, long handlerNanos) {}
+  /**
+   * Reports, about every second, the handler time and the messages of this process's actors so far.
+   */
+  default void onLoad(long nowNanos, long handlerNanos, long handledCount) {}
 
   /** Reports that a move or a drain has lost an actor's state, or replies that callers await. */
   default void onMoveFailure(

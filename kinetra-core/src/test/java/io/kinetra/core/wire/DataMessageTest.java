@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -36,6 +37,10 @@ class DataMessageTest {
   }
 
   static List<Golden> listGoldenMessages() {
+    return Stream.concat(listRoutingMessages().stream(), listOtherMessages().stream()).toList();
+  }
+
+  private static List<Golden> listRoutingMessages() {
     return List.of(
         new Golden(createEnvelope(DataMessageType.TELL), false, "00 ac02 00 00 KEY 5566"),
         new Golden(
@@ -70,7 +75,11 @@ class DataMessageTest {
                 2, 3, createEnvelope(DataMessageType.ASK).withFlags(Envelope.FORWARDED)),
             false,
             "21 02 03 01 ac02 08 00 KEY 5566"),
-        new Golden(new RoutingMessages.Synced(2), false, "0c 02"),
+        new Golden(new RoutingMessages.Synced(2), false, "0c 02"));
+  }
+
+  private static List<Golden> listOtherMessages() {
+    return List.of(
         new Golden(new WatchMessages.Update(1, 2, 3, PAYLOAD), false, "0d 01 02 03 5566"),
         new Golden(new WatchMessages.Terminated(1), false, "0e 01"),
         new Golden(new WatchMessages.Unwatch(1), false, "0f 01"),

@@ -246,8 +246,8 @@ public final class NodeTrace implements EventSink {
   }
 
   @Override
-  public void onLoad(long nowNanos, long handlerNanos) {
-    placementListener.onLoad(nowNanos, handlerNanos);
+  public void onLoad(long nowNanos, long handlerNanos, long handledCount) {
+    placementListener.onLoad(nowNanos, handlerNanos, handledCount);
   }
 
   @Override

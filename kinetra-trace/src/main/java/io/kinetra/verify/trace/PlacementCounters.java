@@ -28,6 +28,9 @@ public final class PlacementCounters {
   /** The histogram of each node's handler microseconds per second in the last ten seconds. */
   public static final String NODE_LOAD = "node_load_us";
 
+  /** The histogram of each node's handled messages per second in the last ten seconds. */
+  public static final String NODE_MESSAGE_RATE = "node_message_rate";
+
   private PlacementCounters() {}
 
   public static String getCounterName(MoveCause cause) {

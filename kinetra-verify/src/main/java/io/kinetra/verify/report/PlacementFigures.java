@@ -43,6 +43,7 @@ public final class PlacementFigures {
     }
     double moveCount = moveCounts.values().stream().mapToDouble(Long::doubleValue).sum();
     Histogram loads = load.getHistogram(PlacementCounters.NODE_LOAD);
+    Histogram rates = load.getHistogram(PlacementCounters.NODE_MESSAGE_RATE);
     long handledCount =
         load.getCount(PlacementCounters.UPDATES)
             + load.getHistogram(PlacementCounters.TICK_LATENESS).getTotalCount();
@@ -50,6 +51,8 @@ public final class PlacementFigures {
         divide((double) handledCount, 2.0 * load.getCount(PlacementCounters.SCHEDULED_INPUTS)),
         divide((double) load.getCount(PlacementCounters.FROM_SAME_NODE), (double) countMessages()),
         divide((double) loads.getMinValue(), loads.getMean()),
+        divide((double) rates.getMinValue(), rates.getMean()),
+        divide((double) rates.getMaxValue(), rates.getMean()),
         moveCounts,
         divide(moveCount, durationSeconds),
         divide(moveCount, (double) load.getCount(PlacementCounters.NEW_ACTORS)),

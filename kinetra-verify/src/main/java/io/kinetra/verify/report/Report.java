@@ -72,6 +72,8 @@ public record Report(
       @Nullable Double matchHandledShare,
       @Nullable Double sameNodeShare,
       @Nullable Double loadMinOverMean,
+      @Nullable Double messagesMinOverMean,
+      @Nullable Double messagesMaxOverMean,
       Map<String, Long> moves,
       @JsonProperty("moves_per_s") @Nullable Double movesPerSecond,
       @Nullable Double movesPerNewActor,

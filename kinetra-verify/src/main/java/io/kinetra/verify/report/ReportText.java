@@ -188,11 +188,13 @@ public final class ReportText {
     if (lateness != null || orZero(placement.movesPerSecond()) > 0) {
       addRow(
           "placement",
-          "%.1f%% of messages cross machines, %.1f%% stay on their node; load %.2f to %.2f of the mean",
+          "%.1f%% of messages cross machines, %.1f%% stay on their node; load %.2f to %.2f of the mean, messages %.2f to %.2f",
           100 * orZero(report.remoteMessageShare()),
           100 * orZero(placement.sameNodeShare()),
           orZero(placement.loadMinOverMean()),
-          orZero(report.loadMaxOverMean()));
+          orZero(report.loadMaxOverMean()),
+          orZero(placement.messagesMinOverMean()),
+          orZero(placement.messagesMaxOverMean()));
       addRow(
           "moves",
           "%,.1f/s %s, %.2f per new actor; pause p99 %.3f ms",

@@ -29,6 +29,8 @@ final class PlacementMeter implements EventSink {
   private long firstHandlerNanos;
   private long lastNanos = Long.MIN_VALUE;
   private long lastHandlerNanos;
+  private long firstHandledCount;
+  private long lastHandledCount;
 
   PlacementMeter(Scenario scenario, int node, LoadTally tally) {
     this.tally = tally;
@@ -88,13 +90,15 @@ final class PlacementMeter implements EventSink {
   }
 
   @Override
-  public void onLoad(long nowNanos, long handlerNanos) {
+  public void onLoad(long nowNanos, long handlerNanos, long handledCount) {
     if (nowNanos >= windowStartNanos && nowNanos < firstNanos) {
       firstNanos = nowNanos;
       firstHandlerNanos = handlerNanos;
+      firstHandledCount = handledCount;
     }
     lastNanos = nowNanos;
     lastHandlerNanos = handlerNanos;
+    lastHandledCount = handledCount;
   }
 
   private void recordLoad(long timeNanos) {
@@ -102,6 +106,9 @@ final class PlacementMeter implements EventSink {
       long microsPerSecond =
           (long) (1e6 * (lastHandlerNanos - firstHandlerNanos) / (lastNanos - firstNanos));
       tally.getDistribution(PlacementCounters.NODE_LOAD).add(timeNanos, microsPerSecond);
+      long messageRate =
+          (long) (1e9 * (lastHandledCount - firstHandledCount) / (lastNanos - firstNanos));
+      tally.getDistribution(PlacementCounters.NODE_MESSAGE_RATE).add(timeNanos, messageRate);
     }
   }
 }

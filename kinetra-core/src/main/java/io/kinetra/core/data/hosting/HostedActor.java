@@ -37,6 +37,7 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   static final byte ENDED = 3;
 
   private static final int MAX_COST_NANOS = 1_000_000_000;
+  private static final int CHEAP_INPUT_NANOS = 5_000;
   private static final int COST_WEIGHT_SHIFT = 3;
 
   /** The load's history is halved after each epoch of about two seconds. */
@@ -116,6 +117,9 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
             + (int)
                 Math.min(
                     inputCount == 1 ? handlerNanos : handlerNanos / inputCount, MAX_COST_NANOS);
+    // A turn that takes far longer than the actor's usual ones was most likely preempted.
+    hostedKind.slowHandlerNanos +=
+        inputCount * Math.max(0, Math.min(sampleNanos, 2L * getCostNanos()) - CHEAP_INPUT_NANOS);
     costNanos =
         costNanos == 0 ? sampleNanos : costNanos + ((sampleNanos - costNanos) >> COST_WEIGHT_SHIFT);
     hostedKind.costNanos += (sampleNanos - hostedKind.costNanos) >> COST_WEIGHT_SHIFT;

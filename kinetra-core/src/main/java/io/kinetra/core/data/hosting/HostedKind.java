@@ -17,6 +17,10 @@ final class HostedKind {
   int queuedCount;
   long handledCount;
   long handlerNanos;
+
+  /** The handler time beyond that of a cheap handler, without spikes. */
+  long slowHandlerNanos;
+
   long mailboxDelayNanos;
   long failureCount;
   long overloadedCount;

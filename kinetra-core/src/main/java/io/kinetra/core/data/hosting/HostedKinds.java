@@ -7,6 +7,7 @@ import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.migration.ActorHost;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
+import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.wire.Predecessor;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -46,12 +47,16 @@ final class HostedKinds implements ActorHost {
     return kindsById.values().stream().map(HostedKind::getStatus).toList();
   }
 
-  long getHandledCount() {
-    return kindsById.values().stream().mapToLong(kind -> kind.handledCount).sum();
-  }
-
-  long getHandlerNanos() {
-    return kindsById.values().stream().mapToLong(kind -> kind.handlerNanos).sum();
+  WorkCounters sumWork() {
+    WorkCounters sum = new WorkCounters(0, 0, 0);
+    for (HostedKind kind : kindsById.values()) {
+      sum =
+          new WorkCounters(
+              sum.handledCount() + kind.handledCount,
+              sum.handlerNanos() + kind.handlerNanos,
+              sum.slowHandlerNanos() + kind.slowHandlerNanos);
+    }
+    return sum;
   }
 
   @Nullable HostedActor find(ActorKey key) {

@@ -12,6 +12,7 @@ import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.placement.PlacementPolicy;
+import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Responder;
@@ -77,13 +78,8 @@ final class Moves implements PlacementPolicy.Counters {
   }
 
   @Override
-  public long getHandledCount() {
-    return kinds.getHandledCount();
-  }
-
-  @Override
-  public long getHandlerNanos() {
-    return kinds.getHandlerNanos();
+  public WorkCounters sumWork() {
+    return kinds.sumWork();
   }
 
   @Override

@@ -79,11 +79,14 @@ final class Colocation {
     }
     PlacedActor receiver = registrar.find(target);
     if (receiver != null) {
-      tracker.addLocalReceipt(receiver, nowNanos);
+      tracker.addLocalReceipt(source, edge, receiver, nowNanos);
       edge.proposalCount = 0;
       // A peer that leaves may be the first of a group that follows it anyway.
       edge.proposalNanos = nowNanos + FIRST_PROPOSAL_INTERVAL_NANOS;
-    } else if (edge.sampleCount >= PairTracker.MIN_SAMPLE_COUNT
+      return;
+    }
+    edge.isFollowing = false;
+    if (edge.sampleCount >= PairTracker.MIN_SAMPLE_COUNT
         && nowNanos >= edge.proposalNanos
         && canPropose(source)) {
       edge.proposalNanos = nowNanos + (FIRST_PROPOSAL_INTERVAL_NANOS << edge.proposalCount);
@@ -193,7 +196,9 @@ final class Colocation {
   private void checkAnchor(Traffic traffic, ActorRef<?, ?> anchor) {
     long nowNanos = time.getNowNanos();
     PlacedActor actor = traffic.actor;
-    if (registrar.find(anchor.key()) != null) {
+    PlacedActor localAnchor = registrar.find(anchor.key());
+    if (localAnchor != null) {
+      tracker.track(localAnchor, nowNanos).addFollower(actor);
       traffic.anchorCheckCount = 0;
       traffic.anchorCheckNanos = nowNanos + 2 * FIRST_ANCHOR_INTERVAL_NANOS;
     } else if (actor.isRunning() && traffic.restUntilNanos <= nowNanos && canPropose(actor)) {

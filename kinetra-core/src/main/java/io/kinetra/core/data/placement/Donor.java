@@ -5,6 +5,8 @@ import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.event.MoveCause;
+import io.kinetra.core.model.View;
+import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.Load;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -12,88 +14,98 @@ import java.util.function.Predicate;
 
 /** Chooses the groups of actors that this node gives to a member with less load. */
 final class Donor {
-  private static final long GROUPING_NANOS = 2_000_000_000;
+  /** A donation looks at about this many actors, which takes under a millisecond. */
+  private static final int SAMPLE_SIZE = 1_024;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final Registrar<? extends PlacedActor> registrar;
-  private final LoadMeter meter;
-  private final Mover mover;
-  private final Predicate<PlacedActor> isHeldByMachine;
-  private List<List<PlacedActor>> groups = List.of();
+  /** One answer to a request for load. */
+  private final class Donation {
+    final int slot;
+    final long maxCost;
+    final Groups groups = new Groups(registrar::find, time.getNowNanos());
+    int idleAllowance;
+    long cost;
+    int actorCount;
 
-  /** The idle actors that the current donation may still include. */
-  private int idleAllowance;
-
-  private long groupingExpiryNanos = Long.MIN_VALUE;
-
-  Donor(
-      ClusterContext cluster,
-      LoopTime time,
-      Registrar<? extends PlacedActor> registrar,
-      LoadMeter meter,
-      Mover mover,
-      Predicate<PlacedActor> isHeldByMachine) {
-    this.cluster = cluster;
-    this.time = time;
-    this.registrar = registrar;
-    this.meter = meter;
-    this.mover = mover;
-    this.isHeldByMachine = isHeldByMachine;
-  }
-
-  void releaseExpiredGroups() {
-    groups = time.getNowNanos() < groupingExpiryNanos ? groups : List.of();
-  }
-
-  /**
-   * Starts to move groups that cost at most {@code maxCost} together; returns their load. Groups
-   * whose hub has its primary on the target go first, because callers then reach it in one hop.
-   */
-  Load donate(int slot, long maxCost, int maxIdleCount) {
-    if (maxCost <= 0 || !mover.canStartMoves()) {
-      return Load.NONE;
+    Donation(int slot, long maxCost, int maxIdleCount) {
+      this.slot = slot;
+      this.maxCost = maxCost;
+      idleAllowance = maxIdleCount;
     }
-    if (time.getNowNanos() >= groupingExpiryNanos) {
-      groups = Groups.find(registrar.listAll(), time.getNowNanos());
-      groupingExpiryNanos = time.getNowNanos() + GROUPING_NANOS;
-    }
-    idleAllowance = maxIdleCount;
-    Load moved = moveGroups(slot, maxCost, Load.NONE, primary -> primary == slot);
-    if (moved.actorCount() > 0) {
-      return moved; // Other donors may have more such groups.
-    }
-    moved = moveGroups(slot, maxCost, moved, primary -> primary != cluster.getSelfSlot());
-    return moveGroups(slot, maxCost, moved, primary -> true);
-  }
 
-  private Load moveGroups(int slot, long maxCost, Load moved, IntPredicate primaryFilter) {
-    long cost = moved.cost();
-    int actorCount = moved.actorCount();
-    boolean isSameMachine =
-        cluster.getView().getMachineId(slot)
-            == cluster.getView().getMachineId(cluster.getSelfSlot());
-    for (List<PlacedActor> group : groups) {
-      if (cost + LoadMeter.COST_PER_ACTOR > maxCost || !mover.canStartMoves()) {
-        break;
+    void addGroups(List<? extends PlacedActor> sample, IntPredicate primaryFilter) {
+      for (PlacedActor actor : sample) {
+        if (cost + LoadMeter.COST_PER_ACTOR > maxCost
+            || groups.getTakenCount() >= SAMPLE_SIZE
+            || !mover.canStartMoves()) {
+          return;
+        }
+        if (primaryFilter.test(
+            cluster.getShards().getPrimary(ShardTable.getShard(actor.getKey())))) {
+          tryAdd(groups.takeGroup(actor));
+        }
       }
-      int primary = cluster.getShards().getPrimary(ShardTable.getShard(group.get(0).getKey()));
-      if (!primaryFilter.test(primary)) {
-        continue;
-      }
+    }
+
+    private void tryAdd(List<PlacedActor> group) {
+      View view = cluster.getView();
       long groupCost = computeCost(group);
       int idleCount = groupCost < 2 * LoadMeter.COST_PER_ACTOR * group.size() ? group.size() : 0;
       if (cost + groupCost <= maxCost
+          && group.size() < Groups.MAX_SIZE
           && idleCount <= idleAllowance
           && group.stream().allMatch(actor -> mover.canMove(actor, slot))
-          && (isSameMachine || group.stream().noneMatch(isHeldByMachine))) {
+          && (view.getMachineId(slot) == view.getMachineId(cluster.getSelfSlot())
+              || group.stream().noneMatch(isHeldByMachine))) {
         group.forEach(actor -> mover.startMove(actor, slot, MoveCause.LOAD));
         cost += groupCost;
         idleAllowance -= idleCount;
         actorCount += group.size();
       }
     }
-    return new Load(cost, actorCount);
+  }
+
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final SeededRandom random;
+  private final Registrar<? extends PlacedActor> registrar;
+  private final LoadMeter meter;
+  private final Mover mover;
+  private final Predicate<PlacedActor> isHeldByMachine;
+
+  Donor(
+      ClusterContext cluster,
+      LoopTime time,
+      SeededRandom random,
+      Registrar<? extends PlacedActor> registrar,
+      LoadMeter meter,
+      Mover mover,
+      Predicate<PlacedActor> isHeldByMachine) {
+    this.cluster = cluster;
+    this.time = time;
+    this.random = random;
+    this.registrar = registrar;
+    this.meter = meter;
+    this.mover = mover;
+    this.isHeldByMachine = isHeldByMachine;
+  }
+
+  /**
+   * Starts to move groups that cost at most {@code maxCost} together; returns their load. Actors
+   * whose primary is the target go first, because callers then reach them in one hop, and those
+   * whose primary is this node go last.
+   */
+  Load donate(int slot, long maxCost, int maxIdleCount) {
+    if (maxCost <= 0 || !mover.canStartMoves()) {
+      return Load.NONE;
+    }
+    List<? extends PlacedActor> sample = registrar.listSample(random.nextInt(), SAMPLE_SIZE);
+    Donation donation = new Donation(slot, maxCost, maxIdleCount);
+    donation.addGroups(sample, primary -> primary == slot);
+    if (donation.actorCount == 0) { // Otherwise the target first asks other donors for the same.
+      donation.addGroups(sample, primary -> primary != cluster.getSelfSlot());
+      donation.addGroups(sample, primary -> true);
+    }
+    return new Load(donation.cost, donation.actorCount);
   }
 
   private long computeCost(List<PlacedActor> group) {

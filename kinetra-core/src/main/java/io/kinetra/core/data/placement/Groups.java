@@ -1,86 +1,99 @@
 package io.kinetra.core.data.placement;
 
 import io.kinetra.core.codec.ActorKey;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Divides a node's actors into groups that belong together, and so move together. */
+/** Finds the actors of this node that belong together, and so move together. Each is found once. */
 final class Groups {
+  /** The search for one group ends at this size, which bounds its time. */
+  static final int MAX_SIZE = 512;
 
   /** An edge with a smaller share of the traffic of both its actors does not join them. */
   private static final float MIN_BINDING_SHARE = 0.1f;
 
-  private Groups() {}
+  private final Function<ActorKey, ? extends @Nullable PlacedActor> localActors;
+  private final long nowNanos;
+  private final Set<ActorKey> taken = new ObjectOpenHashSet<>();
 
-  /**
-   * Groups {@code actors} by their anchors and heavy edges; each group's hub is its first actor.
-   */
-  static List<List<PlacedActor>> find(List<? extends PlacedActor> actors, long nowNanos) {
-    int[] parents = IntStream.range(0, actors.size()).toArray();
-    int[] degrees = new int[actors.size()];
-    Object2IntOpenHashMap<ActorKey> indexes = new Object2IntOpenHashMap<>();
-    indexes.defaultReturnValue(-1);
-    for (int i = 0; i < actors.size(); i++) {
-      indexes.put(actors.get(i).getKey(), i);
-    }
-    for (int i = 0; i < actors.size(); i++) {
-      Traffic traffic = actors.get(i).traffic;
-      if (traffic == null) {
-        continue;
-      }
-      if (traffic.anchor != null) {
-        join(parents, degrees, i, indexes.getInt(traffic.anchor.key()));
-      }
-      for (Traffic.Edge edge : traffic.edges) {
-        int peer = indexes.getInt(edge.peer);
-        if (peer >= 0 && isBinding(traffic, edge, actors.get(peer), nowNanos)) {
-          join(parents, degrees, i, peer);
-        }
-      }
-    }
-    return collectGroups(actors, parents, degrees);
+  Groups(Function<ActorKey, ? extends @Nullable PlacedActor> localActors, long nowNanos) {
+    this.localActors = localActors;
+    this.nowNanos = nowNanos;
   }
 
-  private static boolean isBinding(
-      Traffic sender, Traffic.Edge edge, PlacedActor peer, long nowNanos) {
+  /** Returns the number of actors in all groups so far. */
+  int getTakenCount() {
+    return taken.size();
+  }
+
+  /**
+   * Returns the actors that anchors and heavy edges connect with {@code member}, beginning with the
+   * hub, which has the most connections; or none if an earlier group had {@code member}.
+   */
+  List<PlacedActor> takeGroup(PlacedActor member) {
+    List<PlacedActor> group = new ArrayList<>(1);
+    add(group, member);
+    int hubIndex = 0;
+    int maxDegree = 0;
+    for (int index = 0; index < group.size(); index++) {
+      Traffic traffic = group.get(index).traffic;
+      if (traffic != null) {
+        addNeighbors(group, traffic);
+        int degree = traffic.edges.size() + traffic.followers.size();
+        hubIndex = degree > maxDegree ? index : hubIndex;
+        maxDegree = Math.max(maxDegree, degree);
+      }
+    }
+    if (hubIndex > 0) {
+      Collections.swap(group, 0, hubIndex);
+    }
+    return group;
+  }
+
+  private void addNeighbors(List<PlacedActor> group, Traffic traffic) {
+    if (traffic.anchor != null) {
+      add(group, localActors.apply(traffic.anchor.key()));
+    }
+    for (Traffic.Edge edge : traffic.edges) {
+      PlacedActor peer = taken.contains(edge.peer) ? null : localActors.apply(edge.peer);
+      if (peer != null && isBinding(traffic, edge, peer)) {
+        add(group, peer);
+      }
+    }
+    for (PlacedActor follower : traffic.followers) {
+      if (!follower.isEnded()
+          && !taken.contains(follower.getKey())
+          && isBound(follower, traffic.actor)) {
+        add(group, follower);
+      }
+    }
+  }
+
+  private void add(List<PlacedActor> group, @Nullable PlacedActor actor) {
+    if (actor != null && group.size() < MAX_SIZE && taken.add(actor.getKey())) {
+      group.add(actor);
+    }
+  }
+
+  private boolean isBound(PlacedActor follower, PlacedActor peer) {
+    Traffic traffic = follower.traffic;
+    return traffic != null
+        && ((traffic.anchor != null && traffic.anchor.key().equals(peer.getKey()))
+            || traffic.edges.stream()
+                .anyMatch(
+                    edge -> edge.peer.equals(peer.getKey()) && isBinding(traffic, edge, peer)));
+  }
+
+  private boolean isBinding(Traffic sender, Traffic.Edge edge, PlacedActor peer) {
     float total = sender.getTotalRate(nowNanos);
     if (peer.traffic != null) {
       total = Math.min(total, peer.traffic.getTotalRate(nowNanos));
     }
     return sender.toRate(edge.messageCount, nowNanos) >= MIN_BINDING_SHARE * total;
-  }
-
-  private static List<List<PlacedActor>> collectGroups(
-      List<? extends PlacedActor> actors, int[] parents, int[] degrees) {
-    Int2ObjectMap<List<PlacedActor>> groupsByRoot = new Int2ObjectLinkedOpenHashMap<>();
-    int[] maxDegrees = new int[actors.size()];
-    for (int i = 0; i < actors.size(); i++) {
-      int root = findRoot(parents, i);
-      List<PlacedActor> members = groupsByRoot.computeIfAbsent(root, unused -> new ArrayList<>(1));
-      members.add(degrees[i] > maxDegrees[root] ? 0 : members.size(), actors.get(i));
-      maxDegrees[root] = Math.max(maxDegrees[root], degrees[i]);
-    }
-    return new ArrayList<>(groupsByRoot.values());
-  }
-
-  private static void join(int[] parents, int[] degrees, int first, int second) {
-    if (second >= 0) {
-      parents[findRoot(parents, first)] = findRoot(parents, second);
-      degrees[first]++;
-      degrees[second]++;
-    }
-  }
-
-  private static int findRoot(int[] parents, int index) {
-    int current = index;
-    while (parents[current] != current) {
-      parents[current] = parents[parents[current]];
-      current = parents[current];
-    }
-    return current;
   }
 }

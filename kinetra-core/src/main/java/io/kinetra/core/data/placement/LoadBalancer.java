@@ -75,6 +75,9 @@ final class LoadBalancer {
    */
   private static final long DIRECTION_NANOS = 15_000_000_000L;
 
+  /** That does not hold between two nodes whose loads differ by this factor. */
+  private static final double URGENT_RATIO = 1.2;
+
   private static final long MEAN_NANOS = 15_000_000_000L;
   private static final long STRICT_NANOS = 120_000_000_000L;
   private static final long REPORT_NANOS = 4_000_000_000L;
@@ -205,9 +208,10 @@ final class LoadBalancer {
 
   /** Returns the highest cost that this node may give in answer to {@code request}. */
   long getDonationLimit(long nowNanos, LoadRequest request) {
-    return nowNanos < donationBanNanos
-        ? 0
-        : Math.min(request.maxCost(), getLoad().cost() - request.minDonorCost());
+    long cost = getLoad().cost();
+    boolean isAllowed =
+        nowNanos >= donationBanNanos || cost > (1 + START_DEVIATION) * request.minDonorCost();
+    return isAllowed ? Math.min(request.maxCost(), cost - request.minDonorCost()) : 0;
   }
 
   /** Notes that this node has begun to move {@code moved} to the member in {@code slot}. */
@@ -250,7 +254,7 @@ final class LoadBalancer {
     // Each transfer makes its donor list and group its actors.
     if (cost >= Math.max(LoadMeter.COST_PER_ACTOR, maxOwnCost / 100)
         && !reservations.containsKey(slot)
-        && nowNanos >= receiptBanNanos) {
+        && (nowNanos >= receiptBanNanos || donor.cost() > URGENT_RATIO * ownCost)) {
       reservations.put(slot, new Reservation((long) cost, nowNanos + RESERVATION_NANOS));
       int maxIdleCount = Math.max(0, donor.actorCount() - getLoad().actorCount()) / 2;
       peers.sendRequest(slot, new LoadRequest((long) cost, (long) minDonorCost, maxIdleCount));

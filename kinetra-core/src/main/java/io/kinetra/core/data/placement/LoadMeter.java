@@ -5,10 +5,9 @@ import io.kinetra.core.wire.Load;
 /**
  * Turns a node's counters into one smoothed cost, in nanoseconds of work per second.
  *
- * <p>The cost is the handler time, plus a fixed amount for each message, which stands for the
- * runtime's work, and one for each actor, which stands for its memory. The first tenth of a core of
- * handler time does not count, and neither does a spike: handlers are timed by the wall clock, so a
- * busy machine makes them look slow.
+ * <p>The cost is a fixed amount for each message, which stands for the runtime's work and a cheap
+ * handler, one for each actor, which stands for its memory, and the time of slower handlers beyond
+ * a tenth of a core. Below that, the load of the machine decides how long handlers seem to take.
  */
 final class LoadMeter {
   static final long COST_PER_ACTOR = 2_000;
@@ -18,10 +17,10 @@ final class LoadMeter {
   private static final double SMOOTHING_NANOS = 4e9;
 
   private long lastNanos;
-  private long lastHandledCount;
-  private long lastHandlerNanos;
+  private WorkCounters lastWork = new WorkCounters(0, 0, 0);
   private double messageRate;
   private double handlerRate;
+  private double slowHandlerRate;
   private int actorCount;
 
   /** What moves have added to the load, as far as the smoothed rates do not show it yet. */
@@ -35,13 +34,20 @@ final class LoadMeter {
   }
 
   /** Takes the node's cumulative counters. */
-  void update(long nowNanos, long handledCount, long handlerNanos, int currentActorCount) {
+  void update(long nowNanos, WorkCounters work, int currentActorCount) {
     double elapsedNanos = Math.max(1, nowNanos - lastNanos);
     double weight = elapsedNanos / (elapsedNanos + SMOOTHING_NANOS);
-    messageRate += weight * ((handledCount - lastHandledCount) * 1e9 / elapsedNanos - messageRate);
-    double sampleRate = (handlerNanos - lastHandlerNanos) * 1e9 / elapsedNanos;
+    messageRate +=
+        weight
+            * ((work.handledCount() - lastWork.handledCount()) * 1e9 / elapsedNanos - messageRate);
     handlerRate +=
-        weight * Math.min(sampleRate - handlerRate, handlerRate + MAX_SPIKE_NANOS_PER_SECOND);
+        weight
+            * ((work.handlerNanos() - lastWork.handlerNanos()) * 1e9 / elapsedNanos - handlerRate);
+    double sampleRate =
+        (work.slowHandlerNanos() - lastWork.slowHandlerNanos()) * 1e9 / elapsedNanos;
+    slowHandlerRate +=
+        weight
+            * Math.min(sampleRate - slowHandlerRate, slowHandlerRate + MAX_SPIKE_NANOS_PER_SECOND);
     correction -= weight * correction;
     double remainingCount = expectedCount - (currentActorCount - actorCount);
     expectedCount =
@@ -50,8 +56,7 @@ final class LoadMeter {
                 Math.min(0, expectedCount), Math.min(Math.max(0, expectedCount), remainingCount));
     actorCount = currentActorCount;
     lastNanos = nowNanos;
-    lastHandledCount = handledCount;
-    lastHandlerNanos = handlerNanos;
+    lastWork = work;
   }
 
   /** Applies a move at once, which is negative for actors that leave. */
@@ -81,9 +86,7 @@ final class LoadMeter {
 
   private double computeActivityCost(double messages, double handlerNanos) {
     double countedShare =
-        1
-            - IGNORED_HANDLER_NANOS_PER_SECOND
-                / Math.max(IGNORED_HANDLER_NANOS_PER_SECOND, handlerRate);
+        Math.max(0, slowHandlerRate - IGNORED_HANDLER_NANOS_PER_SECOND) / Math.max(1, handlerRate);
     return messages * NANOS_PER_MESSAGE + handlerNanos * countedShare;
   }
 }

@@ -81,9 +81,14 @@ final class PairTracker {
     return edge;
   }
 
-  /** Notes that the last sample, which had an edge, went to {@code receiver} on this node. */
-  void addLocalReceipt(PlacedActor receiver, long nowNanos) {
-    track(receiver, nowNanos).locallyReceivedCount += stride;
+  /** Notes that the last sample, along {@code edge}, went to {@code receiver} on this node. */
+  void addLocalReceipt(PlacedActor sender, Edge edge, PlacedActor receiver, long nowNanos) {
+    Traffic traffic = track(receiver, nowNanos);
+    if (!edge.isFollowing || traffic.followers.isEmpty()) {
+      edge.isFollowing = true;
+      traffic.addFollower(sender);
+    }
+    traffic.locallyReceivedCount += stride;
   }
 
   /** Returns the traffic of {@code actor}, and starts to measure it if necessary. */
@@ -143,6 +148,7 @@ final class PairTracker {
     boolean isNeeded =
         !traffic.edges.isEmpty()
             || traffic.locallyReceivedCount >= 1
+            || !traffic.followers.isEmpty()
             || traffic.anchor != null
             || traffic.restUntilNanos > nowNanos;
     actor.traffic = isNeeded ? traffic : null;

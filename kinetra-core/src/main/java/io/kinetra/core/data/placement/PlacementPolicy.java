@@ -28,9 +28,7 @@ import java.util.List;
 public final class PlacementPolicy implements Drain.Planner {
   /** The cumulative counters of the node's actors. */
   public interface Counters {
-    long getHandledCount();
-
-    long getHandlerNanos();
+    WorkCounters sumWork();
 
     /** Returns the number of actors that have moved to or from this node. */
     long getMoveCount();
@@ -109,7 +107,7 @@ public final class PlacementPolicy implements Drain.Planner {
             mover,
             proposalBudget,
             balancer::hasRoom);
-    donor = new Donor(cluster, time, registrar, meter, mover, colocation::isHeldByMachine);
+    donor = new Donor(cluster, time, random, registrar, meter, mover, colocation::isHeldByMachine);
   }
 
   /** Observes a message or request that {@code sender} has just sent to {@code target}. */
@@ -172,15 +170,16 @@ public final class PlacementPolicy implements Drain.Planner {
     }
     lastRoundNanos = nowNanos;
     int actorCount = registrar.getCount();
-    events.onLoad(nowNanos, counters.getHandlerNanos());
+    WorkCounters work = counters.sumWork();
+    events.onLoad(nowNanos, work.handlerNanos(), work.handledCount());
     if (!isEnabled) {
       return;
     }
-    meter.update(nowNanos, counters.getHandledCount(), counters.getHandlerNanos(), actorCount);
+    meter.update(nowNanos, work, actorCount);
     tracker.maintain(nowNanos, actorCount);
     moveBudget.refill(nowNanos, actorCount);
     proposalBudget.refill(nowNanos, actorCount);
-    donor.releaseExpiredGroups();
+
     if (counters.getMoveCount() != lastMoveCount) {
       lastMoveCount = counters.getMoveCount();
       balancer.noteMoves(nowNanos);
@@ -195,7 +194,12 @@ public final class PlacementPolicy implements Drain.Planner {
   @Override
   public List<Drain.Candidate> listCandidates() {
     List<Drain.Candidate> candidates = new ArrayList<>();
-    for (List<PlacedActor> group : Groups.find(registrar.listAll(), time.getNowNanos())) {
+    Groups groups = new Groups(registrar::find, time.getNowNanos());
+    for (PlacedActor member : registrar.listAll()) {
+      List<PlacedActor> group = groups.takeGroup(member);
+      if (group.isEmpty()) {
+        continue;
+      }
       int slot = hosts.selectHost(group.get(0).getKey(), host -> !cluster.isUnresponsive(host));
       group.forEach(actor -> candidates.add(new Drain.Candidate(actor, slot)));
     }

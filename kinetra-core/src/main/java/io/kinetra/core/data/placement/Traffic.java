@@ -22,16 +22,23 @@ final class Traffic {
 
     byte proposalCount;
 
+    /** Whether the sender is among the followers of a receiver on this node. */
+    boolean isFollowing;
+
     Edge(ActorKey peer, long proposalNanos) {
       this.peer = peer;
       this.proposalNanos = proposalNanos;
     }
   }
 
+  private static final int MAX_FOLLOWER_COUNT = 256;
   private static final long MIN_WINDOW_NANOS = 100_000_000;
 
   final PlacedActor actor;
   final List<Edge> edges = new ArrayList<>(1);
+
+  /** The actors on this node that have had an edge to this one, or have it as their anchor. */
+  final List<PlacedActor> followers = new ArrayList<>(0);
 
   /** The messages to any actor. */
   float sentCount;
@@ -57,6 +64,12 @@ final class Traffic {
     sinceNanos = nowNanos;
   }
 
+  void addFollower(PlacedActor follower) {
+    if (followers.size() < MAX_FOLLOWER_COUNT && !followers.contains(follower)) {
+      followers.add(follower);
+    }
+  }
+
   long getWindowNanos(long nowNanos) {
     return nowNanos - sinceNanos;
   }
@@ -71,9 +84,19 @@ final class Traffic {
     return toRate(sentCount, nowNanos) + (float) actor.getMessageRate(nowNanos);
   }
 
+  private boolean refersTo(ActorKey key) {
+    return (anchor != null && anchor.key().equals(key))
+        || edges.stream().anyMatch(edge -> edge.peer.equals(key));
+  }
+
   void decay(long nowNanos) {
     sinceNanos = nowNanos - getWindowNanos(nowNanos) / 2;
 
+    followers.removeIf(
+        follower ->
+            follower.isEnded()
+                || follower.traffic == null
+                || !follower.traffic.refersTo(actor.getKey()));
     sentCount /= 2;
     locallyReceivedCount /= 2;
     for (Edge edge : edges) {

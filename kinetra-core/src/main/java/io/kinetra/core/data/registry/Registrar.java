@@ -47,6 +47,13 @@ public final class Registrar<T extends Registration> {
     return new ArrayList<>(registrations.values());
   }
 
+  /**
+   * Returns up to {@code count} records, which {@code seed} selects, in time proportional to that.
+   */
+  public List<T> listSample(int seed, int count) {
+    return registrations.listSome(seed, count);
+  }
+
   /** Adds a record whose name this node's own directory has just granted. */
   public void addGranted(T registration, long token) {
     registration.token = token;

@@ -41,7 +41,8 @@ class LoadBalancerTest {
       handledCount += (long) MESSAGES_PER_ROUND * actorCount;
       budget = Math.min(4 * MOVES_PER_ROUND, budget + MOVES_PER_ROUND);
       handlerNanos += handlerTimes.getAsLong();
-      meter.update(nowNanos, handledCount, handlerNanos, actorCount);
+      meter.update(
+          nowNanos, new WorkCounters(handledCount, handlerNanos, handlerNanos), actorCount);
     }
 
     @Override

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.random.SeededRandom;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,12 +17,17 @@ class PairTrackerTest {
   private final SeededRandom random = new SeededRandom(1);
   private final List<TestActor> actors =
       IntStream.range(0, 1_000).mapToObj(i -> new TestActor("local-" + i)).toList();
+  private final Map<ActorKey, TestActor> actorsByKey =
+      actors.stream().collect(Collectors.toMap(TestActor::getKey, actor -> actor));
   private PairTracker tracker = new PairTracker(random, 100_000, 0);
   private long nowNanos;
 
   private void send(TestActor sender, ActorKey target) {
     if (tracker.isSampleDue()) {
-      tracker.addSample(sender, target, nowNanos);
+      Traffic.Edge edge = tracker.addSample(sender, target, nowNanos);
+      if (edge != null && actorsByKey.containsKey(target)) {
+        tracker.addLocalReceipt(sender, edge, actorsByKey.get(target), nowNanos);
+      }
     }
   }
 
@@ -94,7 +101,9 @@ class PairTrackerTest {
           send(actors.get(1), actors.get(11).getKey());
         });
 
-    assertThat(Groups.find(actors.subList(0, 19), nowNanos))
+    Groups groups = new Groups(actorsByKey::get, nowNanos);
+    assertThat(
+            actors.subList(1, 19).stream().map(groups::takeGroup).filter(group -> !group.isEmpty()))
         .extracting(group -> group.get(0).getKey().getName() + ":" + group.size())
         .containsExactly("local-0:9", "local-9:1", "local-10:9");
   }
