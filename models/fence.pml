@@ -4,7 +4,8 @@
  * Node 0 proposes to evict the last node. It may issue any lease at any time before it decides.
  * Nodes 1 to ISSUER_COUNT are rival issuers: each issues leases that a quorum's vouches back, or
  * passes on its own lease with the vouches of a transfer set. A member vouches for any issuer at any
- * time until it accepts, and then reports its latest vouch for a rival. Every time is the number of
+ * time until it accepts, and then states its latest vouch for each rival and, if it is one, its own
+ * leases to the evicted node, which it no longer serves. Every time is the number of
  * ticks for which something still lasts. Views and ballots are checked by views.pml.
  *
  * With VIEW_COUNT=2, a view that evicts nobody comes first. It forgets the vouches, as if every
@@ -34,12 +35,15 @@
 byte vouchTicks[ISSUER_COUNT * NODE_COUNT];
 byte leaseTicks[NODE_COUNT];
 bool hasAccepted[NODE_COUNT];
+byte rivalIssuedTicks[ISSUER_COUNT + 1];
 
 /* The proposer's knowledge. */
 byte issuedTicks[NODE_COUNT];
 bool hasReported[NODE_COUNT];
 byte reportCount;
-byte otherTicks;
+byte statedVouchTicks[ISSUER_COUNT + 1];
+byte statedIssuedTicks;
+byte otherTicks; /* of earlier views */
 
 byte view = 1;
 bool isDecided;
@@ -50,17 +54,31 @@ hidden byte i, count, ticks, backedTicks;
 #define TICK(variable) variable = (variable > 0 -> variable - 1 : 0)
 #define CHECK assert(!isDecided || leaseTicks[EVICTED] <= fenceTicks)
 
-inline boundTransfers() {
-#ifndef MUTATE_IGNORE_TRANSFERS
-  for (i : 0 .. NODE_COUNT - 1) {
-    otherTicks = (NODE_COUNT - reportCount >= TRANSFER_SIZE && !hasReported[i] -> MAX(otherTicks, issuedTicks[i]) : otherTicks)
-  }
+#ifdef MUTATE_IGNORE_TRANSFERS
+#define MAY_TRANSFER false
+#else
+#define MAY_TRANSFER (NODE_COUNT - reportCount >= TRANSFER_SIZE)
 #endif
-  skip
+
+inline closeView() {
+  fenceTicks = MAX(otherTicks, statedIssuedTicks);
+  for (i : 1 .. ISSUER_COUNT) {
+    otherTicks = MAX(otherTicks, statedVouchTicks[i]);
+    fenceTicks = (hasReported[i] -> fenceTicks : MAX(fenceTicks, statedVouchTicks[i]));
+    statedVouchTicks[i] = 0
+  }
+  for (i : 0 .. NODE_COUNT - 1) {
+    otherTicks = (MAY_TRANSFER && !hasReported[i] -> MAX(otherTicks, issuedTicks[i]) : otherTicks)
+  }
+  fenceTicks = (MAY_TRANSFER -> MAX(fenceTicks, otherTicks) : fenceTicks);
+  statedIssuedTicks = 0
 }
 
 inline enterNextView() {
   view++;
+  fenceTicks = 0;
+  statedIssuedTicks = 0;
+  for (i : 1 .. ISSUER_COUNT) { statedVouchTicks[i] = 0 }
   reportCount = 0;
   for (i : 0 .. NODE_COUNT - 1) { hasAccepted[i] = false; hasReported[i] = false }
   for (i : 0 .. ISSUER_COUNT * NODE_COUNT - 1) { vouchTicks[i] = 0 }
@@ -73,11 +91,12 @@ end:
   :: d_step {
        for (i : 0 .. ISSUER_COUNT * NODE_COUNT - 1) { TICK(vouchTicks[i]) }
        for (i : 0 .. NODE_COUNT - 1) { TICK(leaseTicks[i]); TICK(issuedTicks[i]) }
-       TICK(otherTicks); TICK(fenceTicks)
+       for (i : 1 .. ISSUER_COUNT) { TICK(statedVouchTicks[i]); TICK(rivalIssuedTicks[i]) }
+       TICK(statedIssuedTicks); TICK(otherTicks); TICK(fenceTicks)
      }
   :: d_step {
        !isDecided && IS_QUORUM(reportCount, hasReported[OLDEST]) ->
-       boundTransfers();
+       closeView();
        if
        :: view < VIEW_COUNT ->
 #ifdef MUTATE_FORGET_EARLIER_VIEW
@@ -85,10 +104,8 @@ end:
 #endif
           enterNextView()
        :: else ->
-#ifdef MUTATE_IGNORE_OWN_LEASES
-          fenceTicks = otherTicks;
-#else
-          fenceTicks = MAX(otherTicks, issuedTicks[EVICTED]);
+#ifndef MUTATE_IGNORE_OWN_LEASES
+          fenceTicks = MAX(fenceTicks, issuedTicks[EVICTED]);
 #endif
           isDecided = true;
           otherTicks = 0;
@@ -116,12 +133,21 @@ end:
        hasReported[node] = true;
        reportCount++;
 #ifndef MUTATE_IGNORE_REPORTS
-       for (i : 1 .. ISSUER_COUNT) { otherTicks = MAX(otherTicks, VOUCH(i, node)) }
+       for (i : 1 .. ISSUER_COUNT) { statedVouchTicks[i] = MAX(statedVouchTicks[i], VOUCH(i, node)) }
 #endif
-       skip
+       if
+       :: node >= 1 && node <= ISSUER_COUNT -> statedIssuedTicks = MAX(statedIssuedTicks, rivalIssuedTicks[node])
+       :: else
+       fi
      }
   od
 }
+
+#ifdef MUTATE_ISSUE_AFTER_STATEMENT
+#define IS_WITHHELD(issuer, node) false
+#else
+#define IS_WITHHELD(issuer, node) ((node) == EVICTED && view == VIEW_COUNT && hasAccepted[issuer])
+#endif
 
 proctype Renewal(byte issuer; byte node) {
 end:
@@ -132,7 +158,7 @@ end:
   :: d_step { !hasAccepted[node] -> VOUCH(issuer, node) = LEASE_TICKS }
 #endif
   :: d_step {
-       IS_HOLDER(node) ->
+       IS_HOLDER(node) && !IS_WITHHELD(issuer, node) ->
        backedTicks = 0;
        for (ticks : 1 .. LEASE_TICKS) {
          count = 0;
@@ -150,6 +176,7 @@ end:
          fi
        }
        leaseTicks[node] = MAX(leaseTicks[node], backedTicks);
+       rivalIssuedTicks[issuer] = (node == EVICTED -> MAX(rivalIssuedTicks[issuer], backedTicks) : rivalIssuedTicks[issuer]);
        CHECK
      }
   od

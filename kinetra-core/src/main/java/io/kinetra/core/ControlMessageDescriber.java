@@ -44,7 +44,9 @@ public final class ControlMessageDescriber {
   }
 
   private static Object describeValue(String name, Object value) {
-    if (value instanceof Record) {
+    if (value instanceof NodeAddress address) {
+      return address.toString();
+    } else if (value instanceof Record) {
       return describeRecord(value);
     } else if (value instanceof Enum<?> constant) {
       return constant.name().toLowerCase(Locale.ROOT);
@@ -52,8 +54,6 @@ public final class ControlMessageDescriber {
       return bytes.length + " bytes";
     } else if (value instanceof List<?> list) {
       return list.stream().map(element -> describeValue(name, element)).toList();
-    } else if (value instanceof NodeAddress address) {
-      return address.toString();
     } else if (value instanceof Long number && name.matches("(.*_)?(id|hash|nonce)")) {
       return Long.toHexString(number);
     }

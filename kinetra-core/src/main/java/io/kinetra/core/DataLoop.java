@@ -44,6 +44,7 @@ import java.util.function.Consumer;
  */
 public final class DataLoop implements Loop {
   private static final long PROGRESS_INTERVAL_NANOS = 1_000_000_000;
+  private static final long MAX_TURNAROUND_NANOS = 250_000_000;
 
   private final DataOutput output;
   private final LinkLayer links;
@@ -57,6 +58,7 @@ public final class DataLoop implements Loop {
   private final ActorRuntime actors;
   private final InboundBatch inbound;
   private long nextProgressNanos;
+  private long lastPollNanos = Long.MIN_VALUE / 2;
 
   public DataLoop(
       NodeIdentity identity,
@@ -156,10 +158,7 @@ public final class DataLoop implements Loop {
   @Override
   public void poll(long nowNanos) {
     advanceTime(nowNanos);
-    if (nowNanos >= nextProgressNanos) {
-      nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
-      output.sendCommand(new ControlCommand.ReportProgress());
-    }
+    reportProgress(nowNanos);
     router.expireRequests();
     router.poll();
     time.getTimers().runDue(nowNanos);
@@ -222,6 +221,18 @@ public final class DataLoop implements Loop {
 
   ActorRuntime getActors() {
     return actors;
+  }
+
+  /**
+   * Reports progress only in a poll that promptly follows another; a due report causes that second
+   * poll. An overloaded loop still turns around quickly, and a starved one answers nothing in time.
+   */
+  private void reportProgress(long nowNanos) {
+    if (nowNanos >= nextProgressNanos && nowNanos - lastPollNanos < MAX_TURNAROUND_NANOS) {
+      nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
+      output.sendCommand(new ControlCommand.ReportProgress());
+    }
+    lastPollNanos = nowNanos;
   }
 
   private void advanceTime(long nowNanos) {

@@ -81,20 +81,21 @@ public final class ConsensusMessages {
   /**
    * Paxos phase 2b; a refusal if {@code promisedBallot} exceeds {@code acceptedBallot}.
    *
-   * @param vouchAgeNanos for how long the sender has vouched for no lease issuer but the receiver
+   * @param leases meaningful only if {@code acceptedBallot} is the receiver's
    */
-  public record Accepted(ViewRef view, long promisedBallot, long acceptedBallot, long vouchAgeNanos)
+  public record Accepted(
+      ViewRef view, long promisedBallot, long acceptedBallot, LeaseStatement leases)
       implements ViewMessage {
     static Accepted read(WireReader reader) {
       return new Accepted(
           ViewRef.read(reader),
           reader.readVarLong(),
           reader.readVarLong(),
-          Timestamps.read(reader));
+          LeaseStatement.read(reader));
     }
 
-    public Accepted withVouchAge(long ageNanos) {
-      return new Accepted(view, promisedBallot, acceptedBallot, ageNanos);
+    public Accepted withLeases(LeaseStatement statement) {
+      return new Accepted(view, promisedBallot, acceptedBallot, statement);
     }
 
     @Override
@@ -107,7 +108,7 @@ public final class ConsensusMessages {
       view.write(writer);
       writer.writeVarLong(promisedBallot);
       writer.writeVarLong(acceptedBallot);
-      Timestamps.write(vouchAgeNanos, writer);
+      leases.write(writer);
     }
   }
 

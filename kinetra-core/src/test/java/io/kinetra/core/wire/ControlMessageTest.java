@@ -94,7 +94,13 @@ class ControlMessageTest {
             new ConsensusMessages.Accept(VIEW, 2, DELTA),
             "49 VIEW 0208010101020103020104e8b9848080c00205000000060000000"
                 + "0000000070000000000"),
-        new Golden(new ConsensusMessages.Accepted(VIEW, 2, 1, 3 * UNIT), "4a VIEW 020103"),
+        new Golden(
+            new ConsensusMessages.Accepted(
+                VIEW,
+                2,
+                1,
+                new LeaseStatement(3 * UNIT, List.of(new LeaseStatement.Vouch(4, 5 * UNIT)))),
+            "4a VIEW 020103 010405"),
         new Golden(new ConsensusMessages.CatchUpRequest(VIEW), "4b VIEW"),
         new Golden(
             new ConsensusMessages.Decision(VIEW, VIEW, 9, 3 * UNIT, null), "4c VIEW VIEW 090300"));

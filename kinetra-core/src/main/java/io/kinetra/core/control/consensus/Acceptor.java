@@ -7,6 +7,7 @@ import io.kinetra.core.wire.ConsensusMessages.Accept;
 import io.kinetra.core.wire.ConsensusMessages.Accepted;
 import io.kinetra.core.wire.ConsensusMessages.Prepare;
 import io.kinetra.core.wire.ConsensusMessages.Promise;
+import io.kinetra.core.wire.LeaseStatement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +71,7 @@ public final class Acceptor {
 
       lastChangeNanos = nowNanos;
     }
-    return new Accepted(view.getRef(), promisedBallot, acceptedBallot, /* vouchAgeNanos= */ 0);
+    return new Accepted(view.getRef(), promisedBallot, acceptedBallot, LeaseStatement.NONE);
   }
 
   /** Returns whether {@link #handleAccept} would change the accepted ballot. */

@@ -66,6 +66,10 @@ public final class Proposer {
     return (int) (ballot % View.MAX_SLOT_COUNT);
   }
 
+  public long getBallot() {
+    return ballot;
+  }
+
   public State getState() {
     return state;
   }
@@ -120,6 +124,8 @@ public final class Proposer {
   }
 
   public void poll(long nowNanos) {
+    // A prepared ballot that waits for its value would otherwise hear of a rival only then.
+    boolean unused = isCurrentBallot(nowNanos, acceptor.getPromisedBallot());
     acceptLocally(nowNanos);
     broadcast.poll(nowNanos);
   }

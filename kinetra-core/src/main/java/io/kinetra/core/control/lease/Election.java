@@ -28,6 +28,7 @@ final class Election {
   private final LeaseSender sender;
   private final long renewNanos;
   private IntList rankedSlots = IntList.of();
+  private int selfRank;
   private long nextCampaignNanos = Durations.NEVER;
 
   Election(LeaseSender sender) {
@@ -38,6 +39,8 @@ final class Election {
 
   void enterView() {
     rankedSlots = IntArrayList.wrap(Ranking.rankSlots(sender.getView()));
+    selfRank = rankedSlots.indexOf(sender.selfSlot);
+    nextCampaignNanos = selfRank < 0 ? nextCampaignNanos : Durations.NEVER;
   }
 
   int getFirstSlot() {
@@ -78,17 +81,23 @@ final class Election {
         .orElse(sender.selfSlot);
   }
 
-  /** Returns whether issuers this stale make this member a candidate. */
+  /**
+   * Returns whether this member is a candidate. One that outranks its leader always is, so that the
+   * role does not change hands later, joiners find it, and a draining leader can leave.
+   */
   boolean isCandidate(int leaderSlot, long stalenessNanos) {
+    int leaderRank = rankedSlots.indexOf(leaderSlot);
+    boolean outranksLeader = selfRank >= 0 && (leaderRank < 0 || selfRank < leaderRank);
     // The first comparison spares a healthy member the count.
-    return stalenessNanos > renewNanos * 3 / 2
-        && stalenessNanos > renewNanos * (15 + 3L * countBetterCandidates(leaderSlot)) / 10;
+    return outranksLeader
+        || (stalenessNanos > renewNanos * 3 / 2
+            && stalenessNanos > renewNanos * (15 + 3L * countBetterCandidates(leaderSlot)) / 10);
   }
 
   /** Returns whether a candidate polls the members now. Without hope of a quorum it never does. */
   boolean isCampaignDue(long nowNanos, int leaderSlot) {
     View view = sender.getView();
-    boolean isRanked = rankedSlots.contains(sender.selfSlot);
+    boolean isRanked = selfRank >= 0;
     int intervalCount =
         isRanked
             ? Math.min(1 + countBetterCandidates(leaderSlot), MAX_RANKED_INTERVAL_COUNT)
@@ -121,13 +130,12 @@ final class Election {
   }
 
   private int countBetterCandidates(int leaderSlot) {
-    int rank = rankedSlots.indexOf(sender.selfSlot);
-    if (rank < 0) {
+    if (selfRank < 0) {
       return Ranking.MAX_RANK_COUNT;
     }
     IntSet deadSlots = sender.context.membership().getDeadSlots();
     int count = 0;
-    for (int slot : rankedSlots.subList(0, rank)) {
+    for (int slot : rankedSlots.subList(0, selfRank)) {
       count += slot == leaderSlot || deadSlots.contains(slot) ? 0 : 1;
     }
     return count;

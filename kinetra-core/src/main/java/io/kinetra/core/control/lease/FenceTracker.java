@@ -1,7 +1,11 @@
 package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.LeaseStatement;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -10,22 +14,27 @@ import org.jspecify.annotations.Nullable;
  * Works out, for a proposer, when the leases of the members that it evicts end. That is usually a
  * lease duration after their last renewal, so the wait overlaps the eviction timeout.
  *
- * <p>The proposer knows the leases that it issued itself. Any other issuer needed vouches from a
- * quorum or, to pass on its own lease, from a <em>transfer set</em>. A member that accepts a
- * proposal vouches no more, and reports when it last did so for another issuer. The reporters meet
- * every quorum. If they are too few to meet every transfer set, the leases of all other members
- * count too.
+ * <p>Each member that accepts the proposal makes a {@link LeaseStatement}. An issuer among them,
+ * and the proposer, knows the leases that it issued. Any other issuer needed vouches from a quorum
+ * or, to pass on its own lease, from a <em>transfer set</em>. The statements meet every quorum. If
+ * they are too few to meet every transfer set, the leases of all members without one count too.
+ * {@code models/fence.pml} checks these rules.
  */
 final class FenceTracker {
   private final ControlConfig config;
   private final BitSet reporterSlots = new BitSet();
 
-  /** The latest start of a lease that another member may have issued, as far as it is known. */
-  private long otherStartNanos;
+  /** The latest stated vouch for each rival issuer. */
+  private final Int2LongMap vouchedNanosBySlot = new Int2LongLinkedOpenHashMap(0);
+
+  private long statedStartNanos = Durations.DISTANT_PAST;
+
+  /** The latest start of a lease that another member may have issued in an earlier view. */
+  private long earlierStartNanos;
 
   FenceTracker(long nowNanos, ControlConfig config) {
     this.config = config;
-    otherStartNanos = nowNanos;
+    earlierStartNanos = nowNanos;
   }
 
   /** Returns the size of a transfer set: more than two fifths of {@code view}. */
@@ -33,36 +42,66 @@ final class FenceTracker {
     return view.getMemberCount() * 2 / 5 + 1;
   }
 
-  /** Records that {@code slot} has accepted, and vouched for others until {@code vouchedNanos}. */
-  void recordReport(int slot, long vouchedNanos) {
+  /** Forgets the statements, which were about another ballot's proposal. */
+  void startBallot() {
+    reporterSlots.clear();
+    vouchedNanosBySlot.clear();
+    statedStartNanos = Durations.DISTANT_PAST;
+  }
+
+  void recordStatement(long nowNanos, int slot, LeaseStatement statement) {
     reporterSlots.set(slot);
-    otherStartNanos = Math.max(otherStartNanos, vouchedNanos);
+    statedStartNanos =
+        Math.max(statedStartNanos, nowNanos - config.getLowerBound(statement.issuedAgeNanos()));
+    for (LeaseStatement.Vouch vouch : statement.vouches()) {
+      long vouchedNanos = nowNanos - config.getLowerBound(vouch.ageNanos());
+      vouchedNanosBySlot.mergeLong(vouch.issuerSlot(), vouchedNanos, Math::max);
+    }
   }
 
-  /** Returns whether more reports can bring the fence forward. */
-  boolean needsReports(View view, int evictedCount) {
-    int missingCount = view.getMemberCount() - reporterSlots.cardinality();
-    return missingCount >= getTransferSetSize(view) && missingCount > evictedCount;
-  }
-
-  /** Returns the fence once a quorum has reported; {@code issued} is null if nothing was issued. */
-  long computeFenceNanos(View view, IntList evictedSlots, @Nullable ContactTable issued) {
-    boolean mayTransfer = needsReports(view, 0);
-    long startNanos = 0;
-    for (int slot = 0; issued != null && slot < view.getSlotCount(); slot++) {
-      if (mayTransfer && view.isOccupied(slot) && !reporterSlots.get(slot)) {
-        otherStartNanos = Math.max(otherStartNanos, issued.leaseStartNanos[slot]);
+  /** Returns whether more statements can bring the fence forward. */
+  boolean needsStatements(View view, IntList evictedSlots) {
+    for (int slot : vouchedNanosBySlot.keySet()) {
+      if (!evictedSlots.isEmpty() && !reporterSlots.get(slot) && !evictedSlots.contains(slot)) {
+        return true;
       }
     }
-    for (int i = 0; issued != null && i < evictedSlots.size(); i++) {
-      startNanos = Math.max(startNanos, issued.leaseStartNanos[evictedSlots.getInt(i)]);
+    return mayTransfer(view) && countMissing(view) > evictedSlots.size();
+  }
+
+  /**
+   * Returns the fence once a quorum and the proposer have made statements, and keeps what later
+   * views need. {@code issued} holds the proposer's own leases, if it is an issuer.
+   */
+  long closeView(View view, @Nullable ContactTable issued) {
+    boolean mayTransfer = mayTransfer(view);
+    long startNanos = Math.max(statedStartNanos, earlierStartNanos);
+    for (Int2LongMap.Entry vouch : vouchedNanosBySlot.int2LongEntrySet()) {
+      earlierStartNanos = Math.max(earlierStartNanos, vouch.getLongValue());
+      if (!reporterSlots.get(vouch.getIntKey())) {
+        startNanos = Math.max(startNanos, vouch.getLongValue());
+      }
     }
-    return Math.max(startNanos, otherStartNanos) + config.getUpperBound(config.leaseNanos());
+    for (int slot = 0; mayTransfer && issued != null && slot < view.getSlotCount(); slot++) {
+      if (view.isOccupied(slot) && !reporterSlots.get(slot)) {
+        earlierStartNanos = Math.max(earlierStartNanos, issued.leaseStartNanos[slot]);
+      }
+    }
+    startNanos = mayTransfer ? Math.max(startNanos, earlierStartNanos) : startNanos;
+    return startNanos + config.getUpperBound(config.leaseNanos());
   }
 
   /** A view that another proposer decided shows only that no lease of its parent starts later. */
   void enterView(long nowNanos, boolean isOwnDecision) {
-    reporterSlots.clear();
-    otherStartNanos = isOwnDecision ? otherStartNanos : nowNanos;
+    startBallot();
+    earlierStartNanos = isOwnDecision ? earlierStartNanos : nowNanos;
+  }
+
+  private boolean mayTransfer(View view) {
+    return countMissing(view) >= getTransferSetSize(view);
+  }
+
+  private int countMissing(View view) {
+    return view.getMemberCount() - reporterSlots.cardinality();
   }
 }

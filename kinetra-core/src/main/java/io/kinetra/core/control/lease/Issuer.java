@@ -10,6 +10,7 @@ import io.kinetra.core.wire.LeaseMessages.Poll;
 import io.kinetra.core.wire.LeaseMessages.Renewal;
 import io.kinetra.core.wire.LeaseMessages.RenewalAck;
 import io.kinetra.core.wire.Report;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectList;
 import java.util.Arrays;
@@ -35,6 +36,9 @@ final class Issuer {
 
   /** The members that were last answered without a quorum or a fresh lease. */
   private final BitSet waitingSlots = new BitSet();
+
+  /** The members about whose leases this member has made a statement in this view. */
+  private final BitSet withheldSlots = new BitSet();
 
   private SettlementTracker settlement;
   private long[] vouchedNanos;
@@ -77,6 +81,7 @@ final class Issuer {
     contacts.enterView(nowNanos, sender.getView());
     detector.enterView();
     polls.stop();
+    withheldSlots.clear();
     settlement = new SettlementTracker(sender, lease);
     vouchedNanos = new long[sender.getView().getSlotCount()];
     voucherCount = 0;
@@ -93,6 +98,16 @@ final class Issuer {
   /** Returns until when this member has vouched for itself. */
   long getOwnVouchedNanos() {
     return ownVouchedNanos;
+  }
+
+  /** Issues no further lease to {@code slots} in this view, and returns the latest one's start. */
+  long withholdLeases(IntList slots) {
+    long startNanos = 0;
+    for (int slot : slots) {
+      withheldSlots.set(slot);
+      startNanos = Math.max(startNanos, contacts.leaseStartNanos[slot]);
+    }
+    return startNanos;
   }
 
   /** Returns whether every lease of this issuer has expired, and nobody asks for one. */
@@ -187,7 +202,8 @@ final class Issuer {
         config
             .getSplitPolicy()
             .findBackedNanos(config, nowNanos, getVouchedLeaseStartNanos(), quorumNanos);
-    long startNanos = isExcluded(slot) ? 0 : Math.min(backedNanos, contactNanos);
+    long startNanos =
+        isExcluded(slot) || withheldSlots.get(slot) ? 0 : Math.min(backedNanos, contactNanos);
     contacts.leaseStartNanos[slot] = Math.max(contacts.leaseStartNanos[slot], startNanos);
     return startNanos;
   }

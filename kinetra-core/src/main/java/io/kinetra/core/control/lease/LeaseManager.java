@@ -12,9 +12,13 @@ import io.kinetra.core.wire.LeaseMessages.Relayed;
 import io.kinetra.core.wire.LeaseMessages.Renewal;
 import io.kinetra.core.wire.LeaseMessages.RenewalAck;
 import io.kinetra.core.wire.LeaseMessages.ViewSettled;
+import io.kinetra.core.wire.LeaseStatement;
+import io.kinetra.core.wire.LeaseStatement.Vouch;
 import io.kinetra.core.wire.Report;
 import io.kinetra.core.wire.ViewMessage;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +56,7 @@ public final class LeaseManager {
     // A random phase spreads the members' renewals evenly, and nothing changes it afterwards.
     nextCycleNanos = nowNanos + context.random().nextLong(config.getRenewNanos());
     fence = new FenceTracker(nowNanos, config);
+
     followFirstRank(nowNanos);
   }
 
@@ -110,31 +115,42 @@ public final class LeaseManager {
     }
   }
 
-  /**
-   * Returns for how long this member has not vouched for any issuer but {@code proposerSlot}. Once
-   * it has accepted a proposal, that bounds every such lease of this view that needs its word.
-   */
-  public long getVouchAgeNanos(long nowNanos, int proposerSlot) {
-    return Math.min(nowNanos - getVouchedNanos(proposerSlot), 2 * config.leaseNanos());
+  /** Returns this member's statement on an accepted proposal, to which it is then bound. */
+  public LeaseStatement createStatement(long nowNanos, int proposerSlot, IntList evictedSlots) {
+    List<Vouch> vouches = new ArrayList<>();
+    for (RemoteIssuer remote : renewer.getIssuers()) {
+      vouches.add(new Vouch(remote.slot, nowNanos - remote.vouchedNanos));
+    }
+    long issuedNanos = issuer == null ? 0 : issuer.withholdLeases(evictedSlots);
+    if (issuer != null && issuer.getOwnVouchedNanos() != 0) {
+      vouches.add(new Vouch(selfSlot, nowNanos - issuer.getOwnVouchedNanos()));
+    }
+    long expiredNanos = 3 * config.leaseNanos() / 2;
+    vouches.removeIf(
+        vouch -> vouch.issuerSlot() == proposerSlot || vouch.ageNanos() > expiredNanos);
+    return new LeaseStatement(
+        issuedNanos == 0 ? expiredNanos : Math.min(nowNanos - issuedNanos, expiredNanos), vouches);
   }
 
-  /** Records the {@link #getVouchAgeNanos} of a member that has accepted this member's proposal. */
-  public void recordVouchAge(long nowNanos, int slot, long ageNanos) {
-    fence.recordReport(slot, nowNanos - config.getLowerBound(ageNanos));
+  /** Begins to collect the statements on a proposal of this member. */
+  public void startBallot() {
+    fence.startBallot();
+  }
+
+  public void recordStatement(long nowNanos, int slot, LeaseStatement statement) {
+    fence.recordStatement(nowNanos, slot, statement);
   }
 
   /** Returns whether further accepts of a decided proposal can bring its fence forward. */
-  public boolean needsAccepts(IntList evictedSlots) {
-
-    fence.recordReport(selfSlot, getVouchedNanos(selfSlot));
-    return fence.needsReports(sender.getView(), evictedSlots.size());
+  public boolean needsAccepts(long nowNanos, IntList evictedSlots) {
+    recordStatement(nowNanos, selfSlot, createStatement(nowNanos, selfSlot, evictedSlots));
+    return fence.needsStatements(sender.getView(), evictedSlots);
   }
 
   /** Returns when the leases of {@code evictedSlots} end; the decided view must follow at once. */
-  public long computeFenceNanos(IntList evictedSlots) {
-    fence.recordReport(selfSlot, getVouchedNanos(selfSlot));
-    return fence.computeFenceNanos(
-        sender.getView(), evictedSlots, issuer == null ? null : issuer.contacts);
+  public long computeFenceNanos(long nowNanos, IntList evictedSlots) {
+    recordStatement(nowNanos, selfSlot, createStatement(nowNanos, selfSlot, evictedSlots));
+    return fence.closeView(sender.getView(), issuer == null ? null : issuer.contacts);
   }
 
   /**
@@ -147,6 +163,7 @@ public final class LeaseManager {
     View view = history.getView();
     int leaderSlot = getLeaderSlot();
     fence.enterView(nowNanos, isOwnDecision);
+
     report = report.withAccepted(false);
     isRenewalDue = true;
     sender.enterView(view);
@@ -156,14 +173,8 @@ public final class LeaseManager {
       issuer.enterView(nowNanos);
     }
 
-    // The first rank takes over where it can, so that joiners find the leader and leaders can
-    // leave.
-    boolean isTakingOver = election.getFirstSlot() == selfSlot && leaderSlot != selfSlot;
     if (previous.getGeneration(leaderSlot) != view.getGeneration(leaderSlot)) {
       followFirstRank(nowNanos);
-    }
-    if (isTakingOver) {
-      getIssuer(nowNanos).campaign(nowNanos);
     }
   }
 
@@ -265,8 +276,9 @@ public final class LeaseManager {
       return;
     }
     detector = null;
-    if (!election.isCandidate(
-        leaderSlot, Math.min(renewer.getMinStalenessNanos(nowNanos), ownNanos))) {
+    long stalenessNanos = Math.min(renewer.getMinStalenessNanos(nowNanos), ownNanos);
+
+    if (!election.isCandidate(leaderSlot, stalenessNanos)) {
       election.endCandidacy();
       return;
     }
@@ -290,12 +302,5 @@ public final class LeaseManager {
       issuer.recordOwnReport(report);
     }
     return issuer;
-  }
-
-  private long getVouchedNanos(int exceptSlot) {
-    long vouchedNanos = renewer.getVouchedNanos(exceptSlot);
-    return issuer == null || exceptSlot == selfSlot
-        ? vouchedNanos
-        : Math.max(vouchedNanos, issuer.getOwnVouchedNanos());
   }
 }

@@ -65,17 +65,6 @@ final class Renewer {
         issuer -> previous.getGeneration(issuer.slot) != next.getGeneration(issuer.slot));
   }
 
-  /** Returns until when this member has vouched for any other member than {@code exceptSlot}. */
-  long getVouchedNanos(int exceptSlot) {
-    long vouchedNanos = Durations.DISTANT_PAST;
-    for (RemoteIssuer issuer : issuers) {
-      if (issuer.slot != exceptSlot) {
-        vouchedNanos = Math.max(vouchedNanos, issuer.vouchedNanos);
-      }
-    }
-    return vouchedNanos;
-  }
-
   /** Forgets the issuers whose leases on this member's word have all expired. */
   void removeExpiredIssuers(long nowNanos) {
     issuers.removeIf(

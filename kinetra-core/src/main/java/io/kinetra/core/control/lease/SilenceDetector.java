@@ -40,6 +40,7 @@ public final class SilenceDetector {
   private long witnessedRound;
 
   private boolean hasSilentMembers;
+  private IntList longMissingSlots = IntList.of();
 
   SilenceDetector(LeaseSender sender, ContactTable contacts) {
     this.sender = sender;
@@ -69,6 +70,11 @@ public final class SilenceDetector {
     return isWaiting ? IntList.of() : silentSlots;
   }
 
+  /** Returns the members that had missed more rounds than a pause explains, as of this round. */
+  public IntList getLongMissingSlots() {
+    return longMissingSlots;
+  }
+
   /** Returns the number of members that have missed the current round. */
   public int countOverdueMembers() {
     return listSlotsMissing(round).size();
@@ -88,6 +94,7 @@ public final class SilenceDetector {
   void enterView() {
     witnessedRound = 0;
     hasSilentMembers = false;
+    longMissingSlots = IntList.of();
   }
 
   void poll(long nowNanos) {
@@ -95,6 +102,7 @@ public final class SilenceDetector {
     if (currentRound > round) {
       polledRounds = ContactTable.shift(polledRounds, currentRound - round) | 1;
       round = currentRound;
+      longMissingSlots = listLongMissingSlots();
       // Evidence outlasts a pause of the leader, but not the time in which a member proves healthy.
       boolean isRecent = round - witnessedRound <= 3 * ROUNDS_PER_TIMEOUT;
       witnessedRound = Math.max(findWitnessedRound(), isRecent ? witnessedRound : 0);
@@ -120,7 +128,6 @@ public final class SilenceDetector {
     return slots;
   }
 
-  /** Returns the members that have missed more rounds than a pause explains. */
   private IntList listLongMissingSlots() {
     long firstPolledRound = round - (Long.SIZE - 1 - Long.numberOfLeadingZeros(polledRounds));
     long firstRound = round - ROUNDS_PER_TIMEOUT - 1 + spreadRoundCount;
@@ -128,7 +135,7 @@ public final class SilenceDetector {
   }
 
   private long findWitnessedRound() {
-    if (listLongMissingSlots().isEmpty()) {
+    if (longMissingSlots.isEmpty()) {
       return 0;
     }
     View view = sender.getView();
@@ -175,7 +182,7 @@ public final class SilenceDetector {
         relaySlots.add(slot);
       }
     }
-    IntList lastChanceSlots = listLongMissingSlots();
-    polls.sendRound(nowNanos, overdueSlots, relayedSlots, lastChanceSlots, relaySlots);
+
+    polls.sendRound(nowNanos, overdueSlots, relayedSlots, longMissingSlots, relaySlots);
   }
 }

@@ -132,7 +132,12 @@ final class InboundRouter {
         context
             .membership()
             .handleNonMemberMessage(
-                nowNanos, source, header.getGeneration(), header.getRefutation(), message);
+                nowNanos,
+                header.getClusterId(),
+                source,
+                header.getGeneration(),
+                header.getRefutation(),
+                message);
     return isAccepted ? null : RejectReason.WRONG_GENERATION;
   }
 

@@ -126,7 +126,10 @@ final class Leader implements LeaseManager.ReportListener {
       }
     }
     if (proposer != null && proposer.getState() == Proposer.State.PREPARED) {
-      chooseValue(nowNanos, proposer);
+      deadlineNanos = getChangeDueNanos(nowNanos, settledViewNumber);
+      if (nowNanos >= deadlineNanos || proposer.getValue() != null || !isEvictionNear()) {
+        chooseValue(nowNanos, proposer);
+      }
     }
     if (proposer == null) {
       return null;
@@ -139,7 +142,9 @@ final class Leader implements LeaseManager.ReportListener {
   private @Nullable ViewDelta takeDecision(long nowNanos, Proposer ballot) {
     ViewDelta value = ballot.getValue();
     deadlineNanos = Math.min(deadlineNanos, nowNanos + EXTRA_ACCEPTS_TIMEOUT_NANOS);
-    return value != null && nowNanos < deadlineNanos && leases.needsAccepts(value.evictedSlots())
+    return value != null
+            && nowNanos < deadlineNanos
+            && leases.needsAccepts(nowNanos, value.evictedSlots())
         ? null
         : value;
   }
@@ -167,6 +172,18 @@ final class Leader implements LeaseManager.ReportListener {
     if (!leases.hasQuorum(nowNanos) && listAbsentSlots().isEmpty()) {
       return Durations.NEVER;
     }
+    long dueNanos = isEvictionNear() ? nowNanos : getChangeDueNanos(nowNanos, settledViewNumber);
+    long rivalNanos = acceptor.getLastChangeNanos() + getRivalTimeoutNanos();
+    return Math.max(dueNanos, Math.max(backoffUntilNanos, rivalNanos));
+  }
+
+  /** A ballot's first phase then overlaps the last rounds, which matters if acceptors pause. */
+  private boolean isEvictionNear() {
+    IntList slots = detector.getLongMissingSlots();
+    return !slots.isEmpty() && policy.listAbsentSlots(view, slots).isEmpty();
+  }
+
+  private long getChangeDueNanos(long nowNanos, int settledViewNumber) {
     long settledNanos = viewStartNanos;
     if (settledViewNumber < view.getNumber()) {
       settledNanos +=
@@ -179,9 +196,7 @@ final class Leader implements LeaseManager.ReportListener {
             ? Math.max(changes.getDueNanos(), settledNanos)
             : nowNanos;
     // A member that has accepted no longer vouches, so an unfinished round must be completed.
-    dueNanos = Math.min(dueNanos, stalledAcceptorNanos);
-    long rivalNanos = acceptor.getLastChangeNanos() + getRivalTimeoutNanos();
-    return Math.max(dueNanos, Math.max(backoffUntilNanos, rivalNanos));
+    return Math.min(dueNanos, stalledAcceptorNanos);
   }
 
   private long getRivalTimeoutNanos() {
@@ -190,6 +205,7 @@ final class Leader implements LeaseManager.ReportListener {
 
   private void startBallot(long nowNanos) {
     absentSlots = listAbsentSlots();
+    leases.startBallot();
     proposer = new Proposer(nowNanos, context.messenger(), view, selfSlot, acceptor, absentSlots);
 
     deadlineNanos = Durations.NEVER;

@@ -229,6 +229,7 @@ final class MemberSession {
   void poll(long nowNanos, boolean isDataLoopStuck) {
     // A member that cannot serve says so, and is evicted if those that can are a quorum.
     isImpaired = isDataLoopStuck || context.membership().isImpaired();
+    context.membership().setHasQuorum(lease.hasFreshQuorum(nowNanos));
     learner.poll(nowNanos);
     pollRoles(nowNanos);
     boolean needsNoView =
@@ -259,8 +260,8 @@ final class MemberSession {
     } else if (message instanceof Promise promise && proposer != null) {
       proposer.handlePromise(nowNanos, slot, promise);
     } else if (message instanceof Accepted accepted && proposer != null) {
-      if (accepted.acceptedBallot() != 0) {
-        leases.recordVouchAge(nowNanos, slot, accepted.vouchAgeNanos());
+      if (accepted.acceptedBallot() == proposer.getBallot()) {
+        leases.recordStatement(nowNanos, slot, accepted.leases());
       }
       proposer.handleAccepted(nowNanos, slot, accepted);
     }
@@ -278,9 +279,12 @@ final class MemberSession {
     boolean isNew = acceptor.isAcceptable(accept);
     Accepted answer = acceptor.handleAccept(nowNanos, accept);
     updateReport();
-    context.send(
-        view.getAddress(proposerSlot),
-        answer.withVouchAge(leases.getVouchAgeNanos(nowNanos, proposerSlot)));
+    ViewDelta value = acceptor.getAcceptedValue();
+    if (value != null && answer.acceptedBallot() == accept.ballot()) {
+      answer =
+          answer.withLeases(leases.createStatement(nowNanos, proposerSlot, value.evictedSlots()));
+    }
+    context.send(view.getAddress(proposerSlot), answer);
     if (isNew) {
       FanOutTree.listChildren(view, accept, context.selfAddress())
           .forEach(child -> context.send(child, accept));
@@ -338,7 +342,7 @@ final class MemberSession {
 
     ViewDelta decided = role.poll(nowNanos, lease.getSettledViewNumber());
     if (decided != null) {
-      long fenceNanos = leases.computeFenceNanos(decided.evictedSlots());
+      long fenceNanos = leases.computeFenceNanos(nowNanos, decided.evictedSlots());
       learner.announce(nowNanos, decided, fenceNanos, selfSlot);
       install(nowNanos, decided, fenceNanos, /* isOwnDecision= */ true);
     }

@@ -51,11 +51,13 @@ public final class Membership {
   private final Gossiper gossiper;
   private final RoundSchedule schedule;
   private final PathMonitor pathMonitor;
+  private final ReachMonitor reachMonitor;
   private final MessageHandler handler;
   private final NonMemberProbing nonMemberProbing;
   private final long latenessThresholdNanos;
   private long deadlineNanos = Long.MAX_VALUE;
   private boolean isLinkProbeAllowed = true;
+  private boolean hasQuorum;
 
   /** Creates a detector that stays inactive until a view contains this node. */
   public Membership(NodeIdentity identity, Config config, Transport transport, EventSink events) {
@@ -66,7 +68,10 @@ public final class Membership {
     health = new LocalHealth(config);
     gossipQueue = new GossipQueue(config);
     pathMonitor = new PathMonitor(config, table, sender, random);
-    prober = new Prober(config, table, sender, gossipQueue, health, pathMonitor, events, random);
+    reachMonitor = new ReachMonitor(config, table, sender, random);
+    prober =
+        new Prober(
+            config, table, sender, gossipQueue, health, pathMonitor, reachMonitor, events, random);
     EntryExporter exporter = new EntryExporter(table, prober, health);
     gossiper = new Gossiper(config, table, sender, gossipQueue, exporter, random);
     schedule = new RoundSchedule(config);
@@ -101,6 +106,9 @@ public final class Membership {
     int previousSelfSlot = table.getSelfSlot();
     sender.setClusterId(clusterId);
     IntList changedSlots = table.applyView(nowNanos, view, selfSlot, leftAddresses);
+    if (!changedSlots.isEmpty()) {
+      reachMonitor.cancel();
+    }
     for (int slot : changedSlots) {
       prober.cancelProbe(slot);
       gossipQueue.remove(slot);
@@ -138,16 +146,17 @@ public final class Membership {
    */
   public boolean handleNonMemberMessage(
       long nowNanos,
+      long clusterId,
       NodeAddress source,
       int senderGeneration,
       int senderRefutation,
       ControlMessage message) {
     if (message instanceof PathProbe probe) {
-      pathMonitor.handleProbe(source, probe);
+      pathMonitor.handleProbe(clusterId, source, probe);
       return true;
     }
     if (message instanceof PathProbeAck ack) {
-      pathMonitor.handleAck(nowNanos, source, ack);
+      handlePathProbeAck(nowNanos, source, ack);
       return true;
     }
     return table.hasSelf()
@@ -221,10 +230,13 @@ public final class Membership {
     }
     prober.poll(nowNanos);
     pathMonitor.poll(nowNanos);
+    reachMonitor.poll(nowNanos, hasQuorum && table.hasSelf());
     gossiper.poll(nowNanos);
     deadlineNanos =
         Math.min(
-            Math.min(schedule.getDeadlineNanos(), pathMonitor.getDeadlineNanos()),
+            Math.min(
+                schedule.getDeadlineNanos(),
+                Math.min(pathMonitor.getDeadlineNanos(), reachMonitor.getDeadlineNanos())),
             Math.min(prober.getDeadlineNanos(), gossiper.getDeadlineNanos()));
   }
 
@@ -256,7 +268,12 @@ public final class Membership {
 
   /** Returns whether this node, a member or not, exchanges data with too few members to serve. */
   public boolean isImpaired() {
-    return pathMonitor.isImpaired();
+    return pathMonitor.isImpaired() || reachMonitor.isShort();
+  }
+
+  /** Sets whether a quorum of the view is known to be working. */
+  public void setHasQuorum(boolean isWorking) {
+    hasQuorum = isWorking;
   }
 
   /** Makes an impaired non-member test its paths to the view of the member at {@code address}. */
@@ -282,6 +299,17 @@ public final class Membership {
   /** Returns the local health score: 0 if healthy, and up to 12 after late timers and late acks. */
   public int getHealthScore() {
     return health.getScore();
+  }
+
+  private void handlePathProbeAck(long nowNanos, NodeAddress source, PathProbeAck ack) {
+    if (ack.number() >= Census.FIRST_NUMBER) {
+      reachMonitor.handleAck(ack.number());
+      return;
+    }
+    pathMonitor.handleAck(nowNanos, source, ack);
+    if (!table.hasSelf() && !ack.members().isEmpty()) {
+      reachMonitor.handleSample(ack.members());
+    }
   }
 
   private void runRound(long nowNanos) {

@@ -102,9 +102,10 @@ final class PathMonitor {
     scheduleTrials(nowNanos);
   }
 
-  void handleProbe(NodeAddress source, PathProbe probe) {
+  void handleProbe(long clusterId, NodeAddress source, PathProbe probe) {
     List<NodeAddress> members = probe.number() == UNCOUNTED ? drawSample() : List.of();
-    sender.sendAnonymously(source, new PathProbeAck(probe.number(), members, probe.isPadded()));
+    sender.sendAs(
+        clusterId, 0, source, new PathProbeAck(probe.number(), members, probe.isPadded()));
   }
 
   void handleAck(long nowNanos, NodeAddress source, PathProbeAck ack) {

@@ -45,6 +45,7 @@ final class Prober {
   private final GossipQueue gossipQueue;
   private final LocalHealth health;
   private final PathMonitor pathMonitor;
+  private final ReachMonitor reachMonitor;
   private final EventSink events;
   private final SeededRandom random;
   private final ProbeTimeline timeline;
@@ -69,6 +70,7 @@ final class Prober {
       GossipQueue gossipQueue,
       LocalHealth health,
       PathMonitor pathMonitor,
+      ReachMonitor reachMonitor,
       EventSink events,
       SeededRandom random) {
     this.table = table;
@@ -76,6 +78,7 @@ final class Prober {
     this.gossipQueue = gossipQueue;
     this.health = health;
     this.pathMonitor = pathMonitor;
+    this.reachMonitor = reachMonitor;
     this.events = events;
     this.random = random;
     timeline = new ProbeTimeline(config);
@@ -270,6 +273,7 @@ final class Prober {
     if (!probe.isTimedOut && probe.age >= timeline.getTimeoutAge() && !table.isDead(probe.slot)) {
       probe.isTimedOut = true;
       extendSweep(sweepFactor);
+      reachMonitor.recordTimeout(nowNanos);
       probe.isGossipPending |= probe.getConfirmationCount() < Probe.MAX_CONFIRMATION_COUNT;
       if (table.isAlive(probe.slot)) {
         probe.isGossipPending = true;

@@ -76,6 +76,22 @@ class AvailablePolicyTest {
     assertThat(cluster.get(0).getState().generation()).isEqualTo(1);
   }
 
+  /** A split about as long as an eviction ends while the sides' tables and views differ most. */
+  @Test
+  void mergesAfterAShortSplitThatCutsOffTheLeader() {
+    for (int seed = 1; seed <= 400; seed++) {
+      ControlCluster cluster = new ControlCluster(seed, 13, CONFIG).form();
+      long sideMask = cluster.random.nextLong() & cluster.random.nextLong() | 1;
+      NetworkRule split = cluster.split(index -> (sideMask >>> index & 1) != 0);
+      cluster.runFor(3 * SECOND + cluster.random.nextLong(2 * SECOND));
+
+      cluster.rules.remove(split);
+      cluster.runFor(SECOND);
+
+      cluster.waitUntilConverged(15 * SECOND);
+    }
+  }
+
   @Test
   void mergesThreeSides() {
     ControlCluster cluster = new ControlCluster(1, 30, CONFIG).form();

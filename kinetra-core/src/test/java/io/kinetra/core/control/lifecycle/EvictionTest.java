@@ -142,6 +142,61 @@ class EvictionTest {
     cluster.waitUntilConverged(5 * SECOND);
   }
 
+  @ParameterizedTest(name = "fault={0}")
+  @ValueSource(strings = {"one peer", "loss", "delay"})
+  void removesANodeThatCannotServeOnce(String fault) {
+    ControlCluster cluster = ControlCluster.startFormed(1, 20);
+    cluster.rules.add(
+        (from, to, datagram) -> {
+          if (from != 5 && to != 5) {
+            return 0;
+          }
+          return switch (fault) {
+            case "one peer" -> from + to == 5 + 9 ? 0 : NetworkRule.DROP;
+            case "loss" -> to == 5 && cluster.random.nextDouble() < 0.7 ? NetworkRule.DROP : 0;
+            default -> from == 5 ? 2 * SECOND : 0;
+          };
+        });
+
+    cluster.waitUntilConverged(13 * SECOND, index -> index != 5);
+    cluster.runFor(60 * SECOND);
+
+    assertThat(cluster.monitor.countEvictingViews()).isEqualTo(1);
+    cluster.rules.clear();
+    cluster.waitUntilConverged(5 * SECOND);
+  }
+
+  @Test
+  void admitsNoNewProcessWhoseAnswersAreLate() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 5);
+    cluster.get(4).crash();
+    cluster.waitUntilConverged(6 * SECOND);
+    int viewNumber = cluster.get(0).getState().view().getNumber();
+    cluster.rules.add((from, to, datagram) -> to == 4 ? 4 * SECOND : 0);
+
+    cluster.start(4, cluster.get(4).hint);
+    cluster.runFor(40 * SECOND);
+
+    assertThat(cluster.get(0).getState().view().getNumber()).isEqualTo(viewNumber);
+  }
+
+  /** Node 0 reaches nodes 1 to 4, and node 8 reaches nodes 5 to 7. */
+  @Test
+  void removesOnlyTheSmallerSideOfAPairWithoutACommonNeighbour() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 9);
+    cluster.rules.add(
+        (from, to, datagram) -> {
+          int low = Math.min(from, to);
+          int high = Math.max(from, to);
+          return (low == 0 && high >= 5) || (high == 8 && low < 5) ? NetworkRule.DROP : 0;
+        });
+
+    cluster.waitUntilConverged(15 * SECOND, index -> index != 8);
+    cluster.runFor(60 * SECOND);
+
+    assertThat(cluster.monitor.countEvictingViews()).isEqualTo(1);
+  }
+
   @Test
   void keepsAMemberThatOnlyTheLeaderCannotReach() {
     ControlCluster cluster = ControlCluster.startFormed(1, 6);

@@ -12,6 +12,7 @@ import io.kinetra.core.model.NodeAddress;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leases stay up through faults and end before the fence; views settle. */
@@ -38,7 +39,7 @@ class LeaseTest {
   }
 
   @Test
-  void keepsLeasesWhenOneRelayAfterAnotherCrashes() {
+  void keepsLeasesWhenOneLeaderAfterAnotherCrashes() {
     ControlCluster cluster = ControlCluster.startFormed(1, 40);
     cluster.lossRate = 0.05;
     for (int i = 0; i < 10; i++) {
@@ -52,6 +53,46 @@ class LeaseTest {
     assertThat(cluster.listRunning())
         .hasSizeLessThan(35)
         .allMatch(process -> process.lapseCount == 0);
+  }
+
+  @ParameterizedTest(name = "nodeCount={0} index={1}")
+  @CsvSource({"3, 0", "3, 2", "12, 0", "12, 7"})
+  void endsTheFenceWithinFiveSecondsOfACrash(int nodeCount, int index) {
+    for (int seed = 1; seed <= 30; seed++) {
+      ControlCluster cluster = ControlCluster.startFormed(seed, nodeCount);
+      cluster.lossRate = 0.05;
+      cluster.runFor(2 * SECOND);
+      long crashNanos = cluster.getNowNanos();
+
+      cluster.get(index).crash();
+      cluster.waitUntilConverged(6 * SECOND);
+
+      assertThat(cluster.listRunning())
+          .as("seed=%d", seed)
+          .allMatch(
+              process ->
+                  process.convertToRunNanos(process.getState().fenceNanos()) - crashNanos
+                      < 5 * SECOND);
+    }
+  }
+
+  /** The monitor fails a run in which the cut member's lease from the rival outlasts the fence. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void waitsForTheLeasesOfARivalIssuer(long seed) {
+    ControlCluster cluster = ControlCluster.startFormed(seed, 7);
+    cluster.runFor(2 * SECOND);
+    cluster.rules.add(
+        (from, to, datagram) -> {
+          boolean isLeaderCutFromTwo = from * to == 0 && from + to >= 5;
+          return isLeaderCutFromTwo || ControlCluster.describeType(datagram).equals("relayed")
+              ? NetworkRule.DROP
+              : 0;
+        });
+
+    cluster.runFor(20 * SECOND);
+
+    assertThat(cluster.monitor.countEvictingViews()).isPositive();
   }
 
   @Test

@@ -141,11 +141,14 @@ class GossipTest {
     network.pollNode(slot);
   }
 
-  /** An idle node sends two pings and two acks per second, and a path check every ten seconds. */
+  /**
+   * An idle node sends two pings and two acks per second, and four datagrams of a trial every ten
+   * seconds.
+   */
   private static void assertIdle(TestNetwork network) {
     network.lossRate = 0;
     long previousCount = network.datagramCount;
     network.runFor(2 * SECOND);
-    assertThat(network.datagramCount - previousCount).isLessThan(9L * network.nodes.size());
+    assertThat(network.datagramCount - previousCount).isLessThan(19L * network.nodes.size() / 2);
   }
 }

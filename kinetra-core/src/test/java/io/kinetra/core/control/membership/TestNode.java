@@ -76,6 +76,7 @@ final class TestNode implements EventSink {
     if (header.getGeneration() == 0 || !view.isOccupied(slot)) {
       membership.handleNonMemberMessage(
           nowNanos,
+          CLUSTER_ID,
           NodeAddress.ofIpv4(0, senderSlot + 1),
           header.getGeneration(),
           header.getRefutation(),
