@@ -54,8 +54,7 @@ public final class ActorExecutor {
     activation.isInTurn = true;
     do {
       Input input = next.getInput(next.handledCount);
-      if (nowNanos >= next.leaseExpiryNanos
-          && (!input.isUrgent() || input instanceof Input.Resume)) {
+      if ((nowNanos >= next.leaseExpiryNanos || next.isCancelled()) && (!input.isUrgent() || input instanceof Input.Resume)) {
         break;
       }
       activation.handleInput(input);
@@ -66,7 +65,7 @@ public final class ActorExecutor {
         && !activation.isEnded()
         && activation.isHoldingMessages() == wasHoldingMessages
         && next.outputBytes < environment.maxOutputBytes() / 2
-        && !next.isAbandoned());
+        );
     activation.isInTurn = false;
     next.endNanos = nowNanos;
     turn = null;

@@ -26,7 +26,7 @@ public final class Turn {
   long endNanos;
   long extraNanos;
   private @Nullable Activation<?, ?> activation;
-  private volatile boolean isAbandoned;
+  private volatile boolean isCancelled;
 
   /**
    * Starts a turn without inputs.
@@ -112,14 +112,10 @@ public final class Turn {
     extraNanos += nanos;
   }
 
-  /** Keeps the executor from taking another input if the running handler ever returns. */
-  public void abandon() {
-    isAbandoned = true;
-  }
+  /** Keeps the executor from taking another input that needs a lease; any thread may call it. */
+public void cancel() { isCancelled = true; }
 
-  public boolean isAbandoned() {
-    return isAbandoned;
-  }
+boolean isCancelled() { return isCancelled; }
 
   /** Drops all references, so that the turn can be used again. */
   public void clear() {
@@ -128,6 +124,7 @@ public final class Turn {
     }
     inputCount = 0;
     handledCount = 0;
+if (isCancelled) { isCancelled = false; }
     activation = null;
     clearOutputs();
   }

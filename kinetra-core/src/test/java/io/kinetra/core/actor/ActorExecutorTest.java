@@ -122,7 +122,19 @@ class ActorExecutorTest {
   }
 
   @Test
-  void failsTheRequestWithItsCauseAndLeavesTheOtherInputs() {
+void startsNoHandlerInATurnThatWasCancelled() {
+Turn turn = new Turn();
+turn.begin(activation, QUANTUM_NANOS);
+turn.setNodeState(1, LEASE_EXPIRY_NANOS, false, 0);
+turn.addInput(createRequest());
+turn.cancel();
+
+executor.run(turn, nowNanos);
+
+assertThat(turn.getHandledCount()).isZero();
+}
+
+@Test void failsTheRequestWithItsCauseAndLeavesTheOtherInputs() {
     script =
         (context, reply) -> {
           throw new IllegalStateException("balance=-1");

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.core.actor.Turn;
+
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.data.migration.PendingStart;
@@ -23,7 +25,8 @@ final class ActorMailbox extends Mailbox {
   /** Whether the actor has yet to learn of a resumption, which follows {@link #urgentInput}. */
   boolean isResumeDue;
 
-  boolean isInTurn;
+  /** The turn that holds some of the inputs now. */
+@Nullable Turn turn;
 
   /** Whether a request was refused for its delay since the actor was last idle. */
   boolean isShedding;
@@ -50,4 +53,7 @@ final class ActorMailbox extends Mailbox {
   boolean isDisposable() {
     return getCount() == 0 && pendingStart == null && !isGateClosed;
   }
+
+/** Lets a turn on a worker start no further handler, although its copy of the lease allows one. */
+void cancelTurn() { if (turn != null) { turn.cancel(); } }
 }

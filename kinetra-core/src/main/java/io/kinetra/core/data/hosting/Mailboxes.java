@@ -68,7 +68,7 @@ final class Mailboxes {
 
   /** Queues {@code mailbox} for a turn if it is runnable, and drops it if it holds nothing. */
   void schedule(ActorMailbox mailbox) {
-    if (mailbox.queue != null || mailbox.isInTurn) {
+    if (mailbox.queue != null || mailbox.turn != null) {
       return;
     }
     if (mailbox.isRunnable()) {

@@ -194,7 +194,7 @@ final class Scheduler implements DirectPort {
     if (assignment == null) {
       return null;
     }
-    turn.abandon();
+    turn.cancel();
     assignedNanos -= assignment.weightNanos();
     ActorMailbox mailbox = assignment.mailbox();
     for (int index = 0; index < turn.getInputCount(); index++) {
@@ -386,7 +386,7 @@ final class Scheduler implements DirectPort {
       mailboxes.schedule(mailbox);
       return false;
     }
-    mailbox.isInTurn = true;
+    mailbox.turn = turn;
     turn.begin(actor.activation, QUANTUM_NANOS);
     turn.setNodeState(
         getClusterId(),
@@ -450,7 +450,7 @@ final class Scheduler implements DirectPort {
     boolean hadEnded = actor.isEnded();
     releaseOutputs(actor, turn);
     turn.clear();
-    mailbox.isInTurn = false;
+    mailbox.turn = null;
     if (hadEnded) {
       listener.onLateTurn(actor);
     }

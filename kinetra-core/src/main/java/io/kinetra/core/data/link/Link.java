@@ -1,11 +1,13 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.timer.DeadlineHeap;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state shared with one generation of one peer. While it is idle, all buffers are null. */
 final class Link {
-  static final long NEVER = Long.MAX_VALUE;
+  static final long NEVER = DeadlineHeap.NEVER;
 
   final int slot;
   final PathEstimator path;

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.timer.DeadlineHeap;
+
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -22,10 +24,10 @@ final class LinkTable {
   /** The round-trip time over all links, which a new link starts from. */
   final PathEstimator averagePath = new PathEstimator();
 
-  private final LinkTimers nearTimers = new LinkTimers();
+  private final DeadlineHeap nearTimers = new DeadlineHeap(Integer::compare);
 
   /** Nearly every datagram postpones a far deadline, so these fire early instead of being moved. */
-  private final LinkTimers farTimers = new LinkTimers();
+  private final DeadlineHeap farTimers = new DeadlineHeap(Integer::compare);
 
   private final ArrayDeque<Link> flushQueue = new ArrayDeque<>();
   private @Nullable Link[] links = new Link[0];
@@ -41,8 +43,8 @@ final class LinkTable {
     int slotCount = newState.view().getSlotCount();
     if (links.length < slotCount) {
       links = Arrays.copyOf(links, slotCount);
-      nearTimers.ensureSlotCount(slotCount);
-      farTimers.ensureSlotCount(slotCount);
+      nearTimers.ensureIdCount(slotCount);
+      farTimers.ensureIdCount(slotCount);
     }
   }
 
@@ -152,8 +154,8 @@ final class LinkTable {
 
   /** Returns the slot of a link whose timer is due at {@code timeNanos}, or -1. */
   int findDueSlot(long timeNanos) {
-    LinkTimers timers = nearTimers.getFirstDeadlineNanos() <= timeNanos ? nearTimers : farTimers;
-    return timers.getFirstDeadlineNanos() <= timeNanos ? timers.getFirstSlot() : -1;
+    DeadlineHeap timers = nearTimers.getFirstDeadlineNanos() <= timeNanos ? nearTimers : farTimers;
+    return timers.getFirstDeadlineNanos() <= timeNanos ? timers.getFirstId() : -1;
   }
 
   int prefetchTimers(int slot) {
@@ -162,12 +164,12 @@ final class LinkTable {
 
   void scheduleDueFlushes() {
     while (nearTimers.getFirstDeadlineNanos() <= nowNanos) {
-      Link link = getOrCreateLink(nearTimers.removeFirstSlot());
+      Link link = getOrCreateLink(nearTimers.removeFirstId());
       link.hasNearTimer = false;
       scheduleFlush(link);
     }
     while (farTimers.getFirstDeadlineNanos() <= nowNanos) {
-      Link link = getOrCreateLink(farTimers.removeFirstSlot());
+      Link link = getOrCreateLink(farTimers.removeFirstId());
       link.farTimerNanos = Link.NEVER;
       scheduleFlush(link);
     }

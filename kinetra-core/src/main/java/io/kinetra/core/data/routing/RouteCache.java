@@ -3,7 +3,6 @@ package io.kinetra.core.data.routing;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /**
  * A bounded map from names to hosts, in two halves: a full recent half replaces the older one. A
@@ -22,8 +21,8 @@ final class RouteCache {
   private final ClusterContext cluster;
   private final LoopTime time;
   private final int halfCapacity;
-  private Object2LongOpenHashMap<ActorKey> recent = new Object2LongOpenHashMap<>();
-  private Object2LongOpenHashMap<ActorKey> older = new Object2LongOpenHashMap<>();
+  private RouteMap recent = new RouteMap();
+  private RouteMap older = new RouteMap();
   private long recentSinceId;
   private long recentSinceNanos;
   private long forgottenBeforeId;
@@ -81,7 +80,7 @@ final class RouteCache {
       forgottenBeforeId = recentSinceId;
       recentSinceId = nextId;
       older = recent;
-      recent = new Object2LongOpenHashMap<>();
+      recent = new RouteMap();
     }
     recent.put(key, route);
   }

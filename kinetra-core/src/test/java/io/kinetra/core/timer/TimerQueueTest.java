@@ -1,4 +1,4 @@
-package io.kinetra.core.data;
+package io.kinetra.core.timer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,124 @@
+package io.kinetra.core.timer;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import io.kinetra.api.Cancellable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+
+/**
+ * The data loop's timers, ordered by deadline and then by creation, and its deferred tasks. Distant
+ * timers wait in a heap of their own, so that frequent short ones do not sift through them.
+ */
+public final class TimerQueue {
+  private static final long NEAR_HORIZON_NANOS = 4_000_000_000L;
+
+  private final DeadlineHeap nearTimers = new DeadlineHeap(this::compareSequences);
+  private final DeadlineHeap distantTimers = new DeadlineHeap(this::compareSequences);
+  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private final IntArrayList freeIds = new IntArrayList();
+
+  // By id. The sequence number tells a timer from a later one with the same id.
+  private @Nullable Runnable[] tasks = new Runnable[0];
+  private long[] sequences = new long[0];
+
+  /** Every near timer is due before this time, and no distant one is. */
+  private long horizonNanos;
+
+  private long nextDeadlineNanos = DeadlineHeap.NEVER;
+  private long nextSequence;
+
+  public Cancellable scheduleAt(long deadlineNanos, Runnable task) {
+    if (freeIds.isEmpty()) {
+      addIds();
+    }
+    int id = freeIds.popInt();
+    long sequence = nextSequence++;
+    tasks[id] = task;
+    sequences[id] = sequence;
+    (deadlineNanos < horizonNanos ? nearTimers : distantTimers).setDeadline(id, deadlineNanos);
+    nextDeadlineNanos = Math.min(nextDeadlineNanos, deadlineNanos);
+    return () -> cancel(id, sequence);
+  }
+
+  /** Runs {@code task} in the next call of {@link #runDue}. */
+  public void defer(Runnable task) {
+    deferredTasks.add(task);
+  }
+
+  /**
+   * Runs what is due. Tasks that these tasks add wait for the next call, so the call is bounded.
+   */
+  public void runDue(long nowNanos) {
+    long sequenceLimit = nextSequence;
+    for (int count = deferredTasks.size(); count > 0; count--) {
+      deferredTasks.remove().run();
+    }
+    if (nowNanos < nextDeadlineNanos) {
+      return;
+    }
+    advanceHorizon(nowNanos);
+    while (nearTimers.getFirstDeadlineNanos() <= nowNanos && sequences[nearTimers.getFirstId()] < sequenceLimit) {
+      releaseId(nearTimers.removeFirstId()).run();
+    }
+    updateNextDeadline();
+  }
+
+  public long getNextDeadlineNanos(long nowNanos) {
+    return deferredTasks.isEmpty() ? nextDeadlineNanos : nowNanos;
+  }
+
+  /** Reads the first timer's task if it is due at {@code timeNanos}; returns a checksum. */
+  public int prefetchDueTimer(long timeNanos) {
+    boolean isDue = timeNanos >= nextDeadlineNanos && timeNanos >= nearTimers.getFirstDeadlineNanos();
+    Object task = isDue ? tasks[nearTimers.getFirstId()] : null;
+    return task != null && task.getClass() == Object.class ? 1 : 0;
+  }
+
+  private void cancel(int id, long sequence) {
+    if (sequences[id] == sequence && tasks[id] != null) {
+      nearTimers.setDeadline(id, DeadlineHeap.NEVER);
+      distantTimers.setDeadline(id, DeadlineHeap.NEVER);
+      releaseId(id);
+      updateNextDeadline();
+    }
+  }
+
+  private Runnable releaseId(int id) {
+    Runnable task = Objects.requireNonNull(tasks[id]);
+    tasks[id] = null;
+    freeIds.push(id);
+    return task;
+  }
+
+  private void addIds() {
+    int oldCount = tasks.length;
+    int newCount = oldCount + Math.max(8, oldCount / 2);
+    tasks = Arrays.copyOf(tasks, newCount);
+    sequences = Arrays.copyOf(sequences, newCount);
+    nearTimers.ensureIdCount(newCount);
+    distantTimers.ensureIdCount(newCount);
+    for (int id = newCount - 1; id >= oldCount; id--) {
+      freeIds.push(id);
+    }
+  }
+
+  private int compareSequences(int firstId, int secondId) {
+    return Long.compare(sequences[firstId], sequences[secondId]);
+  }
+
+  private void updateNextDeadline() {
+    nextDeadlineNanos = Math.min(nearTimers.getFirstDeadlineNanos(), distantTimers.getFirstDeadlineNanos());
+  }
+
+  private void advanceHorizon(long nowNanos) {
+    if (horizonNanos - nowNanos < NEAR_HORIZON_NANOS / 2) {
+      horizonNanos = nowNanos + NEAR_HORIZON_NANOS;
+      while (distantTimers.getFirstDeadlineNanos() < horizonNanos) {
+        long deadlineNanos = distantTimers.getFirstDeadlineNanos();
+        nearTimers.setDeadline(distantTimers.removeFirstId(), deadlineNanos);
+      }
+    }
+  }
+}

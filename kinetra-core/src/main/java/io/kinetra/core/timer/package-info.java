@@ -1,0 +1,2 @@
+/** Deadlines on a loop's clock. */
+package io.kinetra.core.timer;
