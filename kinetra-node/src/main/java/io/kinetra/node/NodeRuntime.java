@@ -137,6 +137,7 @@ final class NodeRuntime {
             recorder == null ? ActivationObserver.Factory.NONE : recorder.getActivationObservers(),
             createEffectExecutor(),
             new DataOwner(),
+            builder.wallClock,
             clock.getAsLong());
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     control =

@@ -54,7 +54,8 @@ public final class ActorExecutor {
     activation.isInTurn = true;
     do {
       Input input = next.getInput(next.handledCount);
-      if ((nowNanos >= next.leaseExpiryNanos || next.isCancelled()) && (!input.isUrgent() || input instanceof Input.Resume)) {
+      if ((nowNanos >= next.leaseExpiryNanos || next.isCancelled())
+          && (!input.isUrgent() || input instanceof Input.Resume)) {
         break;
       }
       activation.handleInput(input);
@@ -64,8 +65,7 @@ public final class ActorExecutor {
         && nowNanos - startNanos + next.extraNanos < next.quantumNanos
         && !activation.isEnded()
         && activation.isHoldingMessages() == wasHoldingMessages
-        && next.outputBytes < environment.maxOutputBytes() / 2
-        );
+        && next.outputBytes < environment.maxOutputBytes() / 2);
     activation.isInTurn = false;
     next.endNanos = nowNanos;
     turn = null;

@@ -113,9 +113,13 @@ public final class Turn {
   }
 
   /** Keeps the executor from taking another input that needs a lease; any thread may call it. */
-public void cancel() { isCancelled = true; }
+  public void cancel() {
+    isCancelled = true;
+  }
 
-boolean isCancelled() { return isCancelled; }
+  boolean isCancelled() {
+    return isCancelled;
+  }
 
   /** Drops all references, so that the turn can be used again. */
   public void clear() {
@@ -124,7 +128,9 @@ boolean isCancelled() { return isCancelled; }
     }
     inputCount = 0;
     handledCount = 0;
-if (isCancelled) { isCancelled = false; }
+    if (isCancelled) {
+      isCancelled = false;
+    }
     activation = null;
     clearOutputs();
   }

@@ -1,8 +1,7 @@
 package io.kinetra.core.data;
 
-import io.kinetra.core.timer.TimerQueue;
-
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.timer.TimerQueue;
 
 /** The data loop's latest clock reading, and its timers. */
 public final class LoopTime {

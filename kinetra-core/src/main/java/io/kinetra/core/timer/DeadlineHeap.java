@@ -1,7 +1,7 @@
 package io.kinetra.core.timer;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.Arrays;
 
 /**
  * At most one deadline for each small integer id, in an indexed binary heap of primitives. A
@@ -95,7 +95,9 @@ public final class DeadlineHeap {
   }
 
   private boolean precedes(int index, long deadlineNanos, int id) {
-    return deadlines[index] == deadlineNanos ? tieBreaker.compare(ids[index], id) < 0 : deadlines[index] < deadlineNanos;
+    return deadlines[index] == deadlineNanos
+        ? tieBreaker.compare(ids[index], id) < 0
+        : deadlines[index] < deadlineNanos;
   }
 
   private void setEntry(int index, int id, long deadlineNanos) {

@@ -1,11 +1,11 @@
 package io.kinetra.core.timer;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import io.kinetra.api.Cancellable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data loop's timers, ordered by deadline and then by creation, and its deferred tasks. Distant
@@ -59,7 +59,8 @@ public final class TimerQueue {
       return;
     }
     advanceHorizon(nowNanos);
-    while (nearTimers.getFirstDeadlineNanos() <= nowNanos && sequences[nearTimers.getFirstId()] < sequenceLimit) {
+    while (nearTimers.getFirstDeadlineNanos() <= nowNanos
+        && sequences[nearTimers.getFirstId()] < sequenceLimit) {
       releaseId(nearTimers.removeFirstId()).run();
     }
     updateNextDeadline();
@@ -71,7 +72,8 @@ public final class TimerQueue {
 
   /** Reads the first timer's task if it is due at {@code timeNanos}; returns a checksum. */
   public int prefetchDueTimer(long timeNanos) {
-    boolean isDue = timeNanos >= nextDeadlineNanos && timeNanos >= nearTimers.getFirstDeadlineNanos();
+    boolean isDue =
+        timeNanos >= nextDeadlineNanos && timeNanos >= nearTimers.getFirstDeadlineNanos();
     Object task = isDue ? tasks[nearTimers.getFirstId()] : null;
     return task != null && task.getClass() == Object.class ? 1 : 0;
   }
@@ -109,7 +111,8 @@ public final class TimerQueue {
   }
 
   private void updateNextDeadline() {
-    nextDeadlineNanos = Math.min(nearTimers.getFirstDeadlineNanos(), distantTimers.getFirstDeadlineNanos());
+    nextDeadlineNanos =
+        Math.min(nearTimers.getFirstDeadlineNanos(), distantTimers.getFirstDeadlineNanos());
   }
 
   private void advanceHorizon(long nowNanos) {

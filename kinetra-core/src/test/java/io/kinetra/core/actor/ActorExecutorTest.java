@@ -122,19 +122,20 @@ class ActorExecutorTest {
   }
 
   @Test
-void startsNoHandlerInATurnThatWasCancelled() {
-Turn turn = new Turn();
-turn.begin(activation, QUANTUM_NANOS);
-turn.setNodeState(1, LEASE_EXPIRY_NANOS, false, 0);
-turn.addInput(createRequest());
-turn.cancel();
+  void startsNoHandlerInATurnThatWasCancelled() {
+    Turn turn = new Turn();
+    turn.begin(activation, QUANTUM_NANOS);
+    turn.setNodeState(1, LEASE_EXPIRY_NANOS, false, 0);
+    turn.addInput(createRequest());
+    turn.cancel();
 
-executor.run(turn, nowNanos);
+    executor.run(turn, nowNanos);
 
-assertThat(turn.getHandledCount()).isZero();
-}
+    assertThat(turn.getHandledCount()).isZero();
+  }
 
-@Test void failsTheRequestWithItsCauseAndLeavesTheOtherInputs() {
+  @Test
+  void failsTheRequestWithItsCauseAndLeavesTheOtherInputs() {
     script =
         (context, reply) -> {
           throw new IllegalStateException("balance=-1");

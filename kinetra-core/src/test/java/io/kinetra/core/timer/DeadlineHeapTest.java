@@ -1,11 +1,11 @@
 package io.kinetra.core.timer;
 
-import java.util.Comparator;
-import io.kinetra.core.random.SeededRandom;
-import org.junit.jupiter.api.Test;
-import java.util.TreeSet;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.core.random.SeededRandom;
+import java.util.Comparator;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 
 class DeadlineHeapTest {
   private static final int ID_COUNT = 200;
@@ -17,7 +17,10 @@ class DeadlineHeapTest {
     DeadlineHeap heap = new DeadlineHeap(Integer::compare);
     heap.ensureIdCount(ID_COUNT);
     long[] deadlines = new long[ID_COUNT];
-    TreeSet<Integer> expected = new TreeSet<>(Comparator.<Integer>comparingLong(id -> deadlines[id]).thenComparing(Comparator.naturalOrder()));
+    TreeSet<Integer> expected =
+        new TreeSet<>(
+            Comparator.<Integer>comparingLong(id -> deadlines[id])
+                .thenComparing(Comparator.naturalOrder()));
     for (int step = 0; step < 50_000; step++) {
       int operation = random.nextInt(10);
       int id = random.nextInt(ID_COUNT);
@@ -31,7 +34,8 @@ class DeadlineHeapTest {
           expected.add(id);
         }
       }
-      assertThat(heap.getFirstDeadlineNanos()).isEqualTo(expected.isEmpty() ? DeadlineHeap.NEVER : deadlines[expected.first()]);
+      assertThat(heap.getFirstDeadlineNanos())
+          .isEqualTo(expected.isEmpty() ? DeadlineHeap.NEVER : deadlines[expected.first()]);
     }
   }
 }

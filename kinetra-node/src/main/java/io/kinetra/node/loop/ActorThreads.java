@@ -67,6 +67,7 @@ final class ActorThreads implements ExecutorDriver {
   }
 
   private final LongSupplier clock;
+  private final LongSupplier wallClock;
   private final ActivationObserver.Factory observers;
   private final Listener listener;
   private final int maxWorkerCount;
@@ -101,10 +102,12 @@ final class ActorThreads implements ExecutorDriver {
   ActorThreads(
       Config config,
       LongSupplier clock,
+      LongSupplier wallClock,
       ActivationObserver.Factory observers,
       HeapMonitor heap,
       Listener listener) {
     this.clock = clock;
+    this.wallClock = wallClock;
     this.observers = observers;
     this.heap = heap;
     this.listener = listener;
@@ -132,7 +135,7 @@ final class ActorThreads implements ExecutorDriver {
 
   @Override
   public long readWallMillis() {
-    return System.currentTimeMillis();
+    return wallClock.getAsLong();
   }
 
   @Override

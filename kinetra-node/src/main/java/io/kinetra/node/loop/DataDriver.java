@@ -25,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,7 @@ public final class DataDriver {
       ActivationObserver.Factory observers,
       Executor effectExecutor,
       Owner owner,
+      LongSupplier wallClock,
       long nowNanos) {
     this.stack = stack;
     this.catalog = catalog;
@@ -71,7 +73,7 @@ public final class DataDriver {
     this.owner = owner;
     Output output = new Output();
     heap = new HeapMonitor(output);
-    threads = new ActorThreads(config, stack.getClock(), observers, heap, output);
+    threads = new ActorThreads(config, stack.getClock(), wallClock, observers, heap, output);
     stack.getObserver().onStart(nowNanos, identity, config, new byte[0]);
     loop =
         new DataLoop(

@@ -65,8 +65,13 @@ public final class LoopWatchdog {
             .limit(MAX_FRAME_COUNT)
             .map(frame -> "\n\tat " + frame)
             .collect(Collectors.joining());
-    LOGGER.warn("The data loop has been blocked for over {} ms, {}{}", TimeUnit.NANOSECONDS.toMillis(thresholdNanos),
-actorName == null ? "outside any actor: a task or callback blocks, or the thread gets too little CPU time." : "now in actor " + LogText.quote(actorName) + ". Move blocking work to an effect.", frames);
+    LOGGER.warn(
+        "The data loop has been blocked for over {} ms, {}{}",
+        TimeUnit.NANOSECONDS.toMillis(thresholdNanos),
+        actorName == null
+            ? "outside any actor: a task or callback blocks, or the thread gets too little CPU time."
+            : "now in actor " + LogText.quote(actorName) + ". Move blocking work to an effect.",
+        frames);
   }
 
   /** Returns how long the current iteration has lasted, in whole check intervals. */

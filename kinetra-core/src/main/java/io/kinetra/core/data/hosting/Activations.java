@@ -214,7 +214,8 @@ final class Activations {
 
   private void addUrgentInput(HostedActor actor, Input input) {
     ActorMailbox mailbox = mailboxes.getMailbox(actor);
-    mailbox.urgentInput = input; mailbox.cancelTurn();
+    mailbox.urgentInput = input;
+    mailbox.cancelTurn();
     mailboxes.schedule(mailbox);
   }
 

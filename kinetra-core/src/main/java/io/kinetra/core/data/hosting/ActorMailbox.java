@@ -1,9 +1,8 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.core.actor.Turn;
-
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Mailbox;
+import io.kinetra.core.actor.Turn;
 import io.kinetra.core.data.migration.PendingStart;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,7 @@ final class ActorMailbox extends Mailbox {
   boolean isResumeDue;
 
   /** The turn that holds some of the inputs now. */
-@Nullable Turn turn;
+  @Nullable Turn turn;
 
   /** Whether a request was refused for its delay since the actor was last idle. */
   boolean isShedding;
@@ -54,6 +53,12 @@ final class ActorMailbox extends Mailbox {
     return getCount() == 0 && pendingStart == null && !isGateClosed;
   }
 
-/** Lets a turn on a worker start no further handler, although its copy of the lease allows one. */
-void cancelTurn() { if (turn != null) { turn.cancel(); } }
+  /**
+   * Lets a turn on a worker start no further handler, although its copy of the lease allows one.
+   */
+  void cancelTurn() {
+    if (turn != null) {
+      turn.cancel();
+    }
+  }
 }

@@ -1,7 +1,6 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.timer.DeadlineHeap;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,8 @@
 package io.kinetra.core.data.link;
 
-import io.kinetra.core.timer.DeadlineHeap;
-
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
+import io.kinetra.core.timer.DeadlineHeap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;

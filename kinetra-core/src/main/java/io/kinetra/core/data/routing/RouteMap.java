@@ -75,7 +75,8 @@ final class RouteMap {
   private int findIndex(ActorKey key) {
     long hash = key.getHash();
     int index = getHome(hash);
-    while (entries[2 * index + 1] != 0 && !(entries[2 * index] == hash && (keys[index] == key || key.equals(keys[index])))) {
+    while (entries[2 * index + 1] != 0
+        && !(entries[2 * index] == hash && (keys[index] == key || key.equals(keys[index])))) {
       index = (index + 1) & (keys.length - 1);
     }
     return index;

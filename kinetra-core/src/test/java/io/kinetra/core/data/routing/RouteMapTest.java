@@ -1,12 +1,12 @@
 package io.kinetra.core.data.routing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.random.SeededRandom;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.kinetra.core.random.SeededRandom;
 import org.junit.jupiter.params.provider.ValueSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RouteMapTest {
   @ParameterizedTest(name = "nameCount={0}")
