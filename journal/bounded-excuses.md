@@ -49,3 +49,10 @@ checker now waits for the next delivery before it reports. That also covers a pr
 
 One fault in twenty is permanent, and some of those take the quorum for good. Dropping them would lose the runs in which a
 minority must stay silent. Such a schedule is now run again with its faults ending, and with an operator if disks were lost.
+
+## False alarms in 7,000 schedules
+
+| Symptom | Cause | Change |
+|---|---|---|
+| S6 for an actor shut down while another node stayed in the quorum | That node was draining too, for 8 s | The trace now records the start of a leave. Such a node is neither a target nor a caller under S7 |
+| P5 for two views in a settled split | Dropping the 5 s that a new disagreement could last also caught a view with the same members on its way to them | Only that case keeps the 5 s |

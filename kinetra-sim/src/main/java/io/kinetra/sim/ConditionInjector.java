@@ -55,9 +55,9 @@ final class ConditionInjector {
     } else if (step instanceof TimelineEvent.SetClockDrift drift) {
       recordNodeCondition(
           drift.node(), Impairment.Kind.DRIFT, drift.driftPpm(), drift.driftPpm() != 0);
-    } else if (step instanceof TimelineEvent.Restart restart) {
-      FaultRecorder.recordDisk(
-          simulation.getSession().getGlobalWriter(), simulation.getNowNanos(), restart);
+    } else {
+      FaultRecorder.recordStep(
+          simulation.getSession().getGlobalWriter(), simulation.getNowNanos(), step);
     }
   }
 

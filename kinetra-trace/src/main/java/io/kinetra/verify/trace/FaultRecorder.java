@@ -19,8 +19,10 @@ import java.util.stream.IntStream;
  * passes. The driver writes the {@code process} events itself, when it acts.
  */
 public final class FaultRecorder {
-  /** The id of the conditions that describe a disk, above that of every other condition. */
-  public static final int DISK_CONDITION_ID = Integer.MAX_VALUE;
+  /**
+   * The id of the conditions that describe a step of one node, above that of every other condition.
+   */
+  public static final int INSTANT_CONDITION_ID = Integer.MAX_VALUE;
 
   private record Step(long timeNanos, Runnable action) {}
 
@@ -59,16 +61,22 @@ public final class FaultRecorder {
     }
   }
 
-  /** Records the disk with which a node restarts, unless that is intact. */
-  public static void recordDisk(TraceWriter writer, long timeNanos, TimelineEvent.Restart restart) {
-    if (restart.disk() != DiskState.INTACT) {
-      Impairment.Kind kind =
+  /** Records what a node's own events do not tell: the start of a leave, and a damaged disk. */
+  public static void recordStep(TraceWriter writer, long timeNanos, TimelineEvent.OnNode step) {
+    Impairment.Kind kind;
+    if (step instanceof TimelineEvent.Leave) {
+      kind = Impairment.Kind.LEAVE;
+    } else if (step instanceof TimelineEvent.Restart restart
+        && restart.disk() != DiskState.INTACT) {
+      kind =
           restart.disk() == DiskState.EMPTY
               ? Impairment.Kind.EMPTY_DISK
               : Impairment.Kind.STALE_DISK;
-      writer.recordCondition(timeNanos, DISK_CONDITION_ID, describeNode(kind, restart.node(), 1));
-      writer.recordCondition(timeNanos, DISK_CONDITION_ID, List.of());
+    } else {
+      return;
     }
+    writer.recordCondition(timeNanos, INSTANT_CONDITION_ID, describeNode(kind, step.node(), 1));
+    writer.recordCondition(timeNanos, INSTANT_CONDITION_ID, List.of());
   }
 
   /** Returns the argument of {@link TraceWriter#recordCondition} for a network fault. */
@@ -132,8 +140,8 @@ public final class FaultRecorder {
           drift.driftPpm() == 0
               ? List.of()
               : describeNode(Impairment.Kind.DRIFT, drift.node(), drift.driftPpm()));
-    } else if (event instanceof TimelineEvent.Restart restart) {
-      steps.add(new Step(timeNanos, () -> recordDisk(writer, startNanos + timeNanos, restart)));
+    } else if (event instanceof TimelineEvent.OnNode step) {
+      steps.add(new Step(timeNanos, () -> recordStep(writer, startNanos + timeNanos, step)));
     }
   }
 

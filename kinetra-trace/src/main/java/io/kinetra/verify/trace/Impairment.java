@@ -41,7 +41,9 @@ public record Impairment(
     /** The node restarts with an empty disk. The condition ends at the same instant. */
     EMPTY_DISK,
     /** The node restarts with an old copy of its disk. The condition ends at the same instant. */
-    STALE_DISK
+    STALE_DISK,
+    /** The node begins a graceful stop. The condition ends at the same instant. */
+    LEAVE
   }
 
   /** Creates a condition without bursts that applies to datagrams of every size. */

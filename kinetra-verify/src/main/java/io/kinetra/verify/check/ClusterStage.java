@@ -172,16 +172,22 @@ final class ClusterStage {
   }
 
   private void applyCondition(long nowNanos, Records.Condition condition) {
-    if (condition.id() != FaultRecorder.DISK_CONDITION_ID) {
+    if (condition.id() != FaultRecorder.INSTANT_CONDITION_ID) {
       truth.setCondition(condition);
       return;
     }
-    for (Impairment disk : condition.impairments()) {
-      disks.onStart(
-          nowNanos,
-          disk.sources().nextSetBit(0),
-          disk.kind() == Impairment.Kind.EMPTY_DISK,
-          views.getLatestGenerations());
+    for (Impairment step : condition.impairments()) {
+      int node = step.sources().nextSetBit(0);
+      if (step.kind() == Impairment.Kind.LEAVE) {
+        processes.beginLeave(node);
+        truth.invalidate();
+      } else {
+        disks.onStart(
+            nowNanos,
+            node,
+            step.kind() == Impairment.Kind.EMPTY_DISK,
+            views.getLatestGenerations());
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.RunManifest;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,8 @@ final class ConvergenceChecker {
   static final long SAMPLE_PERIOD_NANOS = 50 * Limits.MILLISECOND;
 
   /**
-   * The time that a disagreement may last if lasting loss or delay causes it in a settled cluster.
+   * The time that a disagreement may last in a settled cluster under lasting loss or delay, or
+   * while a view with the same members spreads.
    */
   private static final long RELAPSE_NANOS = 5 * Limits.SECOND;
 
@@ -29,6 +31,10 @@ final class ConvergenceChecker {
   private final BitSet suspending = new BitSet();
   private long disagreementNanos = Limits.NEVER;
   private long reportedDisturbanceNanos = Limits.NEVER;
+
+  /** Whether the latest disagreement is only that a view with the same members is spreading. */
+  private boolean hasSameMembers;
+
   private long formationStartNanos = -1;
   private long formationNanos = -1;
   private long maxNanos;
@@ -127,10 +133,13 @@ final class ConvergenceChecker {
   }
 
   private long getRelapseNanos(Situation situation) {
-    return isSimulated && situation.timeoutProbability() == 0 ? 0 : RELAPSE_NANOS;
+    return isSimulated && !hasSameMembers && situation.timeoutProbability() == 0
+        ? 0
+        : RELAPSE_NANOS;
   }
 
   private @Nullable String findDisagreement(long nowNanos, BitSet core) {
+    hasSameMembers = false;
     int first = core.stream().filter(node -> !processes.isAssumed(node)).findFirst().orElse(-1);
     if (first < 0) {
       return null;
@@ -155,6 +164,7 @@ final class ConvergenceChecker {
         continue;
       }
       if (viewIds[node] != viewIds[first]) {
+        hasSameMembers = Arrays.equals(views.findGenerations(viewIds[node]), generations);
         return "node=" + node + " and node=" + first + " have different views";
       } else if (tables.getHash(node) != expectedHash) {
         return describeTable(node, generations);

@@ -163,14 +163,16 @@ final class GroundTruth {
                     && !situation.quorum().isEmpty());
   }
 
-  /** Returns whether some node was in the quorum from {@code startNanos} to {@code endNanos}. */
+  /**
+   * Returns whether some node was a host of the quorum from {@code startNanos} to {@code endNanos}.
+   */
   boolean hasLastingMember(long startNanos, long endNanos) {
-    BitSet members = (BitSet) getSituation(endNanos).quorum().clone();
+    BitSet members = (BitSet) getSituation(endNanos).hosts().clone();
     return holdsThroughout(
         startNanos,
         endNanos,
         situation -> {
-          members.and(situation.quorum());
+          members.and(situation.hosts());
           return !members.isEmpty();
         });
   }

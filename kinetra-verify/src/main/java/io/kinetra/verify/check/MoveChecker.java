@@ -12,7 +12,10 @@ final class MoveChecker {
   /** The time after its stop by which an actor must have started again. */
   private static final long MOVE_NANOS = 10 * Limits.SECOND;
 
-  /** A node that stays in the quorum for this long after a stop could have taken the actor. */
+  /**
+   * A node that is no leaver and stays in the quorum for this long after a stop could have taken
+   * the actor.
+   */
   private static final long TARGET_NANOS = 5 * Limits.SECOND;
 
   private final CheckContext context;

@@ -144,7 +144,7 @@ final class Network {
           starvedNodes.or(impairment.sources());
         }
       }
-      case DUPLICATE, DRIFT, EMPTY_DISK, STALE_DISK -> {}
+      case DUPLICATE, DRIFT, EMPTY_DISK, STALE_DISK, LEAVE -> {}
     }
   }
 

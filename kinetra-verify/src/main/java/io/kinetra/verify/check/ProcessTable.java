@@ -13,6 +13,7 @@ final class ProcessTable {
   private final BitSet running = new BitSet();
   private final BitSet unobserved = new BitSet();
   private final BitSet departed = new BitSet();
+  private final BitSet leaving = new BitSet();
   private final BitSet paused = new BitSet();
   private final BitSet frozen = new BitSet();
   private final int[] generations;
@@ -67,6 +68,7 @@ final class ProcessTable {
     running.set(node, event == ProcessEvent.START);
     unobserved.clear(node);
     departed.clear(node);
+    leaving.clear(node);
     generations[node] = 0;
     earlierPauseNanos[node] = 0;
     return true;
@@ -140,6 +142,15 @@ final class ProcessTable {
 
   boolean hasDeparted(int node) {
     return departed.get(node);
+  }
+
+  void beginLeave(int node) {
+    leaving.set(node);
+  }
+
+  /** Returns whether the process has joined, and has not been asked to leave. */
+  boolean isStaying(int node) {
+    return generations[node] != 0 && !leaving.get(node);
   }
 
   int countRunning() {

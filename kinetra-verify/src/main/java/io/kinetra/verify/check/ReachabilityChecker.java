@@ -157,9 +157,7 @@ final class ReachabilityChecker {
     long onsetNanos = truth.findLastOnset(call.timeNanos());
     if (call.startNanos() < onsetNanos
         || !truth.holdsThroughout(
-            call.startNanos(),
-            call.timeNanos(),
-            situation -> situation.quorum().get(call.node()))) {
+            call.startNanos(), call.timeNanos(), situation -> situation.hosts().get(call.node()))) {
       return;
     }
     Streak streak = outage.quorumStreak;

@@ -11,6 +11,7 @@ import java.util.BitSet;
  * @param responsive the running nodes that are neither frozen nor starved
  * @param core the nodes that P5 obliges to agree and to serve; empty if P5 does not apply
  * @param quorum voters with good links among each other that form a quorum; empty if none is found
+ * @param hosts the nodes of the quorum that have joined and are not leaving
  * @param timeoutProbability the bound on the probability that the network times out a call in the
  *     core
  * @param isCoreComplete whether the core holds every running node
@@ -24,6 +25,7 @@ record Situation(
     BitSet responsive,
     BitSet core,
     BitSet quorum,
+    BitSet hosts,
     double timeoutProbability,
     boolean isCoreComplete,
     boolean isFaultFree) {

@@ -61,6 +61,7 @@ final class SituationBuilder {
             reachableVoterCounts[network.getGroup(node)]
                 + (voters.get(node) && !isGroupConnected(node) ? 1 : 0);
     BitSet core = findCore();
+    BitSet quorum = findQuorum();
     return new Situation(
         network,
         frozen,
@@ -68,7 +69,8 @@ final class SituationBuilder {
         select(node -> electorateSize > 0 && 2 * countReached.applyAsInt(node) >= electorateSize),
         responsive,
         core,
-        findQuorum(),
+        quorum,
+        select(node -> quorum.get(node) && processes.isStaying(node)),
         network.computeTimeoutProbability(core),
         core.cardinality() == processes.countRunning(),
         !hasCondition && frozen.isEmpty());

@@ -12,6 +12,14 @@ import org.junit.jupiter.api.Test;
 class ConvergenceCheckerTest {
   private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4);
 
+  @Test
+  void allowsANewViewOfTheSameMembersOnlyTheTimeToSpread() {
+    ScriptedHistory settled =
+        new ScriptedHistory().changeView(40, List.of(0, 1, 2, 3, 4), List.of(0, 1));
+    settled.assertAccepted(44);
+    settled.assertRejected(46, "P5", "have different views");
+  }
+
   private final ScriptedHistory history = new ScriptedHistory();
 
   @Test

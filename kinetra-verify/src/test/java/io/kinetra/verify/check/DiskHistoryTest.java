@@ -55,7 +55,7 @@ class DiskHistoryTest {
       history.add(
           11,
           NodeAddresses.NO_NODE,
-          writer -> FaultRecorder.recordDisk(writer, ScriptedHistory.toNanos(11), restart));
+          writer -> FaultRecorder.recordStep(writer, ScriptedHistory.toNanos(11), restart));
     }
     return history;
   }

@@ -7,8 +7,12 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.verify.scenario.TimelineEvent;
+import io.kinetra.verify.trace.FaultRecorder;
+import io.kinetra.verify.trace.NodeAddresses;
 import io.kinetra.verify.trace.ProcessEvent;
 import io.kinetra.verify.trace.StateChange;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MoveCheckerTest {
@@ -44,6 +48,15 @@ class MoveCheckerTest {
   }
 
   @Test
+  void acceptsAShutdownOnlyIfEveryOtherNodeIsLeaving() {
+    history.stopActor(5, 4, 1, StopReason.SHUTDOWN);
+    IntStream.of(0, 1, 2).forEach(this::beginLeave);
+    history.assertRejected(20, "S6", "was shut down");
+    beginLeave(3);
+    history.assertAccepted(20);
+  }
+
+  @Test
   void acceptsLostStateIfTheTargetMayHaveCrashed() {
     history.stopActor(5, 4, 1, StopReason.MIGRATED).process(5.1, 1, ProcessEvent.CRASH);
     history.assertAccepted(20);
@@ -53,6 +66,15 @@ class MoveCheckerTest {
   void rejectsAnUnknownOutcomeDuringAMove() {
     move(1).lose(0.5, 30, 0.001).endRequest(5, 7, 1, new Outcome.Unknown<>("timeout"), 0);
     history.assertRejected(20, "S6", "ended as unknown during a planned move");
+  }
+
+  private void beginLeave(int node) {
+    history.add(
+        3,
+        NodeAddresses.NO_NODE,
+        writer ->
+            FaultRecorder.recordStep(
+                writer, ScriptedHistory.toNanos(3), new TimelineEvent.Leave(0, node, false)));
   }
 
   private ScriptedHistory move(long inheritedCount) {

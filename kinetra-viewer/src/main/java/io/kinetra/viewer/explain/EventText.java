@@ -92,6 +92,7 @@ public final class EventText {
       case DRIFT -> "a clock drift of " + (long) magnitude + " ppm on " + sources;
       case EMPTY_DISK -> "an empty disk on " + sources;
       case STALE_DISK -> "a stale disk on " + sources;
+      case LEAVE -> "the start of a graceful stop on " + sources;
     };
   }
 
