@@ -141,7 +141,7 @@ final class NodeRuntime {
             clock.getAsLong());
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     control =
-        new ControlDriver(controlStack, identity, config, hint, new Output(), clock.getAsLong());
+        new ControlDriver(controlStack, identity, config, hint, new Output(), readControlClock());
     controlThread = createLoopThread("kinetra-control", control::run);
 
     watchdog =
@@ -169,12 +169,16 @@ final class NodeRuntime {
         channel,
         socket,
         settings.keyRing(),
-        clock,
+        channel == Channel.CONTROL ? this::readControlClock : clock,
         config,
         recorder == null ? hooks : recorder.attach(channel, hooks));
   }
 
   /** The data loop limits the calls of each effect, and so the threads. */
+  private long readControlClock() {
+    return clock.getAsLong() & -Recorder.CLOCK_RESOLUTION_NANOS;
+  }
+
   private ExecutorService createEffectExecutor() {
     ExecutorService executor = Executors.newCachedThreadPool(DaemonThreads.createFactory("effect"));
     // Effects that the last actors started, such as a final checkpoint, get time to finish.

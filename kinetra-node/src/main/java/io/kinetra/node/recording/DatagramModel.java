@@ -3,6 +3,8 @@ package io.kinetra.node.recording;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -20,9 +22,17 @@ final class DatagramModel {
   private static final int MAX_PEER_COUNT = 8_192;
   private static final int MAX_REFERENCE_COUNT = 32_768;
 
+  /** The score of a source fades by one part in 2 to this power with each token. */
+  private static final int SCORE_DECAY_SHIFT = 5;
+
+  private static final int HIT_SCORE = 1 << 10;
+
   private static final long MAX_RESIDUAL = 1 << 20;
 
-  /** Where a token comes from. The file stores the index; the last two are followed by a value. */
+  /**
+   * Where a token comes from. The file stores the index; an advanced reference and a literal are
+   * followed by a value.
+   */
   private enum Source {
     REFERENCE,
     LAST_RECEIVED,
@@ -30,7 +40,9 @@ final class DatagramModel {
     CLOCK,
     /** The reference's token plus the time since then, as for a reading of the peer's clock. */
     ADVANCED_REFERENCE,
-    LITERAL;
+    LITERAL,
+    /** The clock at the time of the reference, as for an echo of the answer to it. */
+    REFERENCE_CLOCK;
 
     static final List<Source> ALL = List.of(values());
   }
@@ -47,6 +59,14 @@ final class DatagramModel {
 
   private final int tickShift;
 
+  /** For each entry type, length and token index, how often each source has lately predicted it. */
+  private final Int2ObjectOpenHashMap<int[]> scoresByPosition = new Int2ObjectOpenHashMap<>();
+
+  /** Peers differ in the lengths of their clock readings, and each keeps its own. */
+  private final Long2IntOpenHashMap lastLengths = new Long2IntOpenHashMap();
+
+  private final boolean predictsLengths;
+
   // The current entry.
   private long[] referenceTokens = new long[0];
   private long nowTicks;
@@ -54,6 +74,7 @@ final class DatagramModel {
 
   /** Messages hold clock readings in units of 2^10 ns up to format version 2, and then 2^20 ns. */
   DatagramModel(int formatVersion) {
+    predictsLengths = formatVersion >= 3;
     tickShift = formatVersion < 3 ? 10 : 20;
   }
 
@@ -66,11 +87,16 @@ final class DatagramModel {
     Reference reference = getReference(key, peer, timeNanos);
     int mismatch = Arrays.mismatch(payload, reference.payload());
     int prefixLength = mismatch < 0 ? payload.length : mismatch;
-    layout.writeByte(payload.length).writeByte(prefixLength);
+    layout.writeByte(payload.length ^ getLastLength(type, peer)).writeByte(prefixLength);
+    setLastLength(type, peer, payload.length);
     beginEntry(reference, prefixLength, timeNanos);
     long[] tokens = Tokens.splitBytes(payload, prefixLength);
     for (int index = 0; index < tokens.length; index++) {
-      Source source = chooseSource(tokens[index], index);
+      Source source =
+          chooseSource(
+              tokens[index],
+              index,
+              (payload.length << Byte.SIZE | index) << 1 | (type == EntryType.SEND ? 1 : 0));
       layout.writeByte(Source.ALL.indexOf(source));
       if (source == Source.ADVANCED_REFERENCE) {
         values.writeSignedVarLong(tokens[index] - predictToken(source, index));
@@ -84,7 +110,8 @@ final class DatagramModel {
   /** Reverses {@link #encodePayload}. */
   byte[] decodePayload(EntryType type, long timeNanos, WireReader layout, WireReader values) {
     long peer = decodePeer(layout, values);
-    int length = layout.readUnsignedByte();
+    int length = layout.readUnsignedByte() ^ getLastLength(type, peer);
+    setLastLength(type, peer, length);
     int prefixLength = layout.readUnsignedByte();
     long key = computeKey(type, peer, length);
     Reference reference = getReference(key, peer, timeNanos);
@@ -143,6 +170,19 @@ final class DatagramModel {
     peers.add(peer);
   }
 
+  private int getLastLength(EntryType type, long peer) {
+    return lastLengths.get(computeKey(type, peer, 0));
+  }
+
+  private void setLastLength(EntryType type, long peer, int length) {
+    if (lastLengths.size() == MAX_REFERENCE_COUNT) {
+      lastLengths.clear();
+    }
+    if (predictsLengths) {
+      lastLengths.put(computeKey(type, peer, 0), length);
+    }
+  }
+
   /** A collision only makes a prediction worse. */
   private static long computeKey(EntryType type, long peer, int length) {
     return Long.rotateLeft(peer, Byte.SIZE + 1) ^ (length << 1 | (type == EntryType.SEND ? 1 : 0));
@@ -176,14 +216,26 @@ final class DatagramModel {
     }
   }
 
-  private Source chooseSource(long token, int index) {
-    for (Source source : Source.ALL) {
-      long residual = token - predictToken(source, index);
-      if (source == Source.ADVANCED_REFERENCE ? Math.abs(residual) < MAX_RESIDUAL : residual == 0) {
-        return source;
+  /** Of the sources that fit, takes the one that usually does, so that the layout repeats. */
+  private Source chooseSource(long token, int index, int position) {
+    int[] scores = scoresByPosition.computeIfAbsent(position, unused -> new int[Source.ALL.size()]);
+    Source best = Source.LITERAL;
+    int bestScore = -1;
+    for (int i = 0; i < scores.length; i++) {
+      Source source = Source.ALL.get(i);
+      long distance =
+          source == Source.LITERAL ? MAX_RESIDUAL : Math.abs(token - predictToken(source, index));
+      boolean isAdvanced = source == Source.ADVANCED_REFERENCE;
+      // An advanced reference also needs a value, so its hits count for less.
+      int gain =
+          isAdvanced ? (distance <= 1 ? HIT_SCORE * 3 / 4 : 0) : (distance == 0 ? HIT_SCORE : 0);
+      scores[i] += gain - (scores[i] >> SCORE_DECAY_SHIFT);
+      if (distance < (isAdvanced ? MAX_RESIDUAL : 1) && scores[i] > bestScore) {
+        best = source;
+        bestScore = scores[i];
       }
     }
-    return Source.LITERAL;
+    return best;
   }
 
   private long predictToken(Source source, int index) {
@@ -194,6 +246,7 @@ final class DatagramModel {
       case CLOCK -> Tokens.encodeNumber(nowTicks);
       case ADVANCED_REFERENCE -> getToken(referenceTokens, index) + elapsedTicks;
       case LITERAL -> 0;
+      case REFERENCE_CLOCK -> Tokens.encodeNumber(nowTicks - elapsedTicks);
     };
   }
 

@@ -34,6 +34,13 @@ public final class Recorder implements Closeable {
   /** The admin command that returns recent segments; its argument is a {@link SegmentQuery}. */
   public static final String ADMIN_COMMAND = "recordings";
 
+  /**
+   * The control loop's clock is rounded down to this, since the lower bits are noise that would be
+   * a third of the leader's recording. No lease depends on them: every datagram takes longer to
+   * arrive.
+   */
+  public static final long CLOCK_RESOLUTION_NANOS = 1_024;
+
   private static final int CLOSE_TIMEOUT_SECONDS = 2;
 
   private final Path directory;

@@ -29,6 +29,9 @@ public final class SegmentWriter implements BlockSink {
   /** Smaller blocks, such as all of an ordinary node's, are not worth the CPU time of packing. */
   private static final int MIN_PACKED_LENGTH = 2_048;
 
+  /** In a smaller block, a code table for each part costs more than it saves. */
+  private static final int MIN_SPLIT_LENGTH = 16_384;
+
   private final @Nullable BlockPacker packer;
   private final OutputStream file;
   private final DataOutputStream output;
@@ -60,8 +63,9 @@ public final class SegmentWriter implements BlockSink {
   @Override
   public void writeBlock(byte[] block) throws IOException {
     WireWriter frame = new WireWriter(1 + block.length);
+    int[] partOffsets = {};
     if (packer != null && block.length >= MIN_PACKED_LENGTH) {
-      packer.packBlock(block, timeNanos, frame.writeBoolean(true));
+      partOffsets = packer.packBlock(block, timeNanos, frame.writeBoolean(true));
     } else {
       frame.writeBoolean(false).writeRawBytes(block, 0, block.length);
     }
@@ -69,13 +73,20 @@ public final class SegmentWriter implements BlockSink {
     while (packer != null && entries.getRemaining() > 0) {
       timeNanos = Entry.read(entries, timeNanos).getTimeNanos();
     }
-    writeFrame(frame.toByteArray());
+    writeFrame(frame.toByteArray(), block.length >= MIN_SPLIT_LENGTH ? partOffsets : new int[0]);
   }
 
-  private void writeFrame(byte[] block) throws IOException {
+  /** Flushes at each of {@code partOffsets}, so that each part gets a Huffman code of its own. */
+  private void writeFrame(byte[] block, int... partOffsets) throws IOException {
     output.writeLong(
         (long) block.length << Integer.SIZE | Integer.toUnsignedLong(computeChecksum(block)));
-    output.write(block);
+    int start = 0;
+    for (int end : partOffsets) {
+      output.write(block, start, end - start);
+      output.flush();
+      start = end;
+    }
+    output.write(block, start, block.length - start);
     output.flush();
   }
 

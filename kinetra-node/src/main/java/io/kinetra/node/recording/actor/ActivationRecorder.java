@@ -50,7 +50,7 @@ public final class ActivationRecorder implements ActivationObserver {
             && (inputCount >= snapshotInputCount || segmentNumber != stripe.getSegmentNumber());
     ActivationSnapshot snapshot = isSnapshotDue ? trySnapshot() : null;
     RecordedInput.Type type = RecordedInput.findType(input);
-    stripe.lock.lock();
+    stripe.lock();
     try {
       enterSegment();
       if (snapshot != null) {
@@ -64,7 +64,7 @@ public final class ActivationRecorder implements ActivationObserver {
       RecordedInput.write(body, type, input, handles, activation);
       stripe.endRecord();
     } finally {
-      stripe.lock.unlock();
+      stripe.unlock();
     }
     lastNanos = nowNanos;
     wallOffsetNanos = wallNanos - nowNanos;
@@ -77,13 +77,13 @@ public final class ActivationRecorder implements ActivationObserver {
   public void onOutput(Output output, boolean isAccepted) {
     RecordedOutput recorded = RecordedOutput.of(output, isAccepted, handles);
     if (recorded != null) {
-      stripe.lock.lock();
+      stripe.lock();
       try {
         enterSegment();
         recorded.write(stripe.beginRecord(RecordType.OUTPUT, id));
         stripe.endRecord();
       } finally {
-        stripe.lock.unlock();
+        stripe.unlock();
       }
       recordCount++;
     }

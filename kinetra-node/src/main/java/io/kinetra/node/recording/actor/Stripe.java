@@ -9,7 +9,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -25,6 +26,8 @@ public final class Stripe {
   public static final int COUNT = 8;
 
   private static final int BLOCK_LENGTH = 60 << 10;
+  private static final int MAX_SPIN_COUNT = 200;
+  private static final long PARK_NANOS = 20_000;
 
   private static final VarHandle LENGTH =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -35,7 +38,7 @@ public final class Stripe {
     void visit(RecordType type, int id, WireReader body);
   }
 
-  final ReentrantLock lock = new ReentrantLock();
+  private final AtomicBoolean isLocked = new AtomicBoolean();
   private final int index;
   private final Consumer<byte[]> blocks;
   private final WireWriter records = new WireWriter();
@@ -73,11 +76,11 @@ public final class Stripe {
   /** Passes on the waiting records of all stripes. */
   public static void flushAll(List<Stripe> stripes) {
     for (Stripe stripe : stripes) {
-      stripe.lock.lock();
+      stripe.lock();
       try {
         stripe.flush();
       } finally {
-        stripe.lock.unlock();
+        stripe.unlock();
       }
     }
   }
@@ -87,7 +90,7 @@ public final class Stripe {
    * new.
    */
   public static void rotateAll(List<Stripe> stripes, Runnable beginSegment) {
-    stripes.forEach(stripe -> stripe.lock.lock());
+    stripes.forEach(Stripe::lock);
     try {
       for (Stripe stripe : stripes) {
         stripe.flush();
@@ -96,8 +99,23 @@ public final class Stripe {
       }
       beginSegment.run();
     } finally {
-      stripes.forEach(stripe -> stripe.lock.unlock());
+      stripes.forEach(Stripe::unlock);
     }
+  }
+
+  /** A holder only copies bytes. The JDK's locks end with a fence, which waits for those stores. */
+  void lock() {
+    for (int attemptCount = 0; !isLocked.compareAndSet(false, true); attemptCount++) {
+      if (attemptCount < MAX_SPIN_COUNT) {
+        Thread.onSpinWait();
+      } else {
+        LockSupport.parkNanos(PARK_NANOS);
+      }
+    }
+  }
+
+  void unlock() {
+    isLocked.setRelease(false);
   }
 
   int getSegmentNumber() {
