@@ -39,7 +39,9 @@ final class LocalHealth {
     return 1 << Math.min(5, score / 2);
   }
 
-  void raiseScore(int pointCount) {
+  boolean isPoor() { return score >= MAX_SCORE / 2; }
+
+void raiseScore(int pointCount) {
     score = isEnabled ? Math.min(MAX_SCORE, score + pointCount) : 0;
   }
 
@@ -54,6 +56,6 @@ final class LocalHealth {
   /** Returns whether this node's silences are worth other nodes' probes. */
   boolean mayAccuse(long nowNanos) {
     return !isEnabled
-        || (score < MAX_SCORE / 2 && nowNanos - lastReceiveNanos <= isolationTimeoutNanos);
+        || (!isPoor() && nowNanos - lastReceiveNanos <= isolationTimeoutNanos);
   }
 }

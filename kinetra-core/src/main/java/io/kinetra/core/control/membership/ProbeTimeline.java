@@ -38,10 +38,11 @@ final class ProbeTimeline {
             MembershipConfig.getTickCount(config, MembershipConfig.MAX_VERDICT_TIMEOUT));
   }
 
-  boolean isDirectAttemptDue(int age) {
+  /** A node in poor health makes only the first and the final attempts. */
+boolean isDirectAttemptDue(int age, boolean isHealthPoor) {
     return age == 0
         || isIndirectAttemptDue(age)
-        || age % SPARSE_ATTEMPT_INTERVAL == INITIAL_ATTEMPT_COUNT - 1;
+        || (!isHealthPoor && age % SPARSE_ATTEMPT_INTERVAL == INITIAL_ATTEMPT_COUNT - 1);
   }
 
   boolean isIndirectAttemptDue(int age) {

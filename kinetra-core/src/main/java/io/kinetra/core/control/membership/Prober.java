@@ -213,7 +213,8 @@ final class Prober {
     }
     tick++;
     nextTickNanos = nowNanos + tickNanos;
-    int budget = getBudget();
+    int budget = Math.max(MIN_BUDGET, table.getMemberCount() / passTickCount);
+budget = Math.max(1, budget / health.getMultiplier());
     for (Iterator<Probe> iterator = probes.values().iterator(); iterator.hasNext(); ) {
       Probe probe = iterator.next();
       boolean mayRun = probe.age > 0 || probe.trigger == Trigger.SCHEDULE || budget-- > 0;
@@ -235,12 +236,7 @@ final class Prober {
     flushIndirectProbes();
   }
 
-  /** Returns this tick's share of the budget, which may be less than one probe per tick. */
-  private int getBudget() {
-    long fullBudget = Math.max(MIN_BUDGET, table.getMemberCount() / passTickCount);
-    int multiplier = health.getMultiplier();
-    return (int) (tick * fullBudget / multiplier - (tick - 1) * fullBudget / multiplier);
-  }
+
 
   /** Starts a probe in this tick unless {@code slot} has one, and returns how many it started. */
   private int runNew(long nowNanos, int slot, Trigger trigger) {
@@ -259,7 +255,7 @@ final class Prober {
       declareDead(nowNanos, probe);
       return false;
     }
-    if (timeline.isDirectAttemptDue(probe.age)) {
+    if (timeline.isDirectAttemptDue(probe.age, health.isPoor())) {
       sendAttempt(nowNanos, probe, timeline.isIndirectAttemptDue(probe.age));
     }
     probe.age++;
