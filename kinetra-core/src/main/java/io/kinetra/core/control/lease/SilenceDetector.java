@@ -75,9 +75,13 @@ public final class SilenceDetector {
     return longMissingSlots;
   }
 
-  /** Returns the number of members that have missed the current round. */
-  public int countOverdueMembers() {
-    return listSlotsMissing(round).size();
+  /** Returns the number of members whose renewals have stopped arriving. */
+  public int countOverdueMembers(long nowNanos) {
+    int count = 0;
+    for (int slot = 0; slot < sender.getView().getSlotCount(); slot++) {
+      count += sender.isPeer(slot) && nowNanos - contacts.arrivalNanos[slot] >= overdueNanos ? 1 : 0;
+    }
+    return count;
   }
 
   /** Returns when the member in {@code slot} was last in contact and able to serve, or 0. */
