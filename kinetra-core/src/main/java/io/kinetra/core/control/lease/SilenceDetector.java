@@ -79,7 +79,8 @@ public final class SilenceDetector {
   public int countOverdueMembers(long nowNanos) {
     int count = 0;
     for (int slot = 0; slot < sender.getView().getSlotCount(); slot++) {
-      count += sender.isPeer(slot) && nowNanos - contacts.arrivalNanos[slot] >= overdueNanos ? 1 : 0;
+      count +=
+          sender.isPeer(slot) && nowNanos - contacts.arrivalNanos[slot] >= overdueNanos ? 1 : 0;
     }
     return count;
   }

@@ -226,7 +226,8 @@ final class Leader implements LeaseManager.ReportListener {
     deadlineNanos = Durations.NEVER;
 
     ViewDelta delta =
-        changes.createDelta(nowNanos, detector.listSilentSlots(), detector.countOverdueMembers(nowNanos));
+        changes.createDelta(
+            nowNanos, detector.listSilentSlots(), detector.countOverdueMembers(nowNanos));
     if (!absentSlots.isEmpty()) {
       delta = delta.withNumber(ViewNumbers.jumpForSplit(delta.number(), context.random()));
     }

@@ -39,9 +39,11 @@ final class LocalHealth {
     return 1 << Math.min(5, score / 2);
   }
 
-  boolean isPoor() { return score >= MAX_SCORE / 2; }
+  boolean isPoor() {
+    return score >= MAX_SCORE / 2;
+  }
 
-void raiseScore(int pointCount) {
+  void raiseScore(int pointCount) {
     score = isEnabled ? Math.min(MAX_SCORE, score + pointCount) : 0;
   }
 
@@ -55,7 +57,6 @@ void raiseScore(int pointCount) {
 
   /** Returns whether this node's silences are worth other nodes' probes. */
   boolean mayAccuse(long nowNanos) {
-    return !isEnabled
-        || (!isPoor() && nowNanos - lastReceiveNanos <= isolationTimeoutNanos);
+    return !isEnabled || (!isPoor() && nowNanos - lastReceiveNanos <= isolationTimeoutNanos);
   }
 }

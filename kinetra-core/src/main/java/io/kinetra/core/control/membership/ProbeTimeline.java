@@ -39,7 +39,7 @@ final class ProbeTimeline {
   }
 
   /** A node in poor health makes only the first and the final attempts. */
-boolean isDirectAttemptDue(int age, boolean isHealthPoor) {
+  boolean isDirectAttemptDue(int age, boolean isHealthPoor) {
     return age == 0
         || isIndirectAttemptDue(age)
         || (!isHealthPoor && age % SPARSE_ATTEMPT_INTERVAL == INITIAL_ATTEMPT_COUNT - 1);

@@ -214,7 +214,7 @@ final class Prober {
     tick++;
     nextTickNanos = nowNanos + tickNanos;
     int budget = Math.max(MIN_BUDGET, table.getMemberCount() / passTickCount);
-budget = Math.max(1, budget / health.getMultiplier());
+    budget = Math.max(1, budget / health.getMultiplier());
     for (Iterator<Probe> iterator = probes.values().iterator(); iterator.hasNext(); ) {
       Probe probe = iterator.next();
       boolean mayRun = probe.age > 0 || probe.trigger == Trigger.SCHEDULE || budget-- > 0;
@@ -235,8 +235,6 @@ budget = Math.max(1, budget / health.getMultiplier());
     wasLate = false;
     flushIndirectProbes();
   }
-
-
 
   /** Starts a probe in this tick unless {@code slot} has one, and returns how many it started. */
   private int runNew(long nowNanos, int slot, Trigger trigger) {

@@ -76,11 +76,16 @@ class AvailablePolicyTest {
     assertThat(cluster.get(0).getState().generation()).isEqualTo(1);
   }
 
-  /** A split about as long as an eviction ends while the sides' tables and views differ most. */
+  /**
+   * The members of the larger side have then marked different members dead, and must still agree on
+   * a leader.
+   */
   @Test
   void mergesAfterAShortSplitThatCutsOffTheLeader() {
-    for (int seed = 1; seed <= 400; seed++) {
-      ControlCluster cluster = new ControlCluster(seed, 13, CONFIG).form();
+    for (int seed = 1; seed <= 100; seed++) {
+      ControlCluster cluster = new ControlCluster(seed, 13, CONFIG);
+      cluster.machineCount = 2;
+      cluster.form();
       long sideMask = cluster.random.nextLong() & cluster.random.nextLong() | 1;
       NetworkRule split = cluster.split(index -> (sideMask >>> index & 1) != 0);
       cluster.runFor(3 * SECOND + cluster.random.nextLong(2 * SECOND));

@@ -51,6 +51,7 @@ final class ControlCluster {
   double lossRate;
   double duplicateRate;
   int maxDriftPpm;
+  int machineCount = 40;
   String clusterName = "";
   long lockId;
   long syncNanos = MILLISECOND;

@@ -54,7 +54,7 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
     NodeIdentity identity =
         new NodeIdentity(
             ControlCluster.getAddress(index),
-            index * 40 / cluster.size(),
+            index * cluster.machineCount / cluster.size(),
             cluster.seeds,
             cluster.isSeedListComplete,
             cluster.random.nextLong(),
