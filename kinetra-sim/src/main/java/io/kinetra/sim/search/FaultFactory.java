@@ -102,6 +102,14 @@ final class FaultFactory {
         atNanos, Fault.UNBOUNDED, 0, new FaultEffect.Leave(nodes, draws.drawMillis(100, 900)));
   }
 
+  /**
+   * Returns graceful stops with restarts and nothing else: of one node at a time, or of several.
+   */
+  List<Fault> createDeploy(long atNanos) {
+    int batchSize = draws.drawLogUniform(1, Math.max(1, cluster.nodeCount() / 2));
+    return List.of(createRepeatedAction(FaultKind.LEAVE, atNanos, new Selection.Random(batchSize)));
+  }
+
   /** Returns a split that outlasts the detection bound, with a crash on its small side. */
   List<Fault> createSplitWithCrash(long atNanos) {
     int nodeCount = cluster.nodeCount();

@@ -3,7 +3,6 @@ package io.kinetra.sim.search;
 import static io.kinetra.sim.search.Draws.MILLISECOND;
 import static io.kinetra.sim.search.Draws.SECOND;
 
-import io.kinetra.verify.scenario.DiskState;
 import io.kinetra.verify.scenario.Fault;
 import io.kinetra.verify.scenario.FaultEffect;
 import io.kinetra.verify.scenario.Scenario;
@@ -30,9 +29,6 @@ public final class ScheduleGenerator {
           FaultKind.DELAY);
 
   private static final int MAX_FAULT_COUNT = 12;
-
-  /** The time for restarted nodes to learn what the cluster lacks. */
-  private static final long OPERATOR_DELAY_NANOS = 10 * SECOND;
 
   private final Scenario setup;
   private final Draws draws;
@@ -74,15 +70,10 @@ public final class ScheduleGenerator {
     List<Fault> ended = scenario.faults().stream().map(fault -> endFault(fault, endNanos)).toList();
     long lastNanos =
         ended.stream().mapToLong(ScheduleGenerator::getLastChangeNanos).max().orElse(0);
-    boolean hasLostDisk =
-        ended.stream()
-            .anyMatch(
-                fault ->
-                    fault.effect() instanceof FaultEffect.Crash crash
-                        && crash.disk() != DiskState.INTACT);
+    boolean hasLostDisk = ended.stream().anyMatch(Fault::losesDisk);
     Fault recovery =
         new Fault(
-            lastNanos + OPERATOR_DELAY_NANOS,
+            lastNanos + FaultEffect.Recover.DIAGNOSIS_NANOS,
             Fault.UNBOUNDED,
             0,
             new FaultEffect.Recover(Selection.ALL, tokenFloor));
@@ -128,7 +119,14 @@ public final class ScheduleGenerator {
    * Each schedule draws from its own subset of the kinds, so that rare ones meet (swarm testing).
    */
   Scenario generateSchedule() {
-
+    // S6 applies only while no other fault interferes.
+    if (draws.drawChance(8)) {
+      return addFaults(setup, factory.createDeploy(drawStartNanos()));
+    }
+    boolean hasPartialFailure = setup.cluster().nodeCount() >= 3 && draws.drawChance(25);
+    if (hasPartialFailure) {
+      faults.addAll(new PartialFailures(setup.cluster(), draws).create(drawStartNanos()));
+    }
     List<FaultKind> kinds = new ArrayList<>(List.of(draws.drawElement(DISRUPTIVE_KINDS)));
     for (FaultKind kind : FaultKind.values()) {
       if (draws.drawChance(DISRUPTIVE_KINDS.contains(kind) ? 45 : 20)) {
@@ -141,7 +139,10 @@ public final class ScheduleGenerator {
     if (setup.cluster().nodeCount() >= 3 && draws.drawChance(12)) {
       faults.addAll(factory.createSplitWithCrash(drawStartNanos()));
     }
-    for (int count = draws.drawLogUniform(2, MAX_FAULT_COUNT); count > 0; count--) {
+    for (int count =
+            hasPartialFailure ? draws.drawInteger(0, 3) : draws.drawLogUniform(2, MAX_FAULT_COUNT);
+        count > 0;
+        count--) {
       faults.add(generateFault(draws.drawElement(kinds)));
     }
     if (draws.drawChance(8)) {

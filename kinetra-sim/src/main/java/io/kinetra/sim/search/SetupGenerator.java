@@ -119,6 +119,7 @@ final class SetupGenerator {
             .setPayloadBytes(payloadBytes)
             .setFanOut(draws.drawChance(80) ? 0 : draws.drawInteger(1, 2))
             .setLocalShare(draws.drawElement(List.of(0.0, 0.3, 1.0)))
+            .setDurableShare(draws.drawElement(List.of(0.0, 0.0, 0.2, 1.0)))
             .build();
     return draws.drawChance(30) ? addMatches(workload, draws) : workload;
   }
