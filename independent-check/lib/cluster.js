@@ -152,6 +152,7 @@ export class Cluster {
       app: APPLICATION_JAR,
       "gateway.bind": this.gateways[node],
       "config.gateway.player_request_rate": 10_000,
+      ...(this.schedule.sharesMachines && { "config.link.router_threshold": 0 }),
       "config.ownership.policy": this.schedule.policy ?? "exclusive",
     };
     this.#processes.startNode(`node-${node}`, settings);

@@ -265,6 +265,8 @@ class SecurityTest {
   void servesOnlyHealthAndMetricsOnTheMonitoringPort() throws Exception {
     TestGateway gateway = new TestGateway(node, builder, builder::bindMonitoring);
     assertThat(gateway.send("GET /metrics", "").body()).contains("kinetra_ready 1.0");
+    assertThat(gateway.send("GET /metrics", "", "Origin", "https://game.test").status())
+        .isEqualTo(403);
     assertThat(gateway.sendRaw("GET /health/ready HTTP/1.0\r\nHost: pod.test\r\n\r\n"))
         .endsWith("ok\n");
     for (String requestLine :

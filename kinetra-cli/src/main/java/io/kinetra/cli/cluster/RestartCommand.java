@@ -12,6 +12,8 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +77,14 @@ final class RestartCommand implements Callable<Integer> {
         .map(ClusterCommand::resolveNode)
         .toList()
         .equals(client.seeds())) {
-      restartLocalNodes(client, cluster);
+      Map<String, Object> previous = cluster.readSettings().toMap();
+      try {
+        restartLocalNodes(client, cluster);
+      } catch (BadInputException e) {
+        // No node can start with the new settings, so the next restart must not use them.
+        cluster.writeSettings(previous);
+        throw e;
+      }
     } else if (!readNewSettings().isEmpty()) {
       throw new BadInputException("--app and --set apply only to the cluster of `cluster up`");
     } else {
@@ -108,6 +117,11 @@ final class RestartCommand implements Callable<Integer> {
     Map<String, Object> content = cluster.readSettings().toMap();
     content.putAll(readNewSettings());
     cluster.writeSettings(content);
+    for (Path jar : cluster.readSettings().getPaths(Setting.APP)) {
+      if (!Files.exists(jar)) {
+        throw new BadInputException("app " + jar + ": no such file");
+      }
+    }
     // Together, because one of them may not make a quorum.
     startNodes(client, cluster, stoppedIndexes);
     for (int index : runningIndexes) {

@@ -60,7 +60,11 @@ class RestartCommandTest {
 
       assertThat(runCommand(ExitStatus.BAD_INPUT, "restart --app=missing.jar"))
           .contains("missing.jar: no such file");
+      assertThat(runCommand(ExitStatus.SUCCESS, "status")).contains("3 members");
+      assertThat(runCommand(ExitStatus.BAD_INPUT, "restart --app=" + directory))
+          .contains("no jar names a class");
       assertThat(runCommand(ExitStatus.SUCCESS, "status")).contains("2 members");
+      runCommand(ExitStatus.SUCCESS, "restart 0");
     } finally {
       runCommand(ExitStatus.SUCCESS, "down");
     }

@@ -155,6 +155,8 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     if (!isMonitoringPort) {
       gateway.authenticator.checkAuthority(target.authority());
       gateway.authenticator.checkAuthority(request.headers().get(HttpHeaderNames.ORIGIN));
+    } else if (request.headers().contains(HttpHeaderNames.ORIGIN)) {
+      throw new RefusedException(Reason.FORBIDDEN, "web pages may not read the monitoring port");
     }
   }
 

@@ -81,6 +81,22 @@ final class NodeMetrics {
 
   private static void collectData(DataStatus data, MetricSamples samples) {
     LinkStatus links = data.links();
+    samples.addCounter(
+        "kinetra_routed_messages",
+        "Sent messages that went through routers.",
+        (double) links.routedMessageCount());
+    samples.addCounter(
+        "kinetra_routed_timeouts",
+        "Overdue acknowledgements of routed messages.",
+        (double) links.routedTimeoutCount());
+    samples.addCounter(
+        "kinetra_router_forwarded_frames",
+        "Frames that this node passed on as a router.",
+        (double) links.forwardedFrameCount());
+    samples.addCounter(
+        "kinetra_router_dropped_frames",
+        "Frames that this node dropped as a router.",
+        (double) links.droppedFrameCount());
     samples.addGauge("kinetra_actors", "Activations on this node.", data.actorCount());
     samples.addGauge(
         "kinetra_directory_entries",
