@@ -79,6 +79,7 @@ final class LoadBalancer {
   private static final double URGENT_RATIO = 1.2;
 
   private static final long MEAN_NANOS = 15_000_000_000L;
+  private static final long CONGESTION_NANOS = 10_000_000_000L;
   private static final long STRICT_NANOS = 120_000_000_000L;
   private static final long REPORT_NANOS = 4_000_000_000L;
   private static final long RESERVATION_NANOS = 5_000_000_000L;
@@ -107,6 +108,7 @@ final class LoadBalancer {
   private long receiptBanNanos = Long.MIN_VALUE;
   private long donationBanNanos = Long.MIN_VALUE;
   private long strictUntilNanos = Long.MIN_VALUE;
+  private long congestionEndNanos = Long.MIN_VALUE;
   private int extraProbeCount;
 
   LoadBalancer(LoadMeter meter, Peers peers) {
@@ -128,6 +130,14 @@ final class LoadBalancer {
   /** Notes that actors have moved from or to this node, so that their number is not random. */
   void noteMoves(long nowNanos) {
     strictUntilNanos = nowNanos + STRICT_NANOS;
+  }
+
+  /**
+   * Notes that this node cannot keep up. It then handles fewer messages than it gets, and so must
+   * not take that as a reason to ask for more.
+   */
+  void noteCongestion(long nowNanos) {
+    congestionEndNanos = nowNanos + CONGESTION_NANOS;
   }
 
   /** Returns whether the next round is due soon, rather than after the idle interval. */
@@ -251,9 +261,10 @@ final class LoadBalancer {
         Math.min(
             (donor.cost() - ownCost) / 2.0,
             Math.min(maxOwnCost - ownCost, donor.cost() - minDonorCost));
-    // Each transfer makes its donor list and group its actors.
+    // Each transfer makes its donor search its actors.
     if (cost >= Math.max(LoadMeter.COST_PER_ACTOR, maxOwnCost / 100)
         && !reservations.containsKey(slot)
+        && nowNanos >= congestionEndNanos
         && (nowNanos >= receiptBanNanos || donor.cost() > URGENT_RATIO * ownCost)) {
       reservations.put(slot, new Reservation((long) cost, nowNanos + RESERVATION_NANOS));
       int maxIdleCount = Math.max(0, donor.actorCount() - getLoad().actorCount()) / 2;

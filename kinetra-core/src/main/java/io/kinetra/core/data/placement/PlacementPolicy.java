@@ -41,6 +41,12 @@ public final class PlacementPolicy implements Drain.Planner {
    */
   private static final long IDLE_ROUND_NANOS = 900_000_000;
 
+  /** The loop wakes at least every second, so a longer interval shows a lack of CPU time. */
+  private static final long MAX_ROUND_INTERVAL_NANOS = 2_000_000_000;
+
+  /** More of its own messages refused in one round show that this node's links are congested. */
+  private static final int MAX_SHED_COUNT = 8;
+
   /** Both sides of a pair may propose, and the first proposal may only start a measurement. */
   private static final int PROPOSALS_PER_MOVE = 4;
 
@@ -49,6 +55,7 @@ public final class PlacementPolicy implements Drain.Planner {
   private final DataSender sender;
   private final EventSink events;
   private final Registrar<? extends PlacedActor> registrar;
+  private final Router router;
   private final HostSelector hosts;
   private final Counters counters;
   private final boolean isEnabled;
@@ -64,6 +71,7 @@ public final class PlacementPolicy implements Drain.Planner {
   private final Donor donor;
   private long lastRoundNanos;
   private long lastMoveCount;
+  private long lastShedCount;
 
   public PlacementPolicy(
       Config config,
@@ -82,6 +90,7 @@ public final class PlacementPolicy implements Drain.Planner {
     this.events = events;
     this.sender = sender;
     this.registrar = registrar;
+    this.router = router;
     this.hosts = hosts;
     this.counters = counters;
     lastRoundNanos = time.getNowNanos();
@@ -168,6 +177,11 @@ public final class PlacementPolicy implements Drain.Planner {
         || (nowNanos - lastRoundNanos < IDLE_ROUND_NANOS && !isBusy())) {
       return;
     }
+    boolean isLate = nowNanos - lastRoundNanos > MAX_ROUND_INTERVAL_NANOS;
+    if (router.getShedCount() - lastShedCount > MAX_SHED_COUNT || isLate) {
+      balancer.noteCongestion(nowNanos);
+    }
+    lastShedCount = router.getShedCount();
     lastRoundNanos = nowNanos;
     int actorCount = registrar.getCount();
     WorkCounters work = counters.sumWork();

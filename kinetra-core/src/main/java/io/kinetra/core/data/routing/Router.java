@@ -40,6 +40,7 @@ public final class Router {
   private final boolean isForwarding;
   private @Nullable LocalReceiver localReceiver;
   private boolean isLeaving;
+  private long shedCount;
 
   public Router(
       Config config, ClusterContext cluster, LoopTime time, DataSender sender, EventSink events) {
@@ -116,6 +117,13 @@ public final class Router {
         && slots
             .intStream()
             .noneMatch(slot -> cluster.getView().isOccupied(slot) && cluster.isUnresponsive(slot));
+  }
+
+  /**
+   * Returns the number of this node's messages that it has refused because a link was congested.
+   */
+  public long getShedCount() {
+    return shedCount;
   }
 
   /** Returns the member to which the last message for {@code key} went, or -1. */
@@ -333,6 +341,7 @@ public final class Router {
       refusal = null;
     } else {
       refusal = cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
+      shedCount += refusal == Refusal.OVERLOADED ? 1 : 0;
     }
     if (refusal == null && slot >= 0) {
       routes.noteSent(slot, envelope);

@@ -140,6 +140,18 @@ class LoadBalancerTest {
   }
 
   @Test
+  void givesNothingToACongestedNode() {
+    start(6, slot -> slot == 0 ? 500 : 2_500);
+
+    for (int second = 0; second < 30; second++) {
+      nodes.get(0).balancer.noteCongestion(nowNanos);
+      runFor(1);
+    }
+
+    assertThat(nodes.get(0).actorCount).isEqualTo(500);
+  }
+
+  @Test
   void relievesANodeWithTwiceTheMean() {
     start(300, slot -> slot == 7 ? 5_000 : 2_500);
 
