@@ -337,11 +337,8 @@ public final class Router {
       refusal = routeChanges.tryHold(envelope) ? null : Refusal.OVERLOADED;
     } else if (localReceiver != null && sender.canDeliverDirectly(slot)) {
       refusal = localReceiver.receiveLocally(envelope, source);
-    } else if (sender.trySendRequest(slot, envelope)) {
-      refusal = null;
     } else {
-      refusal = cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
-      shedCount += refusal == Refusal.OVERLOADED ? 1 : 0;
+      refusal = transmit(slot, envelope);
     }
     if (refusal == null && slot >= 0) {
       routes.noteSent(slot, envelope);
@@ -352,6 +349,17 @@ public final class Router {
       requests.add(request, id);
     }
     return refusal;
+  }
+
+  private @Nullable Refusal transmit(int slot, Envelope envelope) {
+    if (sender.trySendRequest(slot, envelope)) {
+      return null;
+    }
+    if (cluster.isUnresponsive(slot)) {
+      return Refusal.UNAVAILABLE;
+    }
+    shedCount++;
+    return Refusal.OVERLOADED;
   }
 
   /**
