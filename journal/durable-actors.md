@@ -61,3 +61,13 @@ second pair):
 So a lone save takes 0.9 ms instead of 0.6 ms. The guess that the server plans the array statement anew for each call
 was wrong: it made 22 plans in 49,000 calls. A direct call to the store takes 40 to 50 µs longer than before; the rest lies
 between the actor and the effect thread, and was not traced.
+
+## On real processes
+
+`DurableProcessTest`, twice, on a machine that was busy with builds:
+
+| Test | Result |
+|---|---|
+| Wallet | 82,098 and 83,637 purchases; every balance exact after a restart of the cluster |
+| Releases | 178,486 and 162,567 replies; none unknown, and no count lost |
+| A million reminders, 4,000 a second | Each fired once. Median lateness under 1 ms. Those over 1 s late fired at most 5.8 and 6.1 s after the host's loss, and 9.9 and 10.1 s after the full restart began |
