@@ -9,6 +9,7 @@ import io.kinetra.cli.replay.ReplayCommand;
 import io.kinetra.cli.run.RunCommand;
 import io.kinetra.cli.run.SearchCommand;
 import io.kinetra.cli.run.ShrinkCommand;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.cli.trace.CheckCommand;
 import io.kinetra.cli.trace.TraceCommand;
 import io.kinetra.config.BadInputException;

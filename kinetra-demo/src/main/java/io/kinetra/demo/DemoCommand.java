@@ -1,7 +1,7 @@
 package io.kinetra.demo;
 
-import io.kinetra.cli.ExitStatus;
 import io.kinetra.cli.ExtraCommand;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.harness.SocketRun;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.report.Report;

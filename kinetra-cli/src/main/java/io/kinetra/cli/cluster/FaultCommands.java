@@ -1,6 +1,6 @@
 package io.kinetra.cli.cluster;
 
-import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.kinetra.cli.cluster;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.kinetra.cli.ExitStatus;
 import io.kinetra.cli.KinetraCommand;
 import io.kinetra.cli.node.Setting;
 import io.kinetra.cli.node.Settings;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.node.process.JvmLauncher;
 import io.kinetra.node.socket.HostPort;

@@ -1,12 +1,12 @@
 package io.kinetra.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.kinetra.cli.Durations;
-import io.kinetra.cli.ExitStatus;
 import io.kinetra.cli.node.ApplicationOptions;
 import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.cli.node.Setting;
 import io.kinetra.cli.node.Settings;
+import io.kinetra.cli.support.Durations;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;

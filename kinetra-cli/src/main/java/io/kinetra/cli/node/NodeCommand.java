@@ -1,7 +1,7 @@
 package io.kinetra.cli.node;
 
 import io.kinetra.api.Application;
-import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.node.ApplicationLoader;

@@ -1,10 +1,10 @@
 package io.kinetra.cli.replay;
 
-import io.kinetra.cli.Durations;
-import io.kinetra.cli.ExitStatus;
 import io.kinetra.cli.cluster.ClusterClient;
 import io.kinetra.cli.cluster.ClusterTarget;
 import io.kinetra.cli.run.RecordCommand;
+import io.kinetra.cli.support.Durations;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.DaemonThreads;

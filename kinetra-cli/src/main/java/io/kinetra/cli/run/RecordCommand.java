@@ -1,6 +1,6 @@
 package io.kinetra.cli.run;
 
-import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.replay.SimulatedRecording;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.report.Report;

@@ -1,8 +1,8 @@
 package io.kinetra.cli.run;
 
 import io.kinetra.api.Application;
-import io.kinetra.cli.ExitStatus;
 import io.kinetra.cli.sockets.SocketOptions;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.harness.SocketRun;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;

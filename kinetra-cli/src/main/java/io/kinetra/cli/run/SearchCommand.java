@@ -1,6 +1,6 @@
 package io.kinetra.cli.run;
 
-import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.sim.search.Search;
 import io.kinetra.sim.search.SearchSummary;

@@ -1,7 +1,7 @@
 package io.kinetra.cli.run;
 
 import io.kinetra.api.Application;
-import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.sim.search.SearchSpace;
 import io.kinetra.sim.search.SeedExplorer;

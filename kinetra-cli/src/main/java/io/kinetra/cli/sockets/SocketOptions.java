@@ -1,7 +1,7 @@
 package io.kinetra.cli.sockets;
 
-import io.kinetra.cli.Durations;
 import io.kinetra.cli.node.KeyCommand;
+import io.kinetra.cli.support.Durations;
 import io.kinetra.config.BadInputException;
 import io.kinetra.harness.SocketRun;
 import io.kinetra.harness.SocketSettings;

@@ -1,7 +1,7 @@
 package io.kinetra.cli.trace;
 
-import io.kinetra.cli.Durations;
-import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.support.Durations;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.verify.check.FigureWindow;
 import io.kinetra.verify.check.RunChecker;

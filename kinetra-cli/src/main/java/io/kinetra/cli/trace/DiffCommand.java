@@ -1,6 +1,6 @@
 package io.kinetra.cli.trace;
 
-import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.verify.trace.Trace;
 import io.kinetra.verify.trace.TraceDifference;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.kinetra.cli.trace;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.verify.history.TraceIndex;
 import io.kinetra.verify.report.ReportText;

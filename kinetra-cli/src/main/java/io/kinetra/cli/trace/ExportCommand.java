@@ -1,6 +1,6 @@
 package io.kinetra.cli.trace;
 
-import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.verify.history.ActorEvents;
 import io.kinetra.verify.trace.ActorSelector;
 import io.kinetra.verify.trace.EventFields;

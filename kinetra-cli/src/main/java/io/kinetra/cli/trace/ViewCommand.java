@@ -1,6 +1,6 @@
 package io.kinetra.cli.trace;
 
-import io.kinetra.cli.ExitStatus;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.viewer.server.ViewerServer;
 import java.io.IOException;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.kinetra.cli.ExitStatus;
 import io.kinetra.cli.KinetraCommand;
+import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeStatus;

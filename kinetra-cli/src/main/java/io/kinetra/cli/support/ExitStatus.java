@@ -1,4 +1,4 @@
-package io.kinetra.cli;
+package io.kinetra.cli.support;
 
 import io.kinetra.verify.report.Verdict;
 

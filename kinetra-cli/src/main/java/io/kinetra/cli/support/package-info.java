@@ -1,0 +1,2 @@
+/** What every command shares. */
+package io.kinetra.cli.support;
