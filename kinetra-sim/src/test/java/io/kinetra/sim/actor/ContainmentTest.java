@@ -205,6 +205,32 @@ class ContainmentTest {
   }
 
   @Test
+  void answersSomeRequestsOfAnActorThatOneWayMessagesOverload() {
+    startCluster(true);
+    ActorRef<Long, Long> busy = createOnFirstNode("busy-", 1).get(0);
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    cluster.execute(
+        1,
+        system ->
+            system.scheduleAtFixedRate(
+                Duration.ofMillis(5),
+                (skippedCount, latenessNanos) -> system.tell(busy, 10 * MILLI)));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    cluster.execute(
+        2,
+        system ->
+            system.scheduleAtFixedRate(
+                Duration.ofMillis(97),
+                (skippedCount, latenessNanos) -> system.ask(busy, 0L, outcomes::add)));
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(outcomes)
+        .filteredOn(Outcome.Ok.class::isInstance)
+        .hasSizeGreaterThan(outcomes.size() / 5);
+  }
+
+  @Test
   void letsARequestWithALongTimeoutWaitLonger() {
     startCluster(true);
     ActorRef<Long, Long> slow = createOnFirstNode("slow-", 1).get(0);

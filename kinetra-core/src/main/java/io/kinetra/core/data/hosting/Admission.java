@@ -96,10 +96,6 @@ final class Admission {
             && mailbox.getByteCount() < maxBytes / ACTOR_SHARE_DIVISOR;
   }
 
-  /**
-   * A burst may fill a mailbox for half of the delay limit. An overload that lasts gains nothing
-   * from so long a queue, which delays every answer and is copied by each garbage collection.
-   */
   private boolean canAnswerInTime(HostedActor actor, Delivery request) {
     ActorMailbox mailbox = actor.mailbox;
     long nowNanos = time.getNowNanos();
@@ -107,11 +103,9 @@ final class Admission {
         mailbox == null || mailbox.getCount() == 0
             ? mailboxes.runQueues.getQueue(actor, true).getDelayNanos(nowNanos)
             : mailbox.getDelayNanos(nowNanos);
-    long limitNanos =
-        mailbox != null && mailbox.isShedding
-            ? maxDelayNanos / SHEDDING_DIVISOR
-            : maxDelayNanos / 2;
-    if (delayNanos > limitNanos && delayNanos > request.getTimeoutNanos() / 4) {
+    if (delayNanos > request.getTimeoutNanos() / 4
+        && (delayNanos > maxDelayNanos / 2
+            || (mailbox != null && mailbox.isShedding && hasStandingQueue(actor)))) {
       if (mailbox != null && !mailbox.isGateClosed) {
         mailbox.isShedding = true;
       }
@@ -121,13 +115,18 @@ final class Admission {
   }
 
   /**
-   * A one-way message has no deadline and its sender learns of no refusal, so neither a burst nor a
-   * pause alone drops it: the mailbox must be both old and long.
+   * Returns whether the mailbox is both old and long, which neither a burst nor a pause alone makes
+   * it. Once a request has been refused the limit is lower, and the same for all messages, so that
+   * one-way messages cannot keep every request out. A lasting overload gains nothing from a long
+   * queue, which delays every answer and is copied by each garbage collection.
    */
   private boolean hasStandingQueue(HostedActor actor) {
     ActorMailbox mailbox = actor.mailbox;
-    return mailbox != null
-        && mailbox.getDelayNanos(time.getNowNanos()) > maxDelayNanos
-        && (long) mailbox.getCount() * actor.getCostNanos() > maxDelayNanos;
+    if (mailbox == null) {
+      return false;
+    }
+    long limitNanos = mailbox.isShedding ? maxDelayNanos / SHEDDING_DIVISOR : maxDelayNanos;
+    return mailbox.getDelayNanos(time.getNowNanos()) > limitNanos
+        && (long) mailbox.getCount() * actor.getCostNanos() > limitNanos;
   }
 }
