@@ -110,6 +110,10 @@ final class Issuer {
     return startNanos;
   }
 
+  boolean hasReported(int slot) {
+    return settlement.hasReported(slot);
+  }
+
   /** Returns whether every lease of this issuer has expired, and nobody asks for one. */
   boolean isUnused(long nowNanos) {
     return nowNanos - Math.max(lastRenewalNanos, contacts.leaseStartNanos[selfSlot])

@@ -44,6 +44,8 @@ public final class LeaseManager {
   private Report report = Report.INITIAL;
   private boolean isRenewalDue = true;
   private long nextCycleNanos;
+  private long viewStartNanos;
+  private int parentViewNumber;
 
   public LeaseManager(long nowNanos, ControlContext context, ViewHistory history, int selfSlot) {
     this.history = history;
@@ -56,6 +58,8 @@ public final class LeaseManager {
     // A random phase spreads the members' renewals evenly, and nothing changes it afterwards.
     nextCycleNanos = nowNanos + context.random().nextLong(config.getRenewNanos());
     fence = new FenceTracker(nowNanos, config);
+    viewStartNanos = nowNanos;
+    parentViewNumber = history.getView().getNumber();
 
     followFirstRank(nowNanos);
   }
@@ -92,6 +96,22 @@ public final class LeaseManager {
     return issuer != null
         && issuer.getQuorumNanos() != 0
         && nowNanos - issuer.getQuorumNanos() < config.getLeaderTimeoutNanos();
+  }
+
+  /**
+   * Returns whether {@code slot} has reported to this member, as an issuer, in the current view.
+   */
+  public boolean hasReported(int slot) {
+    return issuer != null && issuer.hasReported(slot);
+  }
+
+  /** Returns when this member installed the current view. */
+  public long getViewStartNanos() {
+    return viewStartNanos;
+  }
+
+  public int getParentViewNumber() {
+    return parentViewNumber;
   }
 
   public Report getReport() {
@@ -163,6 +183,8 @@ public final class LeaseManager {
     View view = history.getView();
     int leaderSlot = getLeaderSlot();
     fence.enterView(nowNanos, isOwnDecision);
+    viewStartNanos = nowNanos;
+    parentViewNumber = previous.getNumber();
 
     report = report.withAccepted(false);
     isRenewalDue = true;

@@ -43,6 +43,10 @@ final class SettlementTracker {
     }
   }
 
+  boolean hasReported(int slot) {
+    return completedViewNumbers[slot] != NO_REPORT;
+  }
+
   void poll(long nowNanos) {
     announcement.poll(nowNanos);
   }

@@ -48,8 +48,7 @@ final class Leader implements LeaseManager.ReportListener {
 
   private View view;
   private Acceptor acceptor;
-  private int parentViewNumber;
-  private long viewStartNanos;
+  private boolean canSettle = true;
   private @Nullable Proposer proposer;
   private IntList absentSlots = new IntArrayList();
   private long stalledAcceptorNanos = Durations.NEVER;
@@ -68,22 +67,20 @@ final class Leader implements LeaseManager.ReportListener {
       SilenceDetector detector) {
     this.context = context;
     this.view = view;
-    parentViewNumber = view.getNumber();
+
     this.selfSlot = selfSlot;
     this.acceptor = acceptor;
     this.leases = leases;
     this.detector = detector;
     policy = context.config().getSplitPolicy();
     changes = new ChangeQueue(view, selfSlot);
-
-    viewStartNanos = nowNanos;
   }
 
   void enterView(long nowNanos, View newView, Acceptor newAcceptor) {
-    parentViewNumber = view.getNumber();
+
     view = newView;
     acceptor = newAcceptor;
-    viewStartNanos = nowNanos;
+    canSettle = true;
     proposer = null;
     stalledAcceptorNanos = Durations.NEVER;
     backoffUntilNanos = 0;
@@ -106,6 +103,9 @@ final class Leader implements LeaseManager.ReportListener {
 
   void handleJoinRequest(long nowNanos, JoinRequest request) {
     changes.addJoin(nowNanos, request);
+    // A view cannot settle without the report of a member that has restarted since.
+    int slot = view.findSlot(request.address());
+    canSettle &= slot < 0 || leases.hasReported(slot);
   }
 
   void handleViewRequest(long nowNanos, ViewRequest request) {
@@ -184,10 +184,10 @@ final class Leader implements LeaseManager.ReportListener {
   }
 
   private long getChangeDueNanos(long nowNanos, int settledViewNumber) {
-    long settledNanos = viewStartNanos;
-    if (settledViewNumber < view.getNumber()) {
+    long settledNanos = leases.getViewStartNanos();
+    if (canSettle && settledViewNumber < view.getNumber()) {
       settledNanos +=
-          settledViewNumber < parentViewNumber
+          settledViewNumber < leases.getParentViewNumber()
               ? SETTLE_TIMEOUT_NANOS
               : PARENT_SETTLED_TIMEOUT_NANOS;
     }
