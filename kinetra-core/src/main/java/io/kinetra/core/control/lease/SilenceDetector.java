@@ -87,7 +87,7 @@ public final class SilenceDetector {
 
   /** Returns when the member in {@code slot} was last in contact and able to serve, or 0. */
   public long getContactNanos(int slot) {
-    return contacts.servingNanos[slot];
+    return Math.min(contacts.servingNanos[slot], contacts.arrivalNanos[slot]);
   }
 
   /** Records that {@code relaySlot} has delivered a renewal before any other path. */
