@@ -63,7 +63,8 @@ class DataDirectoryTest {
   void keepsTheClusterButNotTheMemberIdOfAHintThatMissedAWrite() throws IOException {
     try (DataDirectory directory = new DataDirectory(path)) {
       directory.storeHint(
-          new StoredState(7, 90, 11, 0, 0, 90, 2, List.of(), List.of()).encode(), () -> {});
+          new StoredState(7, 90, 11, 0, 0, 90, 2, List.of(), List.of(), new byte[0]).encode(),
+          () -> {});
     }
     Files.move(path.resolve("hint"), path.resolve("hint.outdated"));
 

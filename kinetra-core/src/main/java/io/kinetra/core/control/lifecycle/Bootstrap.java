@@ -1,6 +1,7 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.ControlMessage;
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
 
 /** The roles that give a process a cluster to join: selecting, founding or recovering one. */
 final class Bootstrap {
+  /** Leaves time for the fence of a new side, so that its names answer within 15 s. */
+  private static final long SIDE_TIMEOUT_NANOS = 6 * Durations.SECOND;
+
   private final ControlContext context;
   private final Lifecycle lifecycle;
   private final ClusterSelector selector;
@@ -100,9 +104,19 @@ final class Bootstrap {
     }
   }
 
+  /** Under {@code available}, the processes that reach no member continue without the others. */
+  private boolean mayFoundSide(long nowNanos) {
+    Joiner joiner = lifecycle.getJoiner();
+    long timeoutNanos =
+        selector.hasHeardOtherCluster() ? ClusterSelector.SWITCH_TIMEOUT_NANOS : SIDE_TIMEOUT_NANOS;
+    return context.config().getSplitPolicy().mayLead(/* hasQuorum= */ false)
+        && joiner != null
+        && joiner.getSilenceNanos(nowNanos) > timeoutNanos;
+  }
+
   void poll(long nowNanos) {
     initializer.poll(nowNanos);
-    coordinator.poll(nowNanos);
+    coordinator.poll(nowNanos, mayFoundSide(nowNanos));
     selector.poll(nowNanos);
   }
 

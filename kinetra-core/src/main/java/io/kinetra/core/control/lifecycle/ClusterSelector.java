@@ -27,6 +27,9 @@ final class ClusterSelector {
 
   private static final long CLUSTER_TIMEOUT_NANOS = 10 * Durations.SECOND;
 
+  /** By then a process has moved to the cluster of its seeds, if it is going to. */
+  static final long SWITCH_TIMEOUT_NANOS = CLUSTER_TIMEOUT_NANOS + 2 * StateQuery.TIMEOUT_NANOS;
+
   private final ControlContext context;
   private final ClusterMemory memory;
   private final Lifecycle lifecycle;
@@ -36,6 +39,7 @@ final class ClusterSelector {
   private long roundEndNanos = Durations.DISTANT_PAST;
   private long nextRequestNanos;
   private long clusterHeardNanos;
+  private boolean hasHeardOtherCluster;
   private Blocker blocker = Blocker.NONE;
 
   ClusterSelector(
@@ -50,13 +54,20 @@ final class ClusterSelector {
     return isSelecting(nowNanos) ? blocker : Blocker.NONE;
   }
 
+  /** Returns whether another cluster with this name has answered before this process has joined. */
+  boolean hasHeardOtherCluster() {
+    return hasHeardOtherCluster && !memory.getStore().hasJoined();
+  }
+
   /** Treats {@code founder}, which may include this process in a new cluster, as a seed. */
   void addFounder(NodeAddress founder) {
     sample.add(founder);
   }
 
   void handlePeer(long nowNanos, NodeAddress source, PeerInfo peer) {
-    if (hasOwnName(peer) && peer.clusterId() != 0 && peer.clusterId() == memory.getClusterId()) {
+    boolean isInCluster = hasOwnName(peer) && peer.clusterId() != 0;
+    hasHeardOtherCluster |= isInCluster && peer.clusterId() != memory.getClusterId();
+    if (isInCluster && peer.clusterId() == memory.getClusterId()) {
       clusterHeardNanos = nowNanos;
     } else if (isSelecting(nowNanos) && sample.contains(source)) {
       answers.put(source, peer);
@@ -68,6 +79,8 @@ final class ClusterSelector {
 
   void poll(long nowNanos) {
     if (!isSelecting(nowNanos)) {
+      sample.clear();
+      answers.clear();
       roundEndNanos = Durations.DISTANT_PAST;
       nextRequestNanos = Durations.NEVER;
       return;

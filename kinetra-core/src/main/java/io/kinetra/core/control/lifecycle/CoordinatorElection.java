@@ -121,8 +121,12 @@ final class CoordinatorElection {
     }
   }
 
-  /** Returns whether this node is the coordinator, and every node that a recovery needs runs. */
-  boolean poll(long nowNanos, RecoveryCondition condition) {
+  /**
+   * Returns whether this node is the coordinator, and a recovery may start.
+   *
+   * @param mayOmitMembers whether it may start although {@code condition} does not hold
+   */
+  boolean poll(long nowNanos, RecoveryCondition condition, boolean mayOmitMembers) {
     if (nextAnnouncementNanos == Durations.NEVER) {
       // Most processes obtain a lease before their first announcement.
       nextAnnouncementNanos = nowNanos + INTERVAL_NANOS + context.random().nextLong(INTERVAL_NANOS);
@@ -150,7 +154,7 @@ final class CoordinatorElection {
     }
     blocker = condition.findBlocker(listMemberIds());
     blocker.addresses().forEach(this::announce);
-    return blocker.reason() == Blocker.Reason.NONE;
+    return mayOmitMembers || blocker.reason() == Blocker.Reason.NONE;
   }
 
   long getNextDeadlineNanos() {

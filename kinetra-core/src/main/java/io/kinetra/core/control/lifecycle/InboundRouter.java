@@ -96,7 +96,7 @@ final class InboundRouter {
         // The sender's view may contain this node. Without an ack, it would mark a live node dead.
         RejectReason unused = routeNonMemberProbe(nowNanos, source, type);
       }
-      session.handleStranger(nowNanos, source, header.getGeneration());
+      session.handleNonMemberDatagram(nowNanos, source, header.getGeneration());
       return RejectReason.NOT_A_MEMBER;
     }
     Membership membership = context.membership();

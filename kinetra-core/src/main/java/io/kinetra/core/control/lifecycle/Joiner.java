@@ -73,9 +73,9 @@ final class Joiner {
     deadlineNanos = nowNanos;
   }
 
-  /** Returns whether no member of the expected cluster, nor of a seed's cluster, answers. */
-  boolean isAlone(long nowNanos) {
-    return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS * 3 / 2;
+  /** Returns for how long no member of the expected cluster has answered. */
+  long getSilenceNanos(long nowNanos) {
+    return nowNanos - lastNoticeNanos;
   }
 
   /** Returns whether a member has lately welcomed this process, which is about to vote. */
@@ -121,6 +121,17 @@ final class Joiner {
     }
   }
 
+  /** An evicted proposer, or a restarted node, may be the only one that knows a decision. */
+  private void sendMissedDecision(NodeAddress source, ViewNotice notice) {
+    Decision decision = memory.findRemovalDecision(notice.view());
+    if (decision == null && !notice.hasQuorum()) {
+      decision = memory.getStore().findDecision(notice.view());
+    }
+    if (decision != null) {
+      context.messenger().sendToCluster(memory.getClusterId(), source, decision);
+    }
+  }
+
   private boolean isClusterUnreachable(long nowNanos) {
     return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS;
   }
@@ -155,11 +166,7 @@ final class Joiner {
   }
 
   void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
-    // A proposer that had to complete its own eviction may be the only node that knows the result.
-    Decision removal = memory.findRemovalDecision(notice.view());
-    if (removal != null) {
-      context.send(source, removal);
-    }
+    sendMissedDecision(source, notice);
     if (isConfinedToContact(nowNanos) && !source.equals(contact)) {
       return;
     }

@@ -6,14 +6,12 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.NodePhase;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewDelta.Admission;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewHistory.FencedView;
-import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import io.kinetra.core.wire.Report.Intent;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -117,19 +115,10 @@ final class Lifecycle {
               report.joinId(),
               profiles.size()));
     }
-    installFirstView(nowNanos, founders.get(0).viewNumber(), admissions, profiles, needsFence);
-  }
-
-  private void installFirstView(
-      long nowNanos,
-      int viewNumber,
-      List<Admission> admissions,
-      List<MemberProfile> profiles,
-      boolean needsFence) {
     IntList none = IntList.of();
     View view =
         new ViewDelta(
-                viewNumber,
+                founders.get(0).viewNumber(),
                 none,
                 none,
                 none,
@@ -142,24 +131,6 @@ final class Lifecycle {
         nowNanos,
         new ViewHistory(
             new FencedView(view, needsFence ? fenceNanos : ClusterState.NO_FENCE), new byte[0]));
-  }
-
-  /** Under {@code available}, a process that reaches no member starts a side of its own. */
-  private void foundOwnSide(long nowNanos, int joinId) {
-    StateStore store = memory.getStore();
-    NodeIdentity identity = context.identity();
-    int viewNumber = ViewNumbers.jumpForRecovery(store.getHighestViewNumber(), context.random());
-    if (viewNumber <= View.MAX_NUMBER) {
-      Admission admission =
-          new Admission(
-              0, identity.address(), identity.machineId(), store.getMemberId(), joinId, 1);
-      installFirstView(
-          nowNanos,
-          viewNumber,
-          List.of(admission),
-          List.of(identity.profile()),
-          /* needsFence= */ true);
-    }
   }
 
   /** Ends the present generation or join attempt for good, and begins a new attempt. */
@@ -222,12 +193,6 @@ final class Lifecycle {
     }
     if (isStopping && joiner != null && !joiner.mayBeAdmitted(nowNanos)) {
       deactivate(nowNanos);
-    }
-    if (joiner != null
-        && context.config().getSplitPolicy().mayLead(/* hasQuorum= */ false)
-        && memory.getStore().getClusterId() != 0
-        && joiner.isAlone(nowNanos)) {
-      foundOwnSide(nowNanos, joiner.getJoinId());
     }
     if (joiner != null) {
       joiner.poll(nowNanos);

@@ -137,7 +137,7 @@ final class MemberSession {
   }
 
   /** Tells a sender whose generation is not in the view about its removal, or follows it. */
-  void handleStranger(long nowNanos, NodeAddress source, int generation) {
+  void handleNonMemberDatagram(long nowNanos, NodeAddress source, int generation) {
     if (generation > getView().getNumber()) {
       learner.noteNewerView(nowNanos, source, generation);
     }
@@ -395,7 +395,7 @@ final class MemberSession {
 
   private void announceView(long nowNanos, ObjectSet<NodeAddress> leftAddresses) {
 
-    publisher.announceView(nowNanos, getView());
+    publisher.announceView(nowNanos, history);
     context
         .membership()
         .applyView(nowNanos, memory.getClusterId(), getView(), selfSlot, leftAddresses);

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Continues a cluster that has lost its quorum. Each of its two steps queries until two rounds have
  * equal reports, which then describe one instant between them. The inspection shows that no quorum
  * exists. The seal shows that no responder is a member, and that all have synced the founders of
- * the next view. If the responders satisfy the {@link RecoveryCondition}, or an operator vouches
- * for the others, no earlier view can continue.
+ * the next view. If the responders satisfy the {@link RecoveryCondition}, or an operator declares
+ * the others down, no earlier view can continue.
  */
 final class RecoveryCoordinator {
   private static final int MAX_ROUND_COUNT = 4;
@@ -79,12 +79,18 @@ final class RecoveryCoordinator {
     }
   }
 
-  void poll(long nowNanos) {
+  /**
+   * Advances the election and the current step.
+   *
+   * @param mayOmitMembers whether the policy lets the responders continue as a side of their own
+   */
+  void poll(long nowNanos, boolean mayOmitMembers) {
     boolean isIdle = !lifecycle.isActive() || lifecycle.getState().isLeased(nowNanos);
     if (isIdle || memory.getClusterId() == 0) {
       election.stop();
     }
-    boolean isElected = !isIdle && memory.getClusterId() != 0 && election.poll(nowNanos, condition);
+    boolean isElected =
+        !isIdle && memory.getClusterId() != 0 && election.poll(nowNanos, condition, mayOmitMembers);
     if (isIdle || responder.isPromisedToOther(nowNanos, context.selfAddress())) {
       query = null;
       previousQuery = null;
@@ -92,11 +98,14 @@ final class RecoveryCoordinator {
       return;
     }
     if (query == null && (isElected || nowNanos >= retryNanos)) {
-      isForced = retryNanos != Durations.NEVER && nowNanos < commandEndNanos;
-      retryNanos = isForced ? nowNanos + RETRY_NANOS : Durations.NEVER;
-      if (isElected || (isForced && memory.getClusterId() != 0)) {
+      boolean isCommanded = retryNanos != Durations.NEVER && nowNanos < commandEndNanos;
+      isForced = isCommanded || mayOmitMembers;
+      retryNanos = isCommanded ? nowNanos + RETRY_NANOS : Durations.NEVER;
+      if (isElected || (isCommanded && memory.getClusterId() != 0)) {
         startStep(
-            nowNanos, responder.createRequest(Purpose.INSPECT, 0, List.of()), listAddresses());
+            nowNanos,
+            responder.createRequest(Purpose.INSPECT, 0, List.of()),
+            listAddresses(isCommanded));
       }
     }
     while (query != null && query.poll(nowNanos)) {
@@ -112,9 +121,9 @@ final class RecoveryCoordinator {
         election.getNextDeadlineNanos(), query == null ? retryNanos : query.getNextDeadlineNanos());
   }
 
-  private List<NodeAddress> listAddresses() {
+  private List<NodeAddress> listAddresses(boolean includesSilentNodes) {
     List<NodeAddress> addresses = new ArrayList<>(election.listMemberIds().keySet());
-    if (isForced) {
+    if (includesSilentNodes) {
       addresses.addAll(memory.getSeeds());
       memory.getStore().listMembers().forEach(member -> addresses.add(member.address()));
       memory.getStore().listCandidates().forEach(candidate -> addresses.add(candidate.address()));

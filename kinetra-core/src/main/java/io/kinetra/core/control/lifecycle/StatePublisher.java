@@ -29,10 +29,11 @@ final class StatePublisher {
   }
 
   /** Reports a view before the first snapshot that contains it, and stores it. */
-  void announceView(long nowNanos, View view) {
+  void announceView(long nowNanos, ViewHistory history) {
+    View view = history.getView();
     context.events().onView(nowNanos, state.view(), view);
     context.messenger().setWireVersion(view.getWireVersion());
-    memory.getStore().recordView(memory.getClusterId(), view);
+    memory.getStore().recordView(memory.getClusterId(), history);
   }
 
   /** Publishes a member's state if it has changed. */

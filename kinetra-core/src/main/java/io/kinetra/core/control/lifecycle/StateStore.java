@@ -6,11 +6,16 @@ import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.ViewHistory;
+import io.kinetra.core.model.ViewHistory.FencedView;
 import io.kinetra.core.model.ViewNumbers;
+import io.kinetra.core.model.ViewRef;
+import io.kinetra.core.wire.ConsensusMessages.Decision;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains the {@link StoredState}. An installed view is written in the background. A proposal
@@ -26,6 +31,10 @@ final class StateStore implements ProposalLog {
   private StoredState initial;
 
   private View view = View.EMPTY;
+
+  /** The steps that led to the last installed view. */
+  private ViewHistory history;
+
   private long memberId;
   private long clusterId;
   private int highestViewNumber;
@@ -38,6 +47,7 @@ final class StateStore implements ProposalLog {
     this.context = context;
     this.output = output;
     initial = StoredState.decode(hint);
+    history = restoreHistory(initial);
     candidates = new ObjectLinkedOpenHashSet<>(initial.candidates());
     memberId = initial.memberId();
     clusterId = initial.clusterId();
@@ -112,7 +122,20 @@ final class StateStore implements ProposalLog {
         context.identity().profile().getMaxWireVersion());
   }
 
-  void recordView(long viewClusterId, View installed) {
+  /**
+   * Returns the decision that followed {@code parent}, or null. After a restart, this disk may be
+   * the only place that a member in {@code parent} can learn it from.
+   */
+  @Nullable Decision findDecision(ViewRef parent) {
+    ViewDelta delta = history.findDelta(parent);
+    long fenceRemainingNanos = context.config().getUpperBound(context.config().leaseNanos());
+    return delta == null
+        ? null
+        : new Decision(parent, delta.deriveRef(parent), delta.number(), fenceRemainingNanos, delta);
+  }
+
+  void recordView(long viewClusterId, ViewHistory installedHistory) {
+    View installed = installedHistory.getView();
     if (installed.getNumber() <= getViewNumber()) {
       throw new IllegalStateException(
           "view succession: view="
@@ -121,6 +144,7 @@ final class StateStore implements ProposalLog {
               + getViewNumber());
     }
     view = installed;
+    history = installedHistory;
     clusterId = viewClusterId;
     highestViewNumber = Math.max(highestViewNumber, installed.getNumber());
     candidates.clear();
@@ -135,6 +159,7 @@ final class StateStore implements ProposalLog {
   void forgetCluster() {
     if (clusterId != 0) {
       initial = StoredState.EMPTY;
+      history = restoreHistory(initial);
       clusterId = 0;
       candidates.clear();
       drawMemberId();
@@ -189,8 +214,13 @@ final class StateStore implements ProposalLog {
                 getViewNumber(),
                 getWireVersion(),
                 listMembers(),
-                listCandidates())
+                listCandidates(),
+                history.encodeStepsBefore(getViewNumber()))
             .encode());
+  }
+
+  private static ViewHistory restoreHistory(StoredState state) {
+    return new ViewHistory(new FencedView(View.EMPTY, 0), state.lastSteps());
   }
 
   private void drawMemberId() {

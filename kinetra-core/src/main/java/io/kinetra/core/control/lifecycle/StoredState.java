@@ -22,7 +22,9 @@ import java.util.List;
  * @param joinId the join id of that process in that view
  * @param viewNumber the last installed view, or 0
  * @param candidates the nodes that later views may have admitted
+ * @param lastSteps the result of {@link ViewHistory#encodeStepsBefore} for the last installed view
  */
+@SuppressWarnings("ArrayRecordComponent") // States are compared in their encoding.
 public record StoredState(
     long clusterId,
     int highestViewNumber,
@@ -32,9 +34,10 @@ public record StoredState(
     int viewNumber,
     int wireVersion,
     List<MemberRecord> members,
-    List<MemberRecord> candidates) {
+    List<MemberRecord> candidates,
+    byte[] lastSteps) {
   public static final StoredState EMPTY =
-      new StoredState(0, 0, 0, 0, 0, 0, 0, List.of(), List.of());
+      new StoredState(0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), new byte[0]);
 
   private static final int FORMAT_VERSION = 2;
 
@@ -54,7 +57,16 @@ public record StoredState(
   /** Returns this state for a disk that is known to have missed writes, and so proves nothing. */
   public StoredState withoutIdentity() {
     return new StoredState(
-        clusterId, highestViewNumber, 0, 0, 0, viewNumber, wireVersion, members, candidates);
+        clusterId,
+        highestViewNumber,
+        0,
+        0,
+        0,
+        viewNumber,
+        wireVersion,
+        members,
+        candidates,
+        lastSteps);
   }
 
   public byte[] encode() {
@@ -63,6 +75,7 @@ public record StoredState(
     writer.writeLong(lockId).writeInt(joinId).writeVarLong(viewNumber).writeByte(wireVersion);
     MemberRecord.writeList(members, writer);
     MemberRecord.writeList(candidates, writer);
+    writer.writeBytes(lastSteps);
     return writer.writeLong(computeHash(writer.getBuffer(), writer.getLength())).toByteArray();
   }
 
@@ -76,7 +89,8 @@ public record StoredState(
         ViewRef.readNumber(reader),
         reader.readUnsignedByte(),
         MemberRecord.readList(reader),
-        MemberRecord.readList(reader));
+        MemberRecord.readList(reader),
+        reader.readBytes());
   }
 
   private static StoredState readFormat1(WireReader reader) {
@@ -86,7 +100,8 @@ public record StoredState(
     for (int count = reader.readVarInt(); count > 0; count--) {
       contacts.add(new MemberRecord(0, NodeAddress.read(reader), 0));
     }
-    return new StoredState(clusterId, highestViewNumber, 0, 0, 0, 0, 0, contacts, List.of());
+    return new StoredState(
+        clusterId, highestViewNumber, 0, 0, 0, 0, 0, contacts, List.of(), new byte[0]);
   }
 
   private static long computeHash(byte[] bytes, int length) {

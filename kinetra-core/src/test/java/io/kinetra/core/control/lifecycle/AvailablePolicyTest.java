@@ -70,7 +70,7 @@ class AvailablePolicyTest {
     ControlCluster cluster = new ControlCluster(1, 3, CONFIG).form();
     NetworkRule split = cluster.split(index -> index == 2);
     cluster.start(2, cluster.get(2).hint);
-    cluster.waitUntilConverged(17 * SECOND, index -> index == 2);
+    cluster.waitUntilConverged(8 * SECOND, index -> index == 2);
     cluster.rules.remove(split);
     cluster.waitUntilConverged(5 * SECOND);
     assertThat(cluster.get(0).getState().generation()).isEqualTo(1);
