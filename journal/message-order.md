@@ -16,7 +16,7 @@ after a later one was handled.
 |---|---|---|
 | The activation keeps a sequence number per sender | A map per actor | Memory: the limit is 400 bytes per actor. It also detects gaps without repairing them |
 | The caller counts messages in flight per name | A map insert and removal per message, and an answer for every `tell` | Doubles the datagrams of one-way traffic |
-| The primary forwards | None | The caller cannot stop a paused primary from forwarding an old message after it has used the backup |
+| The primary forwards | None | The caller cannot stop a paused primary from forwarding an old message after it has used the backup. [Solved later](forwarding.md) |
 | Bounce, block and flush | Two `isEmpty` checks and one array read | Chosen |
 
 A receiver that cannot handle a message returns all of it, so callers keep no copy. It then bounces that name from that

@@ -420,16 +420,12 @@ inline grant(claimedInView) {
 #else
 #define IS_SOURCE_PRESENT (generation[AT(SELF.view, ORIGIN_HOST(extra))] == ORIGIN_GENERATION(extra))
 #endif
-#ifdef MUTATE_IGNORE_EARLY_TRANSFER
-#define HAS_NO_EARLY_TRANSFER true
-#else
-#define HAS_NO_EARLY_TRANSFER (!SELF.hasEarlyTransfer)
-#endif
+
 
 inline decideTransfer() {
   if
   :: ORIGIN_VIEW(extra) != 0 && IS_PREDECESSORS_ENTRY && IS_OWNER_SINCE(ORIGIN_VIEW(extra)) &&
-       HAS_NO_EARLY_TRANSFER ->
+       !SELF.hasEarlyTransfer ->
      grant(stamp)
   :: ORIGIN_VIEW(extra) == 0 && IS_PREDECESSORS_ENTRY -> grant(stamp)
   :: ORIGIN_VIEW(extra) == 0 && SELF.entryToken < number && IS_SOURCE_PRESENT ->

@@ -1,5 +1,6 @@
 package io.kinetra.api;
 
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /** The view that one activation has of itself and of the cluster. */
@@ -25,6 +26,16 @@ public interface ActorContext<M, R> extends ActorSystem {
    * request ends with this activation, so make it in {@link Actor#onStart} too.
    */
   void placeNear(ActorRef<?, ?> anchor);
+
+  /**
+   * Makes a drain leave this actor, and those placed with it, running for up to {@code period}, so
+   * that a match can finish where it is. The drain moves or stops them afterwards, and {@code
+   * node.drain_timeout} counts from then. Zero withdraws the request, also during a drain, which
+   * {@link #isReady} shows. The request ends with this activation.
+   *
+   * @throws IllegalArgumentException if {@code period} is negative or longer than a day
+   */
+  void setDrainGracePeriod(Duration period);
 
   /** Stops this activation after the current callback and releases its name. */
   void stop();

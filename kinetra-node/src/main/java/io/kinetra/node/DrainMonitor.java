@@ -6,18 +6,38 @@ import io.kinetra.node.log.LogText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Collects what a drain has lost, so that the drain ends with a failure. */
+/** Ends a drain: with a failure if it lost anything, or at its timeout. */
 final class DrainMonitor implements EventSink {
   private static final int MAX_LISTED_COUNT = 5;
 
+  private final CompletableFuture<@Nullable Void> result;
+  private final long timeoutNanos;
   private final List<String> listedLosses = new ArrayList<>();
   private boolean isDraining;
   private int lossCount;
 
+  /** Tells the latest timer from those that a grace period has replaced. */
+  private int timerCount;
+
+  DrainMonitor(CompletableFuture<@Nullable Void> result, long timeoutNanos) {
+    this.result = result;
+    this.timeoutNanos = timeoutNanos;
+  }
+
   synchronized void start() {
-    isDraining = true;
+    if (!isDraining) {
+      isDraining = true;
+      startTimer(timeoutNanos);
+    }
+  }
+
+  @Override
+  public synchronized void onDrainGrace(long nowNanos, int actorCount, long endNanos) {
+    startTimer(endNanos - nowNanos + timeoutNanos);
   }
 
   @Override
@@ -28,8 +48,8 @@ final class DrainMonitor implements EventSink {
     }
   }
 
-  /** Completes {@code result} for a node that has left the cluster. */
-  synchronized void complete(CompletableFuture<@Nullable Void> result) {
+  /** Completes the result for a node that has left the cluster. */
+  synchronized void handleLeft() {
     if (lossCount == 0) {
       result.complete(null);
     } else {
@@ -40,6 +60,22 @@ final class DrainMonitor implements EventSink {
                   + (lossCount == 1 ? " actor: " : " actors: ")
                   + String.join("; ", listedLosses)
                   + (lossCount > MAX_LISTED_COUNT ? "; see the node's log for more" : "")));
+    }
+  }
+
+  private void startTimer(long delayNanos) {
+    int timer = ++timerCount;
+    CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(() -> expire(timer));
+  }
+
+  private synchronized void expire(int timer) {
+    if (timer == timerCount) {
+      result.completeExceptionally(
+          new TimeoutException(
+              "the drain exceeded node.drain_timeout="
+                  + TimeUnit.NANOSECONDS.toMillis(timeoutNanos)
+                  + "ms"));
     }
   }
 }

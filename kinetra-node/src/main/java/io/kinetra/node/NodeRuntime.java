@@ -37,7 +37,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,7 +76,7 @@ final class NodeRuntime {
 
   private final Deque<Closeable> resources;
   private final LogQueue logQueue;
-  private final DrainMonitor drainMonitor = new DrainMonitor();
+  private final DrainMonitor drainMonitor;
   private final @Nullable DataDirectory dataDirectory;
   final @Nullable Recorder recorder;
   private final Thread controlThread;
@@ -101,6 +100,7 @@ final class NodeRuntime {
     this.settings = settings;
     this.resources = resources;
     config = builder.config;
+    drainMonitor = new DrainMonitor(stopRequest, config.get(NodeConfig.DRAIN_TIMEOUT));
     clock = builder.clock;
     ApplicationCatalog catalog = ApplicationCatalog.of(builder.applications);
     logQueue = register(new LogQueue());
@@ -311,13 +311,6 @@ final class NodeRuntime {
   void startDrain() {
     drainMonitor.start();
     submitCommand(new ControlCommand.Drain());
-    long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(config.get(NodeConfig.DRAIN_TIMEOUT));
-    CompletableFuture.delayedExecutor(timeoutMillis, TimeUnit.MILLISECONDS, Runnable::run)
-        .execute(
-            () ->
-                stopRequest.completeExceptionally(
-                    new TimeoutException(
-                        "the drain exceeded node.drain_timeout=" + timeoutMillis + "ms")));
   }
 
   boolean isReady() {
@@ -414,7 +407,7 @@ final class NodeRuntime {
     @Override
     public void onLeft() {
       hasLeft = true;
-      drainMonitor.complete(stopRequest);
+      drainMonitor.handleLeft();
     }
   }
 }

@@ -10,6 +10,8 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
+import io.kinetra.core.config.Config;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,6 +29,35 @@ class DrainFailureTest {
     @Override
     public byte[] saveState() {
       return new byte[5 << 20];
+    }
+  }
+
+  @Test
+  void countsTheDrainTimeoutFromTheEndOfAGracePeriod() throws Exception {
+    ActorKind<String, String> kind =
+        ActorKind.of(
+            "match",
+            Codecs.STRING,
+            Codecs.STRING,
+            () ->
+                (context, message, reply) -> {
+                  context.setDrainGracePeriod(Duration.ofMinutes(5));
+                  context.schedule(Duration.ofSeconds(3), context::stop);
+                  reply.send(message);
+                });
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> builder.addKind(kind))) {
+      List<KinetraNode> nodes =
+          cluster.startAll(
+              builder -> builder.config(Config.DEFAULT.with(NodeConfig.DRAIN_TIMEOUT, "2s")));
+      nodes.get(1).create(kind.getRef("final"), Placement.LOCAL).join();
+      long startNanos = System.nanoTime();
+      assertThat(nodes.get(1).ask(kind.getRef("final"), "play").join())
+          .isInstanceOf(Outcome.Ok.class);
+
+      nodes.get(1).drain().join();
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(3));
     }
   }
 

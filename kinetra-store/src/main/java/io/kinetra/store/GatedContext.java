@@ -130,6 +130,11 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   }
 
   @Override
+  public final void setDrainGracePeriod(Duration period) {
+    context.setDrainGracePeriod(period);
+  }
+
+  @Override
   public final void placeNear(ActorRef<?, ?> anchor) {
     context.placeNear(anchor);
   }

@@ -11,6 +11,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.random.SeededRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,6 +161,14 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   @Override
   public Cancellable holdMessages() {
     return startHold(1);
+  }
+
+  @Override
+  public void setDrainGracePeriod(Duration period) {
+    if (period.isNegative() || period.compareTo(Duration.ofDays(1)) > 0) {
+      throw new IllegalArgumentException("period=" + period + " must be between 0 and 24 hours");
+    }
+    emit(new Output.DrainGrace(period.toNanos()));
   }
 
   @Override

@@ -24,6 +24,7 @@ public sealed interface Output
         Output.Stopped,
         Output.Declined,
         Output.PlaceNear,
+        Output.DrainGrace,
         Output.RaiseTokenFloor,
         Output.Failure {
 
@@ -66,6 +67,9 @@ public sealed interface Output
 
   /** Asks placement to keep the actor near {@code anchor}. */
   record PlaceNear(ActorRef<?, ?> anchor) implements Output {}
+
+  /** Asks a drain to leave the actor running for up to {@code periodNanos}. */
+  record DrainGrace(long periodNanos) implements Output {}
 
   /** An external store has seen {@code token}. */
   record RaiseTokenFloor(long token) implements Output {}

@@ -68,13 +68,21 @@ public final class CompositeEventSink implements EventSink {
   @Override
   public void onMove(
       long nowNanos,
+      String kindName,
       ActorKey key,
       long fencingToken,
       Member target,
       MoveCause cause,
       long pauseNanos) {
     for (EventSink sink : sinks) {
-      sink.onMove(nowNanos, key, fencingToken, target, cause, pauseNanos);
+      sink.onMove(nowNanos, kindName, key, fencingToken, target, cause, pauseNanos);
+    }
+  }
+
+  @Override
+  public void onDrainGrace(long nowNanos, int actorCount, long endNanos) {
+    for (EventSink sink : sinks) {
+      sink.onDrainGrace(nowNanos, actorCount, endNanos);
     }
   }
 

@@ -62,6 +62,7 @@ public interface EventSink {
    */
   default void onMove(
       long nowNanos,
+      String kindName,
       ActorKey key,
       long fencingToken,
       Member target,
@@ -72,6 +73,11 @@ public interface EventSink {
    * Reports, about every second, the handler time and the messages of this process's actors so far.
    */
   default void onLoad(long nowNanos, long handlerNanos, long handledCount) {}
+
+  /**
+   * Reports that a drain leaves {@code actorCount} actors running until {@code endNanos} at most.
+   */
+  default void onDrainGrace(long nowNanos, int actorCount, long endNanos) {}
 
   /** Reports that a move or a drain has lost an actor's state, or replies that callers await. */
   default void onMoveFailure(

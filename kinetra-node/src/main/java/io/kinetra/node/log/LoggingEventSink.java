@@ -139,6 +139,16 @@ public final class LoggingEventSink implements EventSink {
   }
 
   @Override
+  public void onDrainGrace(long nowNanos, int actorCount, long endNanos) {
+    queue.submit(
+        () ->
+            ACTORS.info(
+                "The drain lets {} actors finish, for at most {} s",
+                actorCount,
+                (endNanos - nowNanos) / 1_000_000_000 + 1));
+  }
+
+  @Override
   public void onMoveFailure(
       long nowNanos, String kindName, ActorKey key, long fencingToken, String reason) {
     if (lossThrottle.tryAdmit(nowNanos)) {

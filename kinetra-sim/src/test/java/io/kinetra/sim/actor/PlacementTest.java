@@ -171,6 +171,36 @@ class PlacementTest {
   }
 
   @Test
+  void letsAMatchFinishWithItsSessionsWhileADrainMovesTheRest() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 3).start()) {
+      List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 1, "actor-", 4);
+      ActorRef<Command, Long> match = refs.get(0);
+      ActorRef<Command, Long> endless = refs.get(1);
+      ActorRef<Command, Long> session = refs.get(2);
+      placeNear(cluster, session, match);
+      for (ActorRef<Command, Long> ref : List.of(match, endless)) {
+        getValue(
+            cluster.ask(
+                0,
+                ref,
+                ledger.createScript(
+                    context -> context.setDrainGracePeriod(Duration.ofMinutes(1)))));
+      }
+
+      cluster.leave(1).runFor(Duration.ofSeconds(40));
+      assertThat(refs.stream().map(ref -> findHost(cluster, ref) == 1))
+          .containsExactly(true, true, true, false);
+
+      getValue(cluster.ask(0, match, ledger.createScript(ActorContext::stop)));
+      assertThat(findHost(cluster.runFor(Duration.ofSeconds(1)), session)).isNotEqualTo(1);
+      assertThat(findHost(cluster, endless)).isEqualTo(1);
+
+      cluster.runUntil("the drain", Duration.ofSeconds(21), () -> !cluster.isRunning(1));
+      assertThat(ledger.getLatestActor(endless).callbacks).containsExactly("start MIGRATED");
+    }
+  }
+
+  @Test
   void bringsACycleOfAnchorsToRest() {
     try (SimulatedCluster cluster = ledger.createBuilder(1, 6).start()) {
       List<ActorRef<Command, Long>> refs =

@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An actor's kind and name. */
 public record ActorName(String kindName, String name) {
-  /** Returns the actor of a transition, a caller, a step or an exception, and otherwise null. */
+  /**
+   * Returns the actor of a transition, a caller, a step, a move or an exception, and otherwise
+   * null.
+   */
   public static @Nullable ActorName find(TraceEvent event) {
     if (event.getType() == EventType.ACTOR) {
       Records.ActorChange change = Records.ActorChange.read(event);
@@ -15,6 +18,7 @@ public record ActorName(String kindName, String name) {
     boolean hasName =
         event.getType() == EventType.CALLER
             || event.getType() == EventType.STEP
+            || event.getType() == EventType.MOVE
             || event.getType() == EventType.EXCEPTION;
     return hasName ? read(event.openBody()) : null;
   }

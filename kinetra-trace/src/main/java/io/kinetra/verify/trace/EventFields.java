@@ -80,6 +80,7 @@ public final class EventFields {
       case ROUTE -> putRoute(Records.Route.read(event));
       case GAP -> putGap(Records.Gap.read(event));
       case CALLER -> putCaller(ActorCaller.read(event));
+      case MOVE -> putMove(event.getNode(), ActorMove.read(event));
       case STEP -> putStep(event.getNode(), ActorStep.read(event));
       case EXCEPTION ->
           putName(ActorException.read(event).actor())
@@ -104,6 +105,15 @@ public final class EventFields {
         .put("fencing_token", caller.fencingToken())
         .put("player", caller.player())
         .put("is_earlier", caller.isEarlier() ? true : null);
+  }
+
+  private EventFields putMove(int node, ActorMove move) {
+    putName(move.actor()).putActivation(node, move.fencingToken());
+    return move.cause() == null
+        ? put("failure", move.failure())
+        : putNode("to", move.target())
+            .put("cause", move.cause())
+            .put("pause_ns", move.pauseNanos());
   }
 
   private EventFields putStep(int node, ActorStep step) {

@@ -39,5 +39,7 @@ public enum EventType {
   /** One re-executed input of an activation; see {@link ActorStep}. */
   STEP,
   /** A recorded exception from application code; see {@link ActorException}. */
-  EXCEPTION
+  EXCEPTION,
+  /** The outcome of a move to another node; see {@link ActorMove}. */
+  MOVE
 }

@@ -237,12 +237,37 @@ public final class NodeTrace implements EventSink {
   @Override
   public void onMove(
       long nowNanos,
+      String kindName,
       ActorKey key,
       long fencingToken,
       Member target,
       MoveCause cause,
       long pauseNanos) {
-    placementListener.onMove(nowNanos, key, fencingToken, target, cause, pauseNanos);
+    placementListener.onMove(nowNanos, kindName, key, fencingToken, target, cause, pauseNanos);
+    int targetNode = addresses.findIndex(target.address());
+    recordMove(
+        nowNanos,
+        new ActorMove(
+            new ActorName(kindName, key.getName()),
+            fencingToken,
+            targetNode,
+            cause,
+            pauseNanos,
+            ""));
+  }
+
+  @Override
+  public void onMoveFailure(
+      long nowNanos, String kindName, ActorKey key, long fencingToken, String reason) {
+    recordMove(
+        nowNanos,
+        new ActorMove(
+            new ActorName(kindName, key.getName()),
+            fencingToken,
+            NodeAddresses.NO_NODE,
+            null,
+            0,
+            reason));
   }
 
   @Override
@@ -283,6 +308,11 @@ public final class NodeTrace implements EventSink {
       writer.recordRejected(
           toRunTime.applyAsLong(nowNanos), reason, channel, from, node, new byte[0], 0, 0);
     }
+  }
+
+  private void recordMove(long nowNanos, ActorMove move) {
+    move.write(begin(EventType.MOVE, nowNanos));
+    writer.commit();
   }
 
   private WireWriter begin(EventType type, long nowNanos) {

@@ -121,7 +121,7 @@ final class NodeStage {
       case STATE -> onState(nowNanos, node, state);
       case LOAD -> onLoad(nowNanos, node);
       case VIOLATION -> onViolation(nowNanos, node);
-      case FAULT, PHASE, CONDITION, ROUTE, NOTE, FAILURE, TELL, CALLER, STEP, EXCEPTION -> {}
+      case FAULT, PHASE, CONDITION, ROUTE, NOTE, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
     }
   }
 

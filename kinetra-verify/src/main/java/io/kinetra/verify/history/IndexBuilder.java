@@ -156,7 +156,7 @@ public final class IndexBuilder implements AutoCloseable {
           append(keys.getNodeKey(event.getNode()), event);
         }
       }
-      case CALLER, STEP, EXCEPTION -> {
+      case CALLER, MOVE, STEP, EXCEPTION -> {
         String name = Objects.requireNonNull(ActorName.find(event)).name();
         append(keys.getNameKey(new Records.Name(WorkloadNames.NO_ID, name)), event);
         if (event.getType() == EventType.EXCEPTION) {

@@ -2,6 +2,7 @@ package io.kinetra.viewer.explain;
 
 import io.kinetra.api.StopReason;
 import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.verify.trace.EventType;
 import io.kinetra.verify.trace.Records;
 import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.verify.trace.WorkloadNames;
@@ -63,6 +64,10 @@ public final class ActorExplainer {
     Set<Step> steps = new LinkedHashSet<>();
     activation
         .events()
+        .forEach(event -> steps.add(Step.of(event, Step.Kind.ACTOR, EventText.describe(event))));
+    story.events().stream()
+        .filter(
+            event -> event.getType() == EventType.MOVE && story.findActivation(event) == position)
         .forEach(event -> steps.add(Step.of(event, Step.Kind.ACTOR, EventText.describe(event))));
     Interval lifetime = activation.lifetime();
     long endNanos = lifetime.endNanos();

@@ -3,6 +3,7 @@ package io.kinetra.viewer.explain;
 import io.kinetra.verify.history.ActorEvents;
 import io.kinetra.verify.history.TraceIndex;
 import io.kinetra.verify.trace.ActorCaller;
+import io.kinetra.verify.trace.ActorMove;
 import io.kinetra.verify.trace.ActorSelector;
 import io.kinetra.verify.trace.ActorStep;
 import io.kinetra.verify.trace.EventType;
@@ -124,6 +125,7 @@ public record ActorStory(
     return switch (event.getType()) {
       case ACTOR ->
           history.findActivation(event.getNode(), Records.ActorChange.read(event).fencingToken());
+      case MOVE -> history.findActivation(event.getNode(), ActorMove.read(event).fencingToken());
       case STEP -> history.findActivation(event.getNode(), ActorStep.read(event).fencingToken());
       case CALLER -> history.findActivation(ActorCaller.read(event));
       case REQUEST ->

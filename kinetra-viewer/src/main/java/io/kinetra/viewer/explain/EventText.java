@@ -2,6 +2,7 @@ package io.kinetra.viewer.explain;
 
 import io.kinetra.verify.trace.ActorCaller;
 import io.kinetra.verify.trace.ActorException;
+import io.kinetra.verify.trace.ActorMove;
 import io.kinetra.verify.trace.ActorStep;
 import io.kinetra.verify.trace.EventFields;
 import io.kinetra.verify.trace.Impairment;
@@ -52,6 +53,7 @@ public final class EventText {
       case GAP -> "events of " + node + " are missing: " + Records.Gap.read(event).cause();
       case NOTE, FAILURE -> (event.getNode() < 0 ? "" : node + ": ") + Records.readNote(event);
       case CALLER -> describeCaller(node, ActorCaller.read(event));
+      case MOVE -> describeMove(ActorMove.read(event));
       case STEP -> describeStep(node, ActorStep.read(event));
       case EXCEPTION -> describeException(node, ActorException.read(event));
       case DATAGRAM -> describeDatagram(EventFields.describe(event));
@@ -148,6 +150,26 @@ public final class EventText {
   }
 
   /** Shortens each output to its operation; the event's fields have the values. */
+  private static String describeMove(ActorMove move) {
+    if (move.cause() == null) {
+      return move.actor().name() + " did not move intact: " + move.failure();
+    }
+    String reason =
+        switch (move.cause()) {
+          case DRAIN -> "its node drained";
+          case LOCALITY -> "it talks mostly to an actor there";
+          case AFFINITY -> "it asked to be near an actor there";
+          case LOAD -> "its node had more load";
+        };
+    return move.actor().name()
+        + " has moved to node "
+        + move.target()
+        + " because "
+        + reason
+        + "; its messages waited for "
+        + formatSeconds(move.pauseNanos());
+  }
+
   private static String describeStep(String node, ActorStep step) {
     List<String> operations =
         step.outputs().stream()

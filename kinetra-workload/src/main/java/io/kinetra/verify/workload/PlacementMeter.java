@@ -80,6 +80,7 @@ final class PlacementMeter implements EventSink {
   @Override
   public void onMove(
       long nowNanos,
+      String kindName,
       ActorKey key,
       long fencingToken,
       Member target,

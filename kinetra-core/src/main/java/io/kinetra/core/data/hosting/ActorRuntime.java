@@ -244,6 +244,7 @@ public final class ActorRuntime {
 
   public void setHeapLow(boolean isHeapLow) {
     admission.setHeapLow(isHeapLow);
+    moves.drain.setHeapLow(isHeapLow);
   }
 
   /** Suspends or resumes all actors if the lease has lapsed or returned. */

@@ -27,7 +27,7 @@ final class Moves implements PlacementPolicy.Counters {
   final Departures departures;
   final PlacementPolicy policy;
   private final HostedKinds kinds;
-  private final Drain drain;
+  final Drain drain;
 
   Moves(
       Config config,
@@ -73,6 +73,7 @@ final class Moves implements PlacementPolicy.Counters {
             hosts,
             departures,
             policy,
+            events,
             output,
             config.get(DataConfig.REQUEST_TIMEOUT));
   }

@@ -174,6 +174,8 @@ final class OutputDispatcher {
       activations.handleDeclined(source, declined.isBusy());
     } else if (output instanceof Output.PlaceNear near) {
       placement.setAnchor(source, near.anchor());
+    } else if (output instanceof Output.DrainGrace grace) {
+      placement.setDrainGrace(source, grace.periodNanos());
     } else if (output instanceof Output.StopRequest) {
       mailboxes.addFirst(source, new Input.Stop(StopReason.FINISHED, null));
     }

@@ -360,6 +360,7 @@ public final class Departures {
       moveCount++;
       events.onMove(
           time.getNowNanos(),
+          actor.getKindName(),
           actor.getKey(),
           actor.getFencingToken(),
           cluster.getView().getMember(target),

@@ -12,6 +12,7 @@ import io.kinetra.core.data.link.AckFence;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.data.routing.SendBarrier;
+import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.ControlCommand;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -27,8 +28,13 @@ import org.jspecify.annotations.Nullable;
  * tells all peers to stop sending.
  */
 public final class Drain {
-  /** An actor, and the member that it should move to if possible, or -1. */
-  public record Candidate(MovableActor actor, int targetSlot) {}
+  /**
+   * An actor to move.
+   *
+   * @param targetSlot the member that it should move to if possible, or -1
+   * @param graceNanos how long after the start of the drain it is left alone
+   */
+  public record Candidate(MovableActor actor, int targetSlot, long graceNanos) {}
 
   /** Chooses the order and the targets of the moves. */
   public interface Planner {
@@ -39,6 +45,8 @@ public final class Drain {
   private static final int MAX_PENDING_COUNT = 1_024;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
   private static final long LISTING_INTERVAL_NANOS = 20_000_000;
+  private static final long LISTING_NANOS_PER_ACTOR = 100_000;
+  private static final long NOT_STARTED = Long.MIN_VALUE;
   private static final long FIRST_WAIT_NANOS = 50_000_000;
   private static final int MAX_WAIT_SHIFT = 8;
 
@@ -69,15 +77,19 @@ public final class Drain {
   private final HostSelector hosts;
   private final Departures departures;
   private final Planner planner;
+  private final EventSink events;
   private final DataOutput output;
   private final long maxWaitNanos;
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
   private final Object2ObjectOpenHashMap<ActorKey, Attempts> attemptsByName =
       new Object2ObjectOpenHashMap<>(0);
+  private long startNanos = NOT_STARTED;
+  private long graceEndNanos;
   private long nextListingNanos = Long.MIN_VALUE;
   private @Nullable SendBarrier lastBarrier;
   private @Nullable AckFence lastFence;
   private boolean hasAskedToLeave;
+  private boolean isHeapLow;
 
   /** Creates the drain; a busy actor's messages wait for 40% of {@code requestTimeoutNanos}. */
   public Drain(
@@ -90,6 +102,7 @@ public final class Drain {
       HostSelector hosts,
       Departures departures,
       Planner planner,
+      EventSink events,
       DataOutput output,
       long requestTimeoutNanos) {
     this.cluster = cluster;
@@ -101,6 +114,7 @@ public final class Drain {
     this.hosts = hosts;
     this.departures = departures;
     this.planner = planner;
+    this.events = events;
     this.output = output;
     maxWaitNanos = requestTimeoutNanos / 5 * 2;
   }
@@ -118,8 +132,7 @@ public final class Drain {
       return;
     }
     if (candidates.isEmpty() && time.getNowNanos() >= nextListingNanos) {
-      nextListingNanos = time.getNowNanos() + LISTING_INTERVAL_NANOS;
-      candidates.addAll(planner.listCandidates());
+      listCandidates();
     }
     while (!candidates.isEmpty() && departures.getPendingCount() < MAX_PENDING_COUNT) {
       Candidate candidate = candidates.remove();
@@ -129,9 +142,14 @@ public final class Drain {
     }
   }
 
+  public void setHeapLow(boolean isHeapLow) {
+    this.isHeapLow = isHeapLow;
+  }
+
   public void handleGenerationEnd() {
     candidates.clear();
     attemptsByName.clear();
+    startNanos = NOT_STARTED;
     lastBarrier = null;
     lastFence = null;
     hasAskedToLeave = false;
@@ -139,6 +157,29 @@ public final class Drain {
 
   private boolean isActive() {
     return cluster.isDraining() && cluster.isLeased() && !hasAskedToLeave;
+  }
+
+  /** Queues the actors whose grace period is over. A node that is short of memory grants none. */
+  private void listCandidates() {
+    long nowNanos = time.getNowNanos();
+    startNanos = startNanos == NOT_STARTED ? nowNanos : startNanos;
+    boolean grantsGrace = !hosts.isClusterStopping() && !isHeapLow;
+    long latestEndNanos = nowNanos;
+    int waitingCount = 0;
+    for (Candidate candidate : planner.listCandidates()) {
+      long endNanos = startNanos + candidate.graceNanos();
+      if (grantsGrace && endNanos > nowNanos && candidate.actor().isRunning()) {
+        latestEndNanos = Math.max(latestEndNanos, endNanos);
+        waitingCount++;
+      } else {
+        candidates.add(candidate);
+      }
+    }
+    nextListingNanos = nowNanos + LISTING_INTERVAL_NANOS + waitingCount * LISTING_NANOS_PER_ACTOR;
+    if (waitingCount > 0 && latestEndNanos != graceEndNanos) {
+      graceEndNanos = latestEndNanos;
+      events.onDrainGrace(nowNanos, waitingCount, latestEndNanos);
+    }
   }
 
   private void startMoveIfDue(MovableActor actor, int targetSlot) {

@@ -150,6 +150,7 @@ final class PairTracker {
             || traffic.locallyReceivedCount >= 1
             || !traffic.followers.isEmpty()
             || traffic.anchor != null
+            || traffic.drainGraceNanos > 0
             || traffic.restUntilNanos > nowNanos;
     actor.traffic = isNeeded ? traffic : null;
     return isNeeded;

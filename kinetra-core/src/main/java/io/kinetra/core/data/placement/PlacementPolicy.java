@@ -128,9 +128,14 @@ public final class PlacementPolicy implements Drain.Planner {
 
   /** Keeps {@code actor} on the node of {@code anchor} from now on. */
   public void setAnchor(PlacedActor actor, ActorRef<?, ?> anchor) {
-    if (isEnabled && actor.isRunning()) {
+    if (isEnabled) {
       colocation.setAnchor(actor, anchor);
     }
+  }
+
+  /** Makes a drain leave the group of {@code actor} running for up to {@code periodNanos}. */
+  public void setDrainGrace(PlacedActor actor, long periodNanos) {
+    tracker.track(actor, time.getNowNanos()).drainGraceNanos = periodNanos;
   }
 
   /** Handles a proposal, an invitation or a message about load. */
@@ -186,11 +191,12 @@ public final class PlacementPolicy implements Drain.Planner {
     int actorCount = registrar.getCount();
     WorkCounters work = counters.sumWork();
     events.onLoad(nowNanos, work.handlerNanos(), work.handledCount());
+    tracker.maintain(nowNanos, actorCount);
     if (!isEnabled) {
       return;
     }
     meter.update(nowNanos, work, actorCount);
-    tracker.maintain(nowNanos, actorCount);
+
     moveBudget.refill(nowNanos, actorCount);
     proposalBudget.refill(nowNanos, actorCount);
 
@@ -215,7 +221,12 @@ public final class PlacementPolicy implements Drain.Planner {
         continue;
       }
       int slot = hosts.selectHost(group.get(0).getKey(), host -> !cluster.isUnresponsive(host));
-      group.forEach(actor -> candidates.add(new Drain.Candidate(actor, slot)));
+      long graceNanos =
+          group.stream()
+              .mapToLong(actor -> actor.traffic == null ? 0 : actor.traffic.drainGraceNanos)
+              .max()
+              .orElse(0);
+      group.forEach(actor -> candidates.add(new Drain.Candidate(actor, slot, graceNanos)));
     }
     return candidates;
   }

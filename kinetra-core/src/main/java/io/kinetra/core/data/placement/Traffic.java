@@ -54,6 +54,9 @@ final class Traffic {
 
   byte anchorCheckCount;
 
+  /** How long a drain leaves the actor running. */
+  long drainGraceNanos;
+
   /** The actor declined a move, and is not asked again until this time. */
   long restUntilNanos = Long.MIN_VALUE;
 
