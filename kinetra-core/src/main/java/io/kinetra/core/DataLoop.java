@@ -1,5 +1,6 @@
 package io.kinetra.core;
 
+import io.kinetra.core.data.link.LinkStatus;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ApplicationCatalog;
@@ -186,7 +187,9 @@ public final class DataLoop implements Loop {
     actors.reportRunningActors(sink);
   }
 
-  public DataStatus getStatus() {
+  public LinkStatus getLinkStatus() { return links.getStatus(); }
+
+ public DataStatus getStatus() {
     ExecutorStatus executors = actors.getStatus();
     return new DataStatus(
         actors.getActorCount(),

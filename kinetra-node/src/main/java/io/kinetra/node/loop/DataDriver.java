@@ -55,7 +55,7 @@ public final class DataDriver {
   private final HeapMonitor heap;
   private final ActorThreads threads;
   private final DataLoop loop;
-  private int crowdingViewNumber;
+  private final CrowdingMonitor crowding;
 
   public DataDriver(
       ChannelStack stack,
@@ -67,7 +67,7 @@ public final class DataDriver {
       Owner owner,
       LongSupplier wallClock,
       long nowNanos) {
-    this.stack = stack;
+    this.stack = stack; crowding = new CrowdingMonitor(stack.getEventLoop());
     this.catalog = catalog;
     this.effectExecutor = effectExecutor;
     this.owner = owner;
@@ -127,23 +127,8 @@ public final class DataDriver {
     submitInput(
         nowNanos -> {
           loop.handleClusterState(nowNanos, state);
-          updateCrowding(state);
+          crowding.update(nowNanos, state, loop.getLinkStatus());
         });
-  }
-
-  private void updateCrowding(ClusterState state) {
-    View view = state.view();
-    if (state.isMember() && view.getNumber() != crowdingViewNumber) {
-      crowdingViewNumber = view.getNumber();
-      NodeAddress address = view.getAddress(state.selfSlot());
-      long nodeCount =
-          IntStream.range(0, view.getSlotCount())
-              .filter(slot -> view.getAddress(slot).hasSameHost(address))
-              .count();
-      stack
-          .getEventLoop()
-          .setNodesPerCore((double) nodeCount / Runtime.getRuntime().availableProcessors());
-    }
   }
 
   /** Queues {@code task} from any thread; returns false if the queue is full or the loop ended. */

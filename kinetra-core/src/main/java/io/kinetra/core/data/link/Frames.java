@@ -11,7 +11,7 @@ package io.kinetra.core.data.link;
  *   <li>{@link #DEFINITION}: an alias (uint8) and the endpoint that it means on this link from now
  *       on. Aliases of destinations begin at {@link #ALIAS_COUNT}.
  *   <li>{@link #DELAY_NOTICE}: a machine id (int32), the round-trip time to that machine in
- *       nanoseconds (varint) and whether its trunk is congested (boolean).
+ *       nanoseconds (varint) and how many of 32 requests to refuse (uint8).
  * </ul>
  *
  * <p>An endpoint (int64) holds a slot, its generation and, in a source, its refutation. Routers do

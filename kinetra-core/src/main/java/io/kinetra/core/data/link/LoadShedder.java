@@ -8,7 +8,7 @@ package io.kinetra.core.data.link;
  * score if it was delayed and lowers it otherwise, which holds the median delay near a target.
  */
 final class LoadShedder {
-  /** Links that hold more are controlled by their window, unless they carry others' messages. */
+  /** Links that hold more are controlled by their window. */
   static final int MAX_SPARSE_BYTES = PathEstimator.MIN_WINDOW_BYTES;
 
   /** Well below the failure detector's retry interval, and above a busy machine's scheduling. */
@@ -18,12 +18,19 @@ final class LoadShedder {
   private static final int TOLERATED_SCORE = 8;
 
   /** Each further point refuses one more request out of this many. */
-  private static final int SHARE_COUNT = 32;
+  static final int SHARE_COUNT = 32;
 
   private static final int MAX_SCORE = TOLERATED_SCORE + SHARE_COUNT * 7 / 8;
   private static final long DECAY_NANOS_PER_POINT = 500_000_000;
 
   private static final long MAX_DELAYED_NANOS = 5_000_000_000L;
+
+  private static final long HOP_SAMPLE_INTERVAL_NANOS = 20_000_000;
+
+ private long nextHopSampleNanos;
+
+ /** Whether the samples come from a router of this machine, the path to which cannot become longer. */
+ private boolean isLocal;
 
   private int baseRttTicks = Integer.MAX_VALUE;
   private int score;
@@ -39,7 +46,7 @@ final class LoadShedder {
       delayStartNanos = nowNanos;
     }
     score = isDelayed ? Math.min(score + 1, MAX_SCORE) : Math.max(score - 1, 0);
-    if (nowNanos - delayStartNanos > MAX_DELAYED_NANOS) {
+    if (nowNanos - delayStartNanos > MAX_DELAYED_NANOS && !isLocal) {
       // Refusals do not shorten this delay, so the path itself has become longer.
       baseRttTicks = rttTicks;
       score = TOLERATED_SCORE;
@@ -51,17 +58,31 @@ final class LoadShedder {
     return baseRttTicks + refusalCredit;
   }
 
-  boolean isShedding(long nowNanos) {
+  /**
+   * Adds one of the hundreds of samples that a hop gives each second. One short pause would delay
+   * enough of them to cause refusals, so most are skipped.
+   */
+  void addHopSample(long nowNanos, int rttTicks, boolean isLocal) {
+    if (nowNanos >= nextHopSampleNanos) {
+      nextHopSampleNanos = nowNanos + HOP_SAMPLE_INTERVAL_NANOS;
+      this.isLocal = isLocal;
+      addRttSample(nowNanos, rttTicks);
+    }
+  }
+
+  /** Returns how many of {@link #SHARE_COUNT} new requests are to be refused. */
+  int getRefusedShare(long nowNanos) {
     applyDecay(nowNanos);
-    return score > TOLERATED_SCORE;
+    return Math.max(0, score - TOLERATED_SCORE);
   }
 
   boolean tryAdmit(long nowNanos) {
-    if (score <= TOLERATED_SCORE) {
-      return true;
-    }
-    applyDecay(nowNanos);
-    refusalCredit += Math.max(0, score - TOLERATED_SCORE);
+    return score <= TOLERATED_SCORE || tryAdmitShare(getRefusedShare(nowNanos));
+  }
+
+  /** Refuses {@code refusedShare} of every {@link #SHARE_COUNT} requests. */
+  boolean tryAdmitShare(int refusedShare) {
+    refusalCredit += refusedShare;
     if (refusalCredit < SHARE_COUNT) {
       return true;
     }

@@ -17,14 +17,18 @@ final class MachineRouter {
   interface Listener {
     void onFrame(Link lastHop, long source, WireReader body);
 
-    void onDelayNotice(int machineId, long roundTripNanos, boolean isCongested);
+    void onDelayNotice(int machineId, long roundTripNanos, int refusedShare);
   }
 
   private static final int MAX_HOP_QUEUE_BYTES = 1 << 20;
-  static final long DELAY_CHECK_INTERVAL_NANOS = 20_000_000;
 
-  /** Longer than a collector's pause, and well below a routed stream's timeout. */
-  private static final long MAX_QUEUEING_NANOS = 60_000_000;
+ /** Only the last hop is used while it is stalled, and its peer is often just slow. */
+ private static final int MAX_STALLED_QUEUE_BYTES = 256 << 10;
+
+  static final long DELAY_CHECK_INTERVAL_NANOS = 50_000_000;
+
+  /** Longer than a collector's pause, and below a routed stream's timeout. */
+  private static final long MAX_QUEUEING_NANOS = 120_000_000;
 
   /** A routed stream's timeout has room for a shorter round trip. */
   private static final long REPORTED_ROUND_TRIP_NANOS = 25_000_000;
@@ -58,7 +62,7 @@ final class MachineRouter {
       int alias = frame.readUnsignedByte() % (2 * Frames.ALIAS_COUNT);
       link.getOrCreateTrunk().receivedEndpoints[alias] = frame.readLong();
     } else if (code == Frames.DELAY_NOTICE) {
-      listener.onDelayNotice(frame.readInt(), frame.readVarLong(), frame.readBoolean());
+      listener.onDelayNotice(frame.readInt(), frame.readVarLong(), frame.readUnsignedByte());
     } else {
       throw new MalformedMessageException("frame code=" + code + " is unknown");
     }
@@ -66,7 +70,7 @@ final class MachineRouter {
 
   /** Returns whether a frame that is given to {@code hop} will probably leave soon. */
   static boolean isOpen(@Nullable Link hop) {
-    return hop != null && !hop.isStalled && hop.getQueuedBytes() < MAX_HOP_QUEUE_BYTES;
+    return hop != null && hop.getQueuedBytes() < (hop.isStalled ? MAX_STALLED_QUEUE_BYTES : MAX_HOP_QUEUE_BYTES);
   }
 
   /**
@@ -146,12 +150,12 @@ final class MachineRouter {
     long roundTripNanos = StreamHeader.toNanos(hop.path.getSmoothedRttTicks());
     long unsentBytes = hop.queue == null ? 0 : hop.queue.getUnsentBytes();
     trunk.nextDelayCheckNanos = table.nowNanos + DELAY_CHECK_INTERVAL_NANOS;
-    trunk.isCongested =
+    boolean isBacklogged =
         unsentBytes * roundTripNanos / outgoing.getWindowBytes(hop) > MAX_QUEUEING_NANOS
-            || unsentBytes > MAX_HOP_QUEUE_BYTES / 2
-            || hop.budget.shedder.isShedding(table.nowNanos);
+            || unsentBytes > MAX_HOP_QUEUE_BYTES / 2;
+    trunk.refusedShare = isBacklogged ? LoadShedder.SHARE_COUNT : hop.budget.shedder.getRefusedShare(table.nowNanos);
     trunk.uninformedAliases =
-        trunk.isCongested || roundTripNanos > REPORTED_ROUND_TRIP_NANOS ? -1 : 0;
+        trunk.refusedShare > 0 || roundTripNanos > REPORTED_ROUND_TRIP_NANOS ? -1 : 0;
   }
 
   private void sendDelayNotice(Link hop, Trunk trunk, int sourceSlot) {
@@ -159,10 +163,10 @@ final class MachineRouter {
     int machineId = state.view().getMachineId(hop.slot);
     long roundTripNanos = StreamHeader.toNanos(hop.path.getSmoothedRttTicks());
     if (sourceSlot == state.selfSlot()) {
-      listener.onDelayNotice(machineId, roundTripNanos, trunk.isCongested);
+      listener.onDelayNotice(machineId, roundTripNanos, trunk.refusedShare);
     } else if (selector.isOnOwnMachine(sourceSlot)) {
       header.clear().writeByte(Frames.DELAY_NOTICE).writeInt(machineId);
-      header.writeVarLong(roundTripNanos).writeBoolean(trunk.isCongested);
+      header.writeVarLong(roundTripNanos).writeByte(trunk.refusedShare);
       outgoing.enqueueFrame(
           table.getOrCreateLink(sourceSlot),
           header,

@@ -24,7 +24,7 @@ import io.kinetra.core.transport.Transport;
 final class PathRouter {
   private static final long PATH_PROBE_INTERVAL_NANOS = 1_000_000_000L;
   private static final int MAX_PROBE_BACKOFF_SHIFT = 6;
-  private static final int REPORTED_PROBE_COUNT = 4;
+  private static final int REPORTED_PROBE_COUNT = 5;
   private static final int MAX_RELAY_CANDIDATE_COUNT = 32;
 
   /**

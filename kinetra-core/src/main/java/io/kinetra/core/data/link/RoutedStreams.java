@@ -5,7 +5,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Transport;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -40,6 +40,8 @@ final class RoutedStreams implements MachineRouter.Listener {
   /** When a machine is cut off, these tests must not flood the network with small datagrams. */
   private static final int MAX_LINK_TESTS_PER_TICK = 1;
 
+  private record Congestion(int refusedShare, long endNanos) {}
+
   private final LinkTable table;
   private final LinkListener listener;
   private final RouterSelector selector;
@@ -47,7 +49,7 @@ final class RoutedStreams implements MachineRouter.Listener {
   private final MachineRouter router;
   private final RoutedSender sender;
   private final BitSet recoveringSlots = new BitSet();
-  private final Int2LongOpenHashMap congestionEndsByMachineId = new Int2LongOpenHashMap(0);
+  private final Int2ObjectOpenHashMap<Congestion> congestionsByMachineId = new Int2ObjectOpenHashMap<>(0);
   private @Nullable RoutedStream[] streams = new RoutedStream[0];
   private long nextTickNanos = Link.NEVER;
   private long tickCount;
@@ -128,12 +130,15 @@ final class RoutedStreams implements MachineRouter.Listener {
   /** Returns whether the routers on the way to {@code slot} can take a new request. */
   boolean tryAdmitRequest(int slot) {
     Link hop = selector.findFirstHop(slot);
-    return hop != null
-        && MachineRouter.isOpen(hop)
-        && hop.budget.shedder.tryAdmit(table.nowNanos)
-        && (table.nowNanos >= lastCongestionEndNanos
-            || table.nowNanos
-                >= congestionEndsByMachineId.get(table.getState().view().getMachineId(slot)));
+    if (hop == null || !MachineRouter.isOpen(hop)) {
+      return false;
+    }
+    int refusedShare = hop.budget.shedder.getRefusedShare(table.nowNanos);
+    Congestion congestion = table.nowNanos < lastCongestionEndNanos ? congestionsByMachineId.get(table.getState().view().getMachineId(slot)) : null;
+    if (congestion != null && table.nowNanos < congestion.endNanos()) {
+      refusedShare = Math.max(refusedShare, congestion.refusedShare());
+    }
+    return hop.budget.shedder.tryAdmitShare(refusedShare);
   }
 
   boolean hasRecovery() {
@@ -216,16 +221,16 @@ final class RoutedStreams implements MachineRouter.Listener {
   }
 
   @Override
-  public void onDelayNotice(int machineId, long roundTripNanos, boolean isCongested) {
+  public void onDelayNotice(int machineId, long roundTripNanos, int refusedShare) { boolean isCongested = refusedShare > 0;
     long delayTickCount =
         Math.min(2 * (roundTripNanos / TICK_NANOS) + (isCongested ? 8 : 0), MAX_TIMEOUT_TICK_COUNT);
     extraTickCount = Math.max(extraTickCount, (int) delayTickCount);
     if (isCongested) {
       if (table.nowNanos >= lastCongestionEndNanos) {
-        congestionEndsByMachineId.clear();
+        congestionsByMachineId.clear();
       }
       lastCongestionEndNanos = table.nowNanos + 2 * MachineRouter.DELAY_CHECK_INTERVAL_NANOS;
-      congestionEndsByMachineId.put(machineId, lastCongestionEndNanos);
+      congestionsByMachineId.put(machineId, new Congestion(Math.min(refusedShare, LoadShedder.SHARE_COUNT), lastCongestionEndNanos));
     }
   }
 

@@ -1,0 +1,64 @@
+package io.kinetra.node.loop;
+
+import io.kinetra.core.model.ClusterState;
+import java.util.stream.IntStream;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.node.socket.ThreadPriorities;
+import io.kinetra.core.data.link.LinkStatus;
+/**
+ * Adapts a data loop to a host on which nodes outnumber cores. Its batches become longer. While it
+ * sends through routers and is none itself, it also yields to the routers, the control loops and the
+ * network stack: with an equal share of the cores, these would fall behind first.
+ */
+final class CrowdingMonitor {
+  private static final long CHECK_INTERVAL_NANOS = 1_000_000_000;
+
+  /** A third of the default weight. */
+  private static final int NICE_OFFSET = 5;
+
+  private final EventLoop eventLoop;
+  private int viewNumber;
+  private double nodesPerCore;
+  private long nextCheckNanos;
+  private long routedMessageCount;
+  private long forwardedFrameCount;
+  private boolean isYielding;
+  private boolean isCompilerYielding;
+
+  CrowdingMonitor(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
+  }
+
+  /** Must be called on the loop's thread, with each cluster state. */
+  void update(long nowNanos, ClusterState state, LinkStatus links) {
+    View view = state.view();
+    if (state.isMember() && view.getNumber() != viewNumber) {
+      viewNumber = view.getNumber();
+      NodeAddress address = view.getAddress(state.selfSlot());
+      long nodeCount = IntStream.range(0, view.getSlotCount()).filter(slot -> view.getAddress(slot).hasSameHost(address)).count();
+      nodesPerCore = (double) nodeCount / Runtime.getRuntime().availableProcessors();
+      eventLoop.setNodesPerCore(nodesPerCore);
+    }
+    if (nowNanos >= nextCheckNanos) {
+      nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+      updatePriority(links);
+    }
+  }
+
+  private void updatePriority(LinkStatus links) {
+    long routedCount = links.routedMessageCount() - routedMessageCount;
+    long forwardedCount = links.forwardedFrameCount() - forwardedFrameCount;
+    routedMessageCount = links.routedMessageCount();
+    forwardedFrameCount = links.forwardedFrameCount();
+    boolean shouldYield = nodesPerCore > 1 && routedCount > forwardedCount;
+    if (shouldYield != isYielding) {
+      isYielding = shouldYield;
+      ThreadPriorities.setNiceOffset(ThreadPriorities.CURRENT_THREAD, shouldYield ? NICE_OFFSET : 0);
+    }
+    if (shouldYield && !isCompilerYielding) {
+      isCompilerYielding = true;
+      ThreadPriorities.findThreads("C2 Compiler").forEach(id -> ThreadPriorities.setNiceOffset(id, NICE_OFFSET));
+    }
+  }
+}
