@@ -144,9 +144,11 @@ public final class LinkLayer implements Loop {
    * requests.
    */
   public boolean tryAdmitRequest(int slot, int length, long flow) {
-    if (routed.willRoute(slot, length)) {
-      return routed.tryAdmitRequest(slot) && !isNodeBacklogged();
-    }
+ boolean isAdmitted = routed.willRoute(slot, length) ? routed.tryAdmitRequest(slot) && !isNodeBacklogged() : tryAdmitDirectRequest(slot, length, flow);
+ if (!isAdmitted) { routed.handleRefusal(slot); }
+ return isAdmitted; }
+
+ private boolean tryAdmitDirectRequest(int slot, int length, long flow) {
     Link link = table.findLink(slot);
     SendQueue queue = link == null ? null : link.queue;
     if (link != null && queue != null && link.isProbePending && queue.probeCount > 1) {

@@ -23,7 +23,8 @@ final class LoadShedder {
   private static final int MAX_SCORE = TOLERATED_SCORE + SHARE_COUNT * 7 / 8;
   private static final long DECAY_NANOS_PER_POINT = 500_000_000;
 
-  private static final long MAX_DELAYED_NANOS = 5_000_000_000L;
+  private static final int JITTER_WINDOW_LENGTH = 16;
+ private static final long MAX_DELAYED_NANOS = 5_000_000_000L;
 
   private static final long HOP_SAMPLE_INTERVAL_NANOS = 20_000_000;
 
@@ -33,14 +34,14 @@ final class LoadShedder {
  private boolean isLocal;
 
   private int baseRttTicks = Integer.MAX_VALUE;
-  private int score;
+  private int windowLength = 1; private int windowSampleCount; private int windowMaxRttTicks; private int score;
   private int refusalCredit;
   private long decayNanos;
   private long delayStartNanos;
 
   void addRttSample(long nowNanos, int rttTicks) {
     applyDecay(nowNanos);
-    baseRttTicks = Math.min(baseRttTicks, Math.max(rttTicks, 0));
+    updateBase(Math.max(rttTicks, 0));
     boolean isDelayed = rttTicks - baseRttTicks > TARGET_DELAY_TICKS;
     if (!isDelayed || score <= TOLERATED_SCORE) {
       delayStartNanos = nowNanos;
@@ -48,8 +49,17 @@ final class LoadShedder {
     score = isDelayed ? Math.min(score + 1, MAX_SCORE) : Math.max(score - 1, 0);
     if (nowNanos - delayStartNanos > MAX_DELAYED_NANOS && !isLocal) {
       // Refusals do not shorten this delay, so the path itself has become longer.
-      baseRttTicks = rttTicks;
-      score = TOLERATED_SCORE;
+      baseRttTicks = Math.max(rttTicks, windowMaxRttTicks); windowLength = JITTER_WINDOW_LENGTH; score = TOLERATED_SCORE; } }
+
+  /**
+   * Lowers the base to the longest round trip of each window of samples. A window has one sample
+   * until the path has changed; a changed path may vary by far more than the target delay.
+   */
+  private void updateBase(int rttTicks) {
+    windowMaxRttTicks = windowSampleCount == 0 ? rttTicks : Math.max(windowMaxRttTicks, rttTicks);
+    if (++windowSampleCount >= windowLength) {
+      windowSampleCount = 0;
+      baseRttTicks = Math.min(baseRttTicks, windowMaxRttTicks);
     }
   }
 

@@ -26,7 +26,7 @@ final class PathEstimator {
   private int lastSampleTicks;
   private int smoothedRttTicks;
   private int rttDeviationTicks;
-  private int minRttTicks = MAX_RTT_TICKS;
+  private int minRttTicks = MAX_RTT_TICKS; private int roundMinRttTicks = MAX_RTT_TICKS;
   private int windowBytes = INITIAL_WINDOW_BYTES;
   private int slowStartLimitBytes = MAX_WINDOW_BYTES;
   private short roundAckedCount;
@@ -75,7 +75,7 @@ final class PathEstimator {
     int ticks = Math.max(0, Math.min(sampleTicks, Math.min(limitTicks, MAX_RTT_TICKS)));
     rttDeviationTicks += (Math.abs(ticks - smoothedRttTicks) - rttDeviationTicks) / 4;
     smoothedRttTicks += (ticks - smoothedRttTicks) / 8;
-    minRttTicks = Math.min(minRttTicks, ticks);
+    minRttTicks = Math.min(minRttTicks, ticks); roundMinRttTicks = Math.min(roundMinRttTicks, ticks);
   }
 
   /** Lowers an old estimate to the node's average, since a rarely used link corrects it slowly. */
@@ -96,7 +96,8 @@ final class PathEstimator {
       return;
     }
     boolean isLossHigh = roundLostCount > 2 + outcomeCount / 8;
-    boolean isQueueing = smoothedRttTicks > minRttTicks + minRttTicks / 4 + QUEUEING_DELAY_TICKS;
+    // Jitter raises the mean, but only a standing queue delays every segment of a round.
+ boolean isQueueing = Math.min(roundMinRttTicks, smoothedRttTicks) > minRttTicks + minRttTicks / 4 + QUEUEING_DELAY_TICKS;
     if (isLossHigh || (isQueueing && roundLostCount > 0)) {
       windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 3 * 2);
       slowStartLimitBytes = windowBytes;
@@ -111,7 +112,7 @@ final class PathEstimator {
       windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + growthBytes);
     }
     roundAckedCount = 0;
-    roundLostCount = 0;
+    roundLostCount = 0; roundMinRttTicks = MAX_RTT_TICKS;
   }
 
   /** Restarts slow start after repeated timeouts. */

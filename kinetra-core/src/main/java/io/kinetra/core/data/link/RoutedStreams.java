@@ -141,6 +141,13 @@ final class RoutedStreams implements MachineRouter.Listener {
     return hop.budget.shedder.tryAdmitShare(refusedShare);
   }
 
+  /** Counts a refused request as demand; otherwise shedding would turn the routers off. */
+  void handleRefusal(int slot) {
+    if (table.getState().view().isOccupied(slot) && isRemote(slot)) {
+      demand.addMessage();
+    }
+  }
+
   boolean hasRecovery() {
     return !recoveringSlots.isEmpty();
   }
@@ -225,7 +232,7 @@ final class RoutedStreams implements MachineRouter.Listener {
     long delayTickCount =
         Math.min(2 * (roundTripNanos / TICK_NANOS) + (isCongested ? 8 : 0), MAX_TIMEOUT_TICK_COUNT);
     extraTickCount = Math.max(extraTickCount, (int) delayTickCount);
-    if (isCongested) {
+    if (isCongested) { demand.handleCongestion();
       if (table.nowNanos >= lastCongestionEndNanos) {
         congestionsByMachineId.clear();
       }
