@@ -1,6 +1,5 @@
 package io.kinetra.core;
 
-import io.kinetra.core.data.link.LinkStatus;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ApplicationCatalog;
@@ -21,6 +20,7 @@ import io.kinetra.core.data.hosting.ExecutorDriver;
 import io.kinetra.core.data.hosting.ExecutorStatus;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.link.LinkListener;
+import io.kinetra.core.data.link.LinkStatus;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.TransferQueue;
 import io.kinetra.core.data.routing.Router;
@@ -187,9 +187,11 @@ public final class DataLoop implements Loop {
     actors.reportRunningActors(sink);
   }
 
-  public LinkStatus getLinkStatus() { return links.getStatus(); }
+  public LinkStatus getLinkStatus() {
+    return links.getStatus();
+  }
 
- public DataStatus getStatus() {
+  public DataStatus getStatus() {
     ExecutorStatus executors = actors.getStatus();
     return new DataStatus(
         actors.getActorCount(),

@@ -1,15 +1,16 @@
 package io.kinetra.node.loop;
 
-import io.kinetra.core.model.ClusterState;
-import java.util.stream.IntStream;
-import io.kinetra.core.model.View;
-import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.socket.ThreadPriorities;
 import io.kinetra.core.data.link.LinkStatus;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.node.socket.ThreadPriorities;
+import java.util.stream.IntStream;
+
 /**
  * Adapts a data loop to a host on which nodes outnumber cores. Its batches become longer. While it
- * sends through routers and is none itself, it also yields to the routers, the control loops and the
- * network stack: with an equal share of the cores, these would fall behind first.
+ * sends through routers and is none itself, it also yields to the routers, the control loops and
+ * the network stack: with an equal share of the cores, these would fall behind first.
  */
 final class CrowdingMonitor {
   private static final long CHECK_INTERVAL_NANOS = 1_000_000_000;
@@ -36,7 +37,10 @@ final class CrowdingMonitor {
     if (state.isMember() && view.getNumber() != viewNumber) {
       viewNumber = view.getNumber();
       NodeAddress address = view.getAddress(state.selfSlot());
-      long nodeCount = IntStream.range(0, view.getSlotCount()).filter(slot -> view.getAddress(slot).hasSameHost(address)).count();
+      long nodeCount =
+          IntStream.range(0, view.getSlotCount())
+              .filter(slot -> view.getAddress(slot).hasSameHost(address))
+              .count();
       nodesPerCore = (double) nodeCount / Runtime.getRuntime().availableProcessors();
       eventLoop.setNodesPerCore(nodesPerCore);
     }
@@ -54,11 +58,13 @@ final class CrowdingMonitor {
     boolean shouldYield = nodesPerCore > 1 && routedCount > forwardedCount;
     if (shouldYield != isYielding) {
       isYielding = shouldYield;
-      ThreadPriorities.setNiceOffset(ThreadPriorities.CURRENT_THREAD, shouldYield ? NICE_OFFSET : 0);
+      ThreadPriorities.setNiceOffset(
+          ThreadPriorities.CURRENT_THREAD, shouldYield ? NICE_OFFSET : 0);
     }
     if (shouldYield && !isCompilerYielding) {
       isCompilerYielding = true;
-      ThreadPriorities.findThreads("C2 Compiler").forEach(id -> ThreadPriorities.setNiceOffset(id, NICE_OFFSET));
+      ThreadPriorities.findThreads("C2 Compiler")
+          .forEach(id -> ThreadPriorities.setNiceOffset(id, NICE_OFFSET));
     }
   }
 }

@@ -14,9 +14,7 @@ import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
-import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
-import io.kinetra.core.model.View;
 import io.kinetra.node.DaemonThreads;
 import java.io.IOException;
 import java.util.List;
@@ -26,7 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +64,8 @@ public final class DataDriver {
       Owner owner,
       LongSupplier wallClock,
       long nowNanos) {
-    this.stack = stack; crowding = new CrowdingMonitor(stack.getEventLoop());
+    this.stack = stack;
+    crowding = new CrowdingMonitor(stack.getEventLoop());
     this.catalog = catalog;
     this.effectExecutor = effectExecutor;
     this.owner = owner;

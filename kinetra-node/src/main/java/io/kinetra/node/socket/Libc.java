@@ -117,9 +117,9 @@ final class Libc {
 
   static native int getpriority(int which, int who);
 
- static native int setpriority(int which, int who, int priority);
+  static native int setpriority(int which, int who, int priority);
 
- static native int socket(int domain, int type, int protocol);
+  static native int socket(int domain, int type, int protocol);
 
   static native int setsockopt(int descriptor, int level, int name, int[] value, int length);
 

@@ -1,12 +1,13 @@
 package io.kinetra.node.socket;
 
-import java.util.stream.Stream;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.List;
-import java.nio.file.Path;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Sets the nice values of single threads on Linux, where the JVM ignores thread priorities. */
 public final class ThreadPriorities {
   /** The id by which a thread names itself. */
@@ -32,7 +33,8 @@ public final class ThreadPriorities {
     List<Integer> ids = new ArrayList<>();
     try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
       for (Path task : tasks.toList()) {
-        if (new String(Files.readAllBytes(task.resolve("comm")), StandardCharsets.UTF_8).startsWith(prefix)) {
+        if (new String(Files.readAllBytes(task.resolve("comm")), StandardCharsets.UTF_8)
+            .startsWith(prefix)) {
           ids.add(Integer.valueOf(task.getFileName().toString()));
         }
       }

@@ -123,7 +123,7 @@ final class DatagramAssembler {
         && link.condition == null
         && Records.MAX_BODY_LENGTH - freeLength > Records.BASE_BODY_LENGTH) {
       link.condition = new PathCondition(); // Its length may be why this datagram is lost.
- link.condition.nextProbeNanos = nowNanos;
+      link.condition.nextProbeNanos = nowNanos;
     }
   }
 

@@ -144,11 +144,17 @@ public final class LinkLayer implements Loop {
    * requests.
    */
   public boolean tryAdmitRequest(int slot, int length, long flow) {
- boolean isAdmitted = routed.willRoute(slot, length) ? routed.tryAdmitRequest(slot) && !isNodeBacklogged() : tryAdmitDirectRequest(slot, length, flow);
- if (!isAdmitted) { routed.handleRefusal(slot); }
- return isAdmitted; }
+    boolean isAdmitted =
+        routed.willRoute(slot, length)
+            ? routed.tryAdmitRequest(slot) && !isNodeBacklogged()
+            : tryAdmitDirectRequest(slot, length, flow);
+    if (!isAdmitted) {
+      routed.handleRefusal(slot);
+    }
+    return isAdmitted;
+  }
 
- private boolean tryAdmitDirectRequest(int slot, int length, long flow) {
+  private boolean tryAdmitDirectRequest(int slot, int length, long flow) {
     Link link = table.findLink(slot);
     SendQueue queue = link == null ? null : link.queue;
     if (link != null && queue != null && link.isProbePending && queue.probeCount > 1) {

@@ -24,17 +24,22 @@ final class LoadShedder {
   private static final long DECAY_NANOS_PER_POINT = 500_000_000;
 
   private static final int JITTER_WINDOW_LENGTH = 16;
- private static final long MAX_DELAYED_NANOS = 5_000_000_000L;
+  private static final long MAX_DELAYED_NANOS = 5_000_000_000L;
 
   private static final long HOP_SAMPLE_INTERVAL_NANOS = 20_000_000;
 
- private long nextHopSampleNanos;
+  private long nextHopSampleNanos;
 
- /** Whether the samples come from a router of this machine, the path to which cannot become longer. */
- private boolean isLocal;
+  /**
+   * Whether the samples come from a router of this machine, the path to which cannot become longer.
+   */
+  private boolean isLocal;
 
   private int baseRttTicks = Integer.MAX_VALUE;
-  private int windowLength = 1; private int windowSampleCount; private int windowMaxRttTicks; private int score;
+  private int windowLength = 1;
+  private int windowSampleCount;
+  private int windowMaxRttTicks;
+  private int score;
   private int refusalCredit;
   private long decayNanos;
   private long delayStartNanos;
@@ -49,7 +54,11 @@ final class LoadShedder {
     score = isDelayed ? Math.min(score + 1, MAX_SCORE) : Math.max(score - 1, 0);
     if (nowNanos - delayStartNanos > MAX_DELAYED_NANOS && !isLocal) {
       // Refusals do not shorten this delay, so the path itself has become longer.
-      baseRttTicks = Math.max(rttTicks, windowMaxRttTicks); windowLength = JITTER_WINDOW_LENGTH; score = TOLERATED_SCORE; } }
+      baseRttTicks = Math.max(rttTicks, windowMaxRttTicks);
+      windowLength = JITTER_WINDOW_LENGTH;
+      score = TOLERATED_SCORE;
+    }
+  }
 
   /**
    * Lowers the base to the longest round trip of each window of samples. A window has one sample

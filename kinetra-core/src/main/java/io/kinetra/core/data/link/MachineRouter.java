@@ -22,8 +22,8 @@ final class MachineRouter {
 
   private static final int MAX_HOP_QUEUE_BYTES = 1 << 20;
 
- /** Only the last hop is used while it is stalled, and its peer is often just slow. */
- private static final int MAX_STALLED_QUEUE_BYTES = 256 << 10;
+  /** Only the last hop is used while it is stalled, and its peer is often just slow. */
+  private static final int MAX_STALLED_QUEUE_BYTES = 256 << 10;
 
   static final long DELAY_CHECK_INTERVAL_NANOS = 50_000_000;
 
@@ -70,7 +70,8 @@ final class MachineRouter {
 
   /** Returns whether a frame that is given to {@code hop} will probably leave soon. */
   static boolean isOpen(@Nullable Link hop) {
-    return hop != null && hop.getQueuedBytes() < (hop.isStalled ? MAX_STALLED_QUEUE_BYTES : MAX_HOP_QUEUE_BYTES);
+    return hop != null
+        && hop.getQueuedBytes() < (hop.isStalled ? MAX_STALLED_QUEUE_BYTES : MAX_HOP_QUEUE_BYTES);
   }
 
   /**
@@ -153,7 +154,8 @@ final class MachineRouter {
     boolean isBacklogged =
         unsentBytes * roundTripNanos / outgoing.getWindowBytes(hop) > MAX_QUEUEING_NANOS
             || unsentBytes > MAX_HOP_QUEUE_BYTES / 2;
-    trunk.refusedShare = isBacklogged ? LoadShedder.SHARE_COUNT : hop.budget.shedder.getRefusedShare(table.nowNanos);
+    trunk.refusedShare =
+        isBacklogged ? LoadShedder.SHARE_COUNT : hop.budget.shedder.getRefusedShare(table.nowNanos);
     trunk.uninformedAliases =
         trunk.refusedShare > 0 || roundTripNanos > REPORTED_ROUND_TRIP_NANOS ? -1 : 0;
   }

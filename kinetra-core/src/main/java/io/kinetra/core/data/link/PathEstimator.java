@@ -26,11 +26,14 @@ final class PathEstimator {
   private int lastSampleTicks;
   private int smoothedRttTicks;
   private int rttDeviationTicks;
-  private int minRttTicks = MAX_RTT_TICKS; private int roundMinRttTicks = MAX_RTT_TICKS;
+  private int minRttTicks = MAX_RTT_TICKS;
   private int windowBytes = INITIAL_WINDOW_BYTES;
   private int slowStartLimitBytes = MAX_WINDOW_BYTES;
   private short roundAckedCount;
   private short roundLostCount;
+
+  /** Whether the smallest window has not removed a delay, which may then be mere jitter. */
+  private boolean isDelayForeign;
 
   /** Creates the estimator of a node that has measured nothing. */
   PathEstimator() {
@@ -75,7 +78,7 @@ final class PathEstimator {
     int ticks = Math.max(0, Math.min(sampleTicks, Math.min(limitTicks, MAX_RTT_TICKS)));
     rttDeviationTicks += (Math.abs(ticks - smoothedRttTicks) - rttDeviationTicks) / 4;
     smoothedRttTicks += (ticks - smoothedRttTicks) / 8;
-    minRttTicks = Math.min(minRttTicks, ticks); roundMinRttTicks = Math.min(roundMinRttTicks, ticks);
+    minRttTicks = Math.min(minRttTicks, isDelayForeign ? smoothedRttTicks : ticks);
   }
 
   /** Lowers an old estimate to the node's average, since a rarely used link corrects it slowly. */
@@ -96,12 +99,12 @@ final class PathEstimator {
       return;
     }
     boolean isLossHigh = roundLostCount > 2 + outcomeCount / 8;
-    // Jitter raises the mean, but only a standing queue delays every segment of a round.
- boolean isQueueing = Math.min(roundMinRttTicks, smoothedRttTicks) > minRttTicks + minRttTicks / 4 + QUEUEING_DELAY_TICKS;
+    boolean isQueueing = smoothedRttTicks > minRttTicks + minRttTicks / 4 + QUEUEING_DELAY_TICKS;
     if (isLossHigh || (isQueueing && roundLostCount > 0)) {
       windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 3 * 2);
       slowStartLimitBytes = windowBytes;
       if (windowBytes == MIN_WINDOW_BYTES) {
+        isDelayForeign = true;
         minRttTicks = smoothedRttTicks; // This link does not cause the delay; the path has changed.
       }
     } else if (isWindowLimited) {
@@ -112,7 +115,7 @@ final class PathEstimator {
       windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + growthBytes);
     }
     roundAckedCount = 0;
-    roundLostCount = 0; roundMinRttTicks = MAX_RTT_TICKS;
+    roundLostCount = 0;
   }
 
   /** Restarts slow start after repeated timeouts. */

@@ -49,7 +49,8 @@ final class RoutedStreams implements MachineRouter.Listener {
   private final MachineRouter router;
   private final RoutedSender sender;
   private final BitSet recoveringSlots = new BitSet();
-  private final Int2ObjectOpenHashMap<Congestion> congestionsByMachineId = new Int2ObjectOpenHashMap<>(0);
+  private final Int2ObjectOpenHashMap<Congestion> congestionsByMachineId =
+      new Int2ObjectOpenHashMap<>(0);
   private @Nullable RoutedStream[] streams = new RoutedStream[0];
   private long nextTickNanos = Link.NEVER;
   private long tickCount;
@@ -134,7 +135,10 @@ final class RoutedStreams implements MachineRouter.Listener {
       return false;
     }
     int refusedShare = hop.budget.shedder.getRefusedShare(table.nowNanos);
-    Congestion congestion = table.nowNanos < lastCongestionEndNanos ? congestionsByMachineId.get(table.getState().view().getMachineId(slot)) : null;
+    Congestion congestion =
+        table.nowNanos < lastCongestionEndNanos
+            ? congestionsByMachineId.get(table.getState().view().getMachineId(slot))
+            : null;
     if (congestion != null && table.nowNanos < congestion.endNanos()) {
       refusedShare = Math.max(refusedShare, congestion.refusedShare());
     }
@@ -228,16 +232,20 @@ final class RoutedStreams implements MachineRouter.Listener {
   }
 
   @Override
-  public void onDelayNotice(int machineId, long roundTripNanos, int refusedShare) { boolean isCongested = refusedShare > 0;
+  public void onDelayNotice(int machineId, long roundTripNanos, int refusedShare) {
+    boolean isCongested = refusedShare > 0;
     long delayTickCount =
         Math.min(2 * (roundTripNanos / TICK_NANOS) + (isCongested ? 8 : 0), MAX_TIMEOUT_TICK_COUNT);
     extraTickCount = Math.max(extraTickCount, (int) delayTickCount);
-    if (isCongested) { demand.handleCongestion();
+    if (isCongested) {
+      demand.handleCongestion();
       if (table.nowNanos >= lastCongestionEndNanos) {
         congestionsByMachineId.clear();
       }
       lastCongestionEndNanos = table.nowNanos + 2 * MachineRouter.DELAY_CHECK_INTERVAL_NANOS;
-      congestionsByMachineId.put(machineId, new Congestion(Math.min(refusedShare, LoadShedder.SHARE_COUNT), lastCongestionEndNanos));
+      congestionsByMachineId.put(
+          machineId,
+          new Congestion(Math.min(refusedShare, LoadShedder.SHARE_COUNT), lastCongestionEndNanos));
     }
   }
 

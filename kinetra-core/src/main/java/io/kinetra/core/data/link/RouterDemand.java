@@ -9,7 +9,7 @@ final class RouterDemand {
   private static final long EPOCH_NANOS = 1_000_000_000 / EPOCHS_PER_SECOND;
   private static final long ACTIVE_NANOS = 2 * EPOCH_NANOS;
   private static final long CONGESTED_ACTIVE_NANOS = 2_000_000_000;
- private static final int MIN_LOCAL_MEMBER_COUNT = 4;
+  private static final int MIN_LOCAL_MEMBER_COUNT = 4;
 
   /** One message to each peer in each millisecond, which its own link begins to batch. */
   private static final int DENSE_MESSAGES_PER_EPOCH = 100;
@@ -36,7 +36,10 @@ final class RouterDemand {
 
   /** Stays active, because direct links would need even more datagrams than the routers. */
   void handleCongestion() {
-    activeEndNanos = isActive() ? Math.max(activeEndNanos, table.nowNanos + CONGESTED_ACTIVE_NANOS) : activeEndNanos;
+    activeEndNanos =
+        isActive()
+            ? Math.max(activeEndNanos, table.nowNanos + CONGESTED_ACTIVE_NANOS)
+            : activeEndNanos;
   }
 
   /** Counts a message to another machine, whether it is sent or refused. */

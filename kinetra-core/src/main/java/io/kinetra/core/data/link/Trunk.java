@@ -12,9 +12,9 @@ final class Trunk {
   final long[] receivedEndpoints = new long[2 * Frames.ALIAS_COUNT];
 
   long nextDelayCheckNanos;
-  
-/** See {@link LoadShedder#getRefusedShare}. */
- int refusedShare;
+
+  /** See {@link LoadShedder#getRefusedShare}. */
+  int refusedShare;
 
   /** One bit for the alias of each source that has not heard of the delay since the last check. */
   long uninformedAliases;

@@ -1,8 +1,8 @@
 package io.kinetra.core.data.link;
 
-import io.kinetra.core.random.SeededRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.core.random.SeededRandom;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,8 +72,13 @@ class LoadShedderTest {
     SeededRandom random = new SeededRandom(1);
     jittered.addRttSample(1, StreamHeader.toTicks(1_000_000));
     for (long timeNanos = 0; timeNanos < 120_000_000_000L; timeNanos += 100_000_000) {
-      jittered.addRttSample(timeNanos, StreamHeader.toTicks(1_150_000_000 + random.nextLong(1_061_000_000) + random.nextLong(1_061_000_000)));
-      assertThat(jittered.tryAdmit(timeNanos) || timeNanos < 20_000_000_000L).as("admitted at timeNanos=%d", timeNanos).isTrue();
+      jittered.addRttSample(
+          timeNanos,
+          StreamHeader.toTicks(
+              1_150_000_000 + random.nextLong(1_061_000_000) + random.nextLong(1_061_000_000)));
+      assertThat(jittered.tryAdmit(timeNanos) || timeNanos < 20_000_000_000L)
+          .as("admitted at timeNanos=%d", timeNanos)
+          .isTrue();
     }
   }
 }
