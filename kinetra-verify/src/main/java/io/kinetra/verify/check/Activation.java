@@ -28,6 +28,7 @@ final class Activation {
   ActorEvent state = ActorEvent.STARTED;
   int generation;
   @Nullable StopReason stopReason;
+  long startNanos;
   long stateNanos;
   long supersededNanos = Limits.NEVER;
 

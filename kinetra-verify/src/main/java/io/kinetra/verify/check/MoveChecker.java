@@ -92,8 +92,9 @@ final class MoveChecker {
     for (Activation newer = names.findNewest(origin.nameId);
         newer != null && newer != origin;
         newer = newer.previous) {
-      boolean hadEnded = newer.hasEnded() && newer.stateNanos < origin.stateNanos;
-      successor = hadEnded ? successor : newer;
+      boolean isLater =
+          newer.startNanos + context.getLimits().clockErrorNanos() >= origin.stateNanos;
+      successor = isLater ? newer : successor;
     }
     return successor;
   }

@@ -33,6 +33,7 @@ final class NameTable {
     // An activation that ends during a rejoin may report generation 0.
     activation.generation = activation.hasEnded() ? activation.generation : transition.generation();
     if (transition.event() == ActorEvent.STARTED) {
+      activation.startNanos = transition.timeNanos();
       activation.previous = newestByName.put(activation.nameId, activation);
       removeExpiredPredecessors(activation, transition.timeNanos() - RETENTION_NANOS);
     } else if (activation.hasEnded()) {

@@ -32,6 +32,12 @@ class MoveCheckerTest {
   }
 
   @Test
+  void doesNotTakeAnEarlierDuplicateForTheSuccessor() {
+    history.useAvailablePolicy().useWorkload().actor(3, 2, 9, ActorEvent.STARTED);
+    assertThat(move(1).assertAccepted(20).coverage().moveCount()).isEqualTo(1);
+  }
+
+  @Test
   void rejectsAMoveWithOldState() {
     move(0).assertRejected(20, "S6", "had counted 1 messages");
   }
