@@ -69,7 +69,7 @@ public final class ActorReplay {
             .anyMatch(time -> time != null && !Period.isClockTime(time));
     long originNanos =
         hasDuration
-            ? RecordingSet.scan(directories)
+            ? RecordingSet.scanOldest(directories)
                 .findOriginNanos(RecordedProcess::computeWallOffsetNanos)
             : System.currentTimeMillis() * 1_000_000;
     WallClock clock = new WallClock(WallClock.toInstant(originNanos), 0);

@@ -53,7 +53,7 @@ final class ClockSolver {
   private final Warnings warnings;
   private final List<List<Link>> linksByProcess = new ArrayList<>();
   private final @Nullable ProcessClock[] clocks;
-  private final BitSet roots = new BitSet();
+  
   private final List<List<Integer>> groups = new ArrayList<>();
 
   private ClockSolver(List<ProcessSurvey> surveys, Warnings warnings) {
@@ -71,8 +71,8 @@ final class ClockSolver {
         .sorted(Comparator.comparingInt(survey -> -survey.sent.getCount()))
         .forEach(solver::growTree);
     for (int sweep = 0; sweep < SWEEP_COUNT; sweep++) {
-      IntStream.range(0, surveys.size())
-          .filter(process -> !solver.roots.get(process))
+      // No clock is held fixed: in a large cluster, the others would take thousands of sweeps to follow it.
+ IntStream.range(0, surveys.size()).filter(process -> !solver.linksByProcess.get(process).isEmpty())
           .forEach(solver::refineClock);
     }
     solver.groups.forEach(solver::followWallClocks);
@@ -158,13 +158,13 @@ final class ClockSolver {
     if (clocks[rootIndex] != null) {
       return;
     }
-    if (!roots.isEmpty()) {
+    if (!groups.isEmpty()) {
       warnings.add(
           "no round trip connects a process of "
               + root.process.getAddress()
               + " to the others, so its wall clock places it");
     }
-    roots.set(rootIndex);
+    
     List<Integer> group = new ArrayList<>(List.of(rootIndex));
     groups.add(group);
     clocks[rootIndex] = new ProcessClock(root.firstNanos, 0, 0);

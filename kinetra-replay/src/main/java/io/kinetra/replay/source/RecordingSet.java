@@ -1,5 +1,7 @@
 package io.kinetra.replay.source;
 
+import java.util.function.BinaryOperator;
+
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
@@ -30,9 +32,22 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
 
   /** Reads every header; throws {@link BadInputException} if no segment is readable. */
   public static RecordingSet scan(List<Path> directories) throws IOException {
+    return readHeaders(directories, listFiles(directories, SegmentWriter.EXTENSION));
+  }
+
+  /** Reads only the header of the oldest segment in each directory, which shows when a node's recording begins. */
+  public static RecordingSet scanOldest(List<Path> directories) throws IOException {
+    Map<Path, Path> oldestByDirectory = new LinkedHashMap<>();
+    for (Path file : listFiles(directories, SegmentWriter.EXTENSION)) {
+      oldestByDirectory.merge(file.getParent(), file, BinaryOperator.minBy(Comparator.naturalOrder()));
+    }
+    return readHeaders(directories, List.copyOf(oldestByDirectory.values()));
+  }
+
+  private static RecordingSet readHeaders(List<Path> directories, List<Path> files) {
     Warnings warnings = new Warnings();
     Map<ProcessKey, List<Segment>> segmentsByProcess = new LinkedHashMap<>();
-    listFiles(directories, SegmentWriter.EXTENSION).parallelStream()
+    files.parallelStream()
         .flatMap(file -> Stream.ofNullable(readSegment(file, warnings)))
         .forEachOrdered(
             segment -> {
