@@ -3,6 +3,7 @@ package io.kinetra.replay.merge;
 import io.kinetra.replay.source.Parallel;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 
@@ -41,11 +42,18 @@ public final class CausalClocks {
   }
 
   private final List<ProcessHistory> processes;
+
+  /** For each process, the indexes of the few receipts that may need a postponement. */
+  private final List<BitSet> earlyReceipts;
+
   private List<Floors> floors;
 
   public CausalClocks(ClusterHistory history) {
     processes = history.processes();
     floors = Collections.nCopies(processes.size(), new Floors());
+    earlyReceipts =
+        Parallel.mapLongestFirst(
+            processes, process -> process.received().getCount(), this::findEarlyReceipts);
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       List<Floors> next =
           Parallel.mapLongestFirst(
@@ -54,6 +62,7 @@ public final class CausalClocks {
         break;
       }
       floors = next;
+      processes.forEach(this::markReceiptsOfPostponedSends);
     }
   }
 
@@ -64,25 +73,66 @@ public final class CausalClocks {
         floors.get(process.process().index()).findFloor(localNanos));
   }
 
-  private Floors findFloors(ProcessHistory receiver) {
-    Floors found = new Floors();
-    long floorNanos = 0;
+  private BitSet findEarlyReceipts(ProcessHistory receiver) {
+    BitSet found = new BitSet();
     DatagramLog received = receiver.received();
     for (int i = 0; i < received.getCount(); i++) {
-      long send = received.getMatch(i);
-      if (send != DatagramLog.NO_MATCH) {
-        ProcessHistory sender = processes.get(DatagramLog.getProcessIndex(send));
-        long earliestNanos =
-            toTraceTime(sender, sender.sent().getLocalNanos(DatagramLog.getIndex(send))) + 1;
-        long ownNanos = receiver.clock().toRunTime(received.getLocalNanos(i));
-        if (sender.node() != receiver.node()
-            && earliestNanos > Math.max(ownNanos, floorNanos)
-            && earliestNanos - ownNanos < MAX_POSTPONEMENT_NANOS) {
-          floorNanos = earliestNanos;
-          found.raiseFloor(received.getLocalNanos(i), floorNanos);
-        }
+      if (computeEarliestTime(receiver, i)
+          > receiver.clock().toRunTime(received.getLocalNanos(i))) {
+        found.set(i);
       }
     }
     return found;
+  }
+
+  private void markReceiptsOfPostponedSends(ProcessHistory sender) {
+    Floors senderFloors = floors.get(sender.process().index());
+    DatagramLog sent = sender.sent();
+    int next = 0;
+    for (int i = 0; i < senderFloors.localTimes().size(); i++) {
+      next = Math.max(next, sent.findFirstIndex(senderFloors.localTimes().getLong(i)));
+      long floorNanos = senderFloors.traceTimes().getLong(i);
+      for (;
+          next < sent.getCount() && sender.clock().toRunTime(sent.getLocalNanos(next)) < floorNanos;
+          next++) {
+        long receipt = sent.getMatch(next);
+        if (receipt != DatagramLog.NO_MATCH) {
+          earlyReceipts
+              .get(DatagramLog.getProcessIndex(receipt))
+              .set(DatagramLog.getIndex(receipt));
+        }
+      }
+    }
+  }
+
+  private Floors findFloors(ProcessHistory receiver) {
+    Floors found = new Floors();
+    long floorNanos = 0;
+    BitSet candidates = earlyReceipts.get(receiver.process().index());
+    for (int i = candidates.nextSetBit(0); i >= 0; i = candidates.nextSetBit(i + 1)) {
+      long localNanos = receiver.received().getLocalNanos(i);
+      long earliestNanos = computeEarliestTime(receiver, i);
+      long ownNanos = receiver.clock().toRunTime(localNanos);
+      if (earliestNanos > Math.max(ownNanos, floorNanos)
+          && earliestNanos - ownNanos < MAX_POSTPONEMENT_NANOS) {
+        floorNanos = earliestNanos;
+        found.raiseFloor(localNanos, floorNanos);
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Returns the trace time just after the send of a receipt, or 0 if no other node recorded one.
+   */
+  private long computeEarliestTime(ProcessHistory receiver, int receiptIndex) {
+    long send = receiver.received().getMatch(receiptIndex);
+    if (send == DatagramLog.NO_MATCH) {
+      return 0;
+    }
+    ProcessHistory sender = processes.get(DatagramLog.getProcessIndex(send));
+    return sender.node() == receiver.node()
+        ? 0
+        : toTraceTime(sender, sender.sent().getLocalNanos(DatagramLog.getIndex(send))) + 1;
   }
 }

@@ -4,7 +4,6 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.replay.source.Parallel;
 import io.kinetra.replay.source.Warnings;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,7 +52,7 @@ final class ClockSolver {
   private final Warnings warnings;
   private final List<List<Link>> linksByProcess = new ArrayList<>();
   private final @Nullable ProcessClock[] clocks;
-  
+
   private final List<List<Integer>> groups = new ArrayList<>();
 
   private ClockSolver(List<ProcessSurvey> surveys, Warnings warnings) {
@@ -71,8 +70,10 @@ final class ClockSolver {
         .sorted(Comparator.comparingInt(survey -> -survey.sent.getCount()))
         .forEach(solver::growTree);
     for (int sweep = 0; sweep < SWEEP_COUNT; sweep++) {
-      // No clock is held fixed: in a large cluster, the others would take thousands of sweeps to follow it.
- IntStream.range(0, surveys.size()).filter(process -> !solver.linksByProcess.get(process).isEmpty())
+      // No clock is held fixed: in a large cluster, the others would take thousands of sweeps to
+      // follow it.
+      IntStream.range(0, surveys.size())
+          .filter(process -> !solver.linksByProcess.get(process).isEmpty())
           .forEach(solver::refineClock);
     }
     solver.groups.forEach(solver::followWallClocks);
@@ -164,7 +165,7 @@ final class ClockSolver {
               + root.process.getAddress()
               + " to the others, so its wall clock places it");
     }
-    
+
     List<Integer> group = new ArrayList<>(List.of(rootIndex));
     groups.add(group);
     clocks[rootIndex] = new ProcessClock(root.firstNanos, 0, 0);

@@ -5,6 +5,7 @@ import io.kinetra.node.recording.RecordedDatagram;
 import io.kinetra.verify.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
@@ -56,6 +57,15 @@ public final class DatagramLog {
 
   public long getLocalNanos(int index) {
     return times.getLong(index);
+  }
+
+  /** Returns the index of the first datagram at or after {@code localNanos}, or the count. */
+  int findFirstIndex(long localNanos) {
+    int index = LongArrays.binarySearch(times.elements(), 0, times.size(), localNanos);
+    while (index > 0 && times.getLong(index - 1) == localNanos) {
+      index--;
+    }
+    return index >= 0 ? index : -index - 1;
   }
 
   /** Returns the node at the other end, or {@link NodeAddresses#NO_NODE}. */

@@ -1,7 +1,5 @@
 package io.kinetra.replay.source;
 
-import java.util.function.BinaryOperator;
-
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
@@ -21,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,11 +34,15 @@ public record RecordingSet(List<RecordedProcess> processes, Warnings warnings) {
     return readHeaders(directories, listFiles(directories, SegmentWriter.EXTENSION));
   }
 
-  /** Reads only the header of the oldest segment in each directory, which shows when a node's recording begins. */
+  /**
+   * Reads only the header of the oldest segment in each directory, which shows when a node's
+   * recording begins.
+   */
   public static RecordingSet scanOldest(List<Path> directories) throws IOException {
     Map<Path, Path> oldestByDirectory = new LinkedHashMap<>();
     for (Path file : listFiles(directories, SegmentWriter.EXTENSION)) {
-      oldestByDirectory.merge(file.getParent(), file, BinaryOperator.minBy(Comparator.naturalOrder()));
+      oldestByDirectory.merge(
+          file.getParent(), file, BinaryOperator.minBy(Comparator.naturalOrder()));
     }
     return readHeaders(directories, List.copyOf(oldestByDirectory.values()));
   }
