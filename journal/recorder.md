@@ -103,3 +103,25 @@ components of the delivery graph, then single nodes' directions, then cluster-wi
 segmentation. For `recorded-incident.yaml` it found every injected fault, for example 2.9% loss for 3%, a
 delay of 154 ms with 99 ms of jitter for 150 and 100, and a split of 14.996 s for 15 s. It also lists short
 pauses and delays that nobody injected, where the overloaded machine starved a starting process.
+
+## The lease issuer at 1,200 nodes
+
+With renewals twice a second, the issuer wrote 52 MB an hour, or 6 bytes for each renewal and its answer. Repacking five quiet minutes of it:
+
+| Step, each including those above | MB an hour |
+|---|---|
+| As recorded | 52.1 |
+| Of the predictions that fit, take the one that usually does; deflate the layout, the values and the times with separate codes | 42.8 |
+| Predict an echo from the time of the peer's previous entry | 41.0 |
+| Predict each peer's length | 39.4 |
+| Round the control loop's clock down to 1,024 ns | 27.4 |
+
+Rounding by itself gave 40.1, and to 65 µs 30.5. It had been rejected because leases assume exact readings, but a fence
+counts from the issuer's reading after a datagram has arrived, which takes longer than 1 µs. A coarser clock has no such argument. Under 3% loss
+with a pause every 250 ms, the order of the peers becomes noise and the same steps give 42 to 45.
+
+## Stored data of older builds
+
+Datagrams of wire version 1 are described by a table in the trace module, which uses no class of the protocol. Its export was byte for byte that of
+release 0.1.0 on seven runs with over fifty message types. Recorded views are read into a type of their own, and what only the same build
+needs (the identity, commands, the published state) is encoded by reflection, so protocol changes no longer touch the recorder.

@@ -1,4 +1,4 @@
-# The tutorial's incident: under the available policy a split gives a name an owner on each side.
+# Under the available policy a split gives a name an owner on each side.
 name: two-matches
 duration: 90s
 cluster: {nodes: 5, machines: 5}
