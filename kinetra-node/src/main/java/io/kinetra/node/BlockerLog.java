@@ -1,6 +1,6 @@
 package io.kinetra.node;
 
-import io.kinetra.core.control.lifecycle.Blocker;
+import io.kinetra.core.control.recovery.Blocker;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

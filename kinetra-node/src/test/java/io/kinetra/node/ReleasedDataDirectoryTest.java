@@ -3,7 +3,7 @@ package io.kinetra.node;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.core.control.lifecycle.StoredState;
+import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.node.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;

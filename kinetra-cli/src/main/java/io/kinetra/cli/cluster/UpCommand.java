@@ -7,7 +7,7 @@ import io.kinetra.cli.node.Setting;
 import io.kinetra.cli.node.Settings;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
-import io.kinetra.core.control.lifecycle.StoredState;
+import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.gateway.GatewayConfig;

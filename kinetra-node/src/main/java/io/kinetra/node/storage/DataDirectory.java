@@ -1,6 +1,6 @@
 package io.kinetra.node.storage;
 
-import io.kinetra.core.control.lifecycle.StoredState;
+import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.node.DaemonThreads;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.kinetra.node.storage;
 
-import io.kinetra.core.control.lifecycle.StoredState;
+import io.kinetra.core.control.recovery.StoredState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -3,7 +3,7 @@ package io.kinetra.node.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kinetra.core.control.lifecycle.StoredState;
+import io.kinetra.core.control.recovery.StoredState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

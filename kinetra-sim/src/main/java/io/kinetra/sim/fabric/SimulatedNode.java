@@ -2,7 +2,7 @@ package io.kinetra.sim.fabric;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
-import io.kinetra.core.control.lifecycle.Blocker;
+import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;

@@ -2,6 +2,10 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.control.recovery.Blocker;
+import io.kinetra.core.control.recovery.Bootstrap;
+import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.control.recovery.StateStore;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.MemberProfile;
@@ -28,7 +32,8 @@ public final class ControlPlane implements Loop {
   public ControlPlane(long nowNanos, ControlContext context, byte[] hint, ControlOutput output) {
     membership = context.membership();
     profile = context.identity().profile();
-    memory = new ClusterMemory(context.identity(), new StateStore(context, hint, output));
+    memory =
+        new ClusterMemory(context.identity(), new StateStore(context, hint, output::storeHint));
     lifecycle = new Lifecycle(nowNanos, context, memory, output);
     bootstrap = new Bootstrap(nowNanos, context, memory, lifecycle);
     router = new InboundRouter(context, memory, lifecycle, bootstrap);

@@ -1,5 +1,6 @@
 package io.kinetra.core.control.lifecycle;
 
+import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.Member;

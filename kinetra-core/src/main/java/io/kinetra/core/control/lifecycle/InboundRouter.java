@@ -5,6 +5,8 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Reassembler;
 import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.control.recovery.Bootstrap;
+import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -168,8 +170,8 @@ final class InboundRouter {
     }
     if (!isCompatible(message)) {
       // The notice lets the joiner report the mismatch too.
-      if (message instanceof JoinRequest && lifecycle.getSession() != null) {
-        lifecycle.getSession().getNotices().send(nowNanos, source);
+      if (message instanceof JoinRequest) {
+        lifecycle.sendNotice(nowNanos, source);
       }
       return RejectReason.INCOMPATIBLE_VERSION;
     }

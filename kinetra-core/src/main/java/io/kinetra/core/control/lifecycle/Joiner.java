@@ -2,6 +2,8 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.control.recovery.JoinAttempt;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * One attempt to become a member. The process gets a notice from any member, repeats its request
  * until a view admits it, and then pulls that view from the member that welcomes it.
  */
-final class Joiner {
+final class Joiner implements JoinAttempt {
   private static final long REQUEST_INTERVAL_NANOS = 400 * Durations.MILLISECOND;
   private static final long SLOW_REQUEST_INTERVAL_NANOS = Durations.SECOND;
   private static final long PREFERENCE_NANOS = 2 * Durations.SECOND;
@@ -73,13 +75,13 @@ final class Joiner {
     deadlineNanos = nowNanos;
   }
 
-  /** Returns for how long no member of the expected cluster has answered. */
-  long getSilenceNanos(long nowNanos) {
+  @Override
+  public long getSilenceNanos(long nowNanos) {
     return nowNanos - lastNoticeNanos;
   }
 
-  /** Returns whether a member has lately welcomed this process, which is about to vote. */
-  boolean isAdmitted(long nowNanos) {
+  @Override
+  public boolean isAdmitted(long nowNanos) {
     return nowNanos - welcomeNanos < CLUSTER_TIMEOUT_NANOS / 2;
   }
 
@@ -136,12 +138,13 @@ final class Joiner {
     return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS;
   }
 
-  int getJoinId() {
+  @Override
+  public int getJoinId() {
     return joinId;
   }
 
-  /** Starts over with the cluster that {@code seed} belongs to. */
-  void switchCluster(long nowNanos, NodeAddress seed) {
+  @Override
+  public void switchCluster(long nowNanos, NodeAddress seed) {
     contact = seed;
     hasContactAnswered = false;
     seenViewNumber = 0;
@@ -151,8 +154,8 @@ final class Joiner {
     deadlineNanos = nowNanos;
   }
 
-  /** Directs the next request at {@code address}, which is about to found a view. */
-  void suggestContact(NodeAddress address) {
+  @Override
+  public void suggestContact(NodeAddress address) {
     contact = address;
   }
 

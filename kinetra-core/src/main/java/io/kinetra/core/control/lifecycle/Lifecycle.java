@@ -2,6 +2,8 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.control.recovery.RecoveryHost;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * graceful stop needs no more views. While the data loop is stuck, a member reports that, so it is
  * evicted only if the others have a quorum, and a non-member does not join.
  */
-final class Lifecycle {
+final class Lifecycle implements RecoveryHost {
   private final ControlContext context;
   private final ClusterMemory memory;
   private final ControlOutput output;
@@ -48,7 +50,8 @@ final class Lifecycle {
     joiner = new Joiner(nowNanos, context, memory);
   }
 
-  @Nullable Joiner getJoiner() {
+  @Override
+  public @Nullable Joiner getJoiner() {
     return joiner;
   }
 
@@ -56,7 +59,8 @@ final class Lifecycle {
     return session;
   }
 
-  ClusterState getState() {
+  @Override
+  public ClusterState getState() {
     return publisher.getState();
   }
 
@@ -70,8 +74,8 @@ final class Lifecycle {
     return isStopping ? NodePhase.DRAINING : NodePhase.MEMBER;
   }
 
-  /** Returns whether this process takes part in the protocol: it is a member or is joining. */
-  boolean isActive() {
+  @Override
+  public boolean isActive() {
     return session != null || joiner != null;
   }
 
@@ -90,13 +94,8 @@ final class Lifecycle {
     }
   }
 
-  /**
-   * Installs the first view of a new or recovered cluster. The other founders join it as usual.
-   *
-   * @param founders this node, then others that {@code reports} describe
-   * @param needsFence whether members of earlier views may still hold leases
-   */
-  void foundView(
+  @Override
+  public void foundView(
       long nowNanos,
       List<MemberRecord> founders,
       Map<NodeAddress, StateReport> reports,
@@ -133,11 +132,18 @@ final class Lifecycle {
             new FencedView(view, needsFence ? fenceNanos : ClusterState.NO_FENCE), new byte[0]));
   }
 
-  /** Ends the present generation or join attempt for good, and begins a new attempt. */
-  void restartJoining(long nowNanos) {
+  @Override
+  public void restartJoining(long nowNanos) {
     deactivate(nowNanos);
     if (!hasLeft && !isStuck) {
       joiner = new Joiner(nowNanos, context, memory);
+    }
+  }
+
+  @Override
+  public void sendNotice(long nowNanos, NodeAddress destination) {
+    if (session != null) {
+      session.getNotices().send(nowNanos, destination);
     }
   }
 

@@ -11,6 +11,7 @@ import io.kinetra.core.control.consensus.Proposer;
 import io.kinetra.core.control.lease.Lease;
 import io.kinetra.core.control.lease.LeaseManager;
 import io.kinetra.core.control.lease.SilenceDetector;
+import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;

@@ -3,6 +3,7 @@ package io.kinetra.core.control.lifecycle;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.lease.Lease;
 import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;

@@ -1,5 +1,2 @@
-/**
- * The life of one process in its cluster: founding, joining, leading, eviction, leaving, merging
- * and recovery. It also holds the values that pass between the control loop and the data loop.
- */
+/** The memberships of one process: joining, leading, eviction, leaving and merging. */
 package io.kinetra.core.control.lifecycle;

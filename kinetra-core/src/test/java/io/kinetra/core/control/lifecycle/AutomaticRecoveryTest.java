@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.lifecycle.ControlCluster.NetworkRule;
+import io.kinetra.core.control.recovery.Blocker;
+import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import java.util.List;

@@ -4,6 +4,7 @@ import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.model.ControlCommand;
 import java.util.Set;
 import java.util.TreeSet;

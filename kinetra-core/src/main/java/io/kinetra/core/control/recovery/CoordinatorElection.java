@@ -1,4 +1,4 @@
-package io.kinetra.core.control.lifecycle;
+package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;

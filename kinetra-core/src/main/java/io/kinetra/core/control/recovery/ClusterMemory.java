@@ -1,4 +1,4 @@
-package io.kinetra.core.control.lifecycle;
+package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a process knows about its cluster, across its generations. */
-final class ClusterMemory {
+public final class ClusterMemory {
   private final NodeAddress selfAddress;
   private final StateStore store;
   private ObjectList<NodeAddress> seeds = new ObjectArrayList<>();
@@ -21,7 +21,7 @@ final class ClusterMemory {
   private int evictionViewNumber;
   private @Nullable Decision removalDecision;
 
-  ClusterMemory(NodeIdentity identity, StateStore store) {
+  public ClusterMemory(NodeIdentity identity, StateStore store) {
     selfAddress = identity.address();
     this.store = store;
     clusterId = store.getClusterId();
@@ -29,18 +29,18 @@ final class ClusterMemory {
   }
 
   /** Returns the part that outlives the process. */
-  StateStore getStore() {
+  public StateStore getStore() {
     return store;
   }
 
-  void setSeeds(List<NodeAddress> addresses) {
+  public void setSeeds(List<NodeAddress> addresses) {
     hasResolvedSeeds = !addresses.isEmpty();
     seeds = new ObjectArrayList<>(new ObjectLinkedOpenHashSet<>(addresses));
     seeds.remove(selfAddress);
   }
 
   /** Returns the seeds other than this node. */
-  ObjectList<NodeAddress> getSeeds() {
+  public ObjectList<NodeAddress> getSeeds() {
     return seeds;
   }
 
@@ -50,7 +50,7 @@ final class ClusterMemory {
   }
 
   /** Returns the cluster that this process belongs to, is joining or has on its disk, or 0. */
-  long getClusterId() {
+  public long getClusterId() {
     return clusterId;
   }
 
@@ -58,31 +58,31 @@ final class ClusterMemory {
     clusterId = newClusterId;
   }
 
-  int getEvictionViewNumber() {
+  public int getEvictionViewNumber() {
     return evictionViewNumber;
   }
 
   /**
    * Records the end of {@code generation} in a view whose number is at least {@code lowerBound}.
    */
-  void recordDeparture(int generation, int lowerBound) {
+  public void recordDeparture(int generation, int lowerBound) {
     previousGeneration = generation;
     evictionViewNumber = lowerBound;
   }
 
   /** Records that the view {@code viewNumber} removed {@code generation}. */
-  void recordRemoval(int generation, int viewNumber) {
+  public void recordRemoval(int generation, int viewNumber) {
     if (generation == previousGeneration && generation != 0) {
       evictionViewNumber = Math.max(evictionViewNumber, viewNumber);
     }
   }
 
-  void setRemovalDecision(Decision decision) {
+  public void setRemovalDecision(Decision decision) {
     removalDecision = decision;
   }
 
   /** Returns the decision that last removed this process if it follows {@code parent}, or null. */
-  @Nullable Decision findRemovalDecision(ViewRef parent) {
+  public @Nullable Decision findRemovalDecision(ViewRef parent) {
     return removalDecision != null && removalDecision.parent().equals(parent)
         ? removalDecision
         : null;

@@ -1,4 +1,4 @@
-package io.kinetra.core.control.lifecycle;
+package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
@@ -32,7 +32,7 @@ final class ClusterSelector {
 
   private final ControlContext context;
   private final ClusterMemory memory;
-  private final Lifecycle lifecycle;
+  private final RecoveryHost host;
   private final ObjectLinkedOpenHashSet<NodeAddress> sample = new ObjectLinkedOpenHashSet<>();
   private final Object2ObjectLinkedOpenHashMap<NodeAddress, PeerInfo> answers =
       new Object2ObjectLinkedOpenHashMap<>();
@@ -42,11 +42,10 @@ final class ClusterSelector {
   private boolean hasHeardOtherCluster;
   private Blocker blocker = Blocker.NONE;
 
-  ClusterSelector(
-      long nowNanos, ControlContext context, ClusterMemory memory, Lifecycle lifecycle) {
+  ClusterSelector(long nowNanos, ControlContext context, ClusterMemory memory, RecoveryHost host) {
     this.context = context;
     this.memory = memory;
-    this.lifecycle = lifecycle;
+    this.host = host;
     clusterHeardNanos = nowNanos;
   }
 
@@ -110,7 +109,7 @@ final class ClusterSelector {
   }
 
   private boolean isSelecting(long nowNanos) {
-    return lifecycle.getJoiner() != null
+    return host.getJoiner() != null
         && !memory.getStore().hasJoined()
         && (memory.getClusterId() == 0 || nowNanos - clusterHeardNanos > CLUSTER_TIMEOUT_NANOS);
   }
@@ -157,7 +156,7 @@ final class ClusterSelector {
       }
     }
     boolean hasStoredCluster = memory.getStore().getClusterId() != 0;
-    Joiner joiner = lifecycle.getJoiner();
+    JoinAttempt joiner = host.getJoiner();
     blocker = Blocker.NONE;
     if (seedsByCluster.size() > 1) {
       blocker =

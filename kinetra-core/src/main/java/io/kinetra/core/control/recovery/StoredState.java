@@ -1,4 +1,4 @@
-package io.kinetra.core.control.lifecycle;
+package io.kinetra.core.control.recovery;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.MalformedMessageException;

@@ -1,4 +1,4 @@
-package io.kinetra.core.control.lifecycle;
+package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
@@ -15,48 +15,48 @@ import io.kinetra.core.wire.RecoveryMessages.StateRequest;
 import java.util.stream.Stream;
 
 /** The roles that give a process a cluster to join: selecting, founding or recovering one. */
-final class Bootstrap {
+public final class Bootstrap {
   /** Leaves time for the fence of a new side, so that its names answer within 15 s. */
   private static final long SIDE_TIMEOUT_NANOS = 6 * Durations.SECOND;
 
   private final ControlContext context;
-  private final Lifecycle lifecycle;
+  private final RecoveryHost host;
   private final ClusterSelector selector;
   private final StateResponder responder;
   private final CoordinatorElection election;
   private final Initializer initializer;
   private final RecoveryCoordinator coordinator;
 
-  Bootstrap(long nowNanos, ControlContext context, ClusterMemory memory, Lifecycle lifecycle) {
+  public Bootstrap(long nowNanos, ControlContext context, ClusterMemory memory, RecoveryHost host) {
     this.context = context;
-    this.lifecycle = lifecycle;
-    selector = new ClusterSelector(nowNanos, context, memory, lifecycle);
-    responder = new StateResponder(context, memory, lifecycle);
+    this.host = host;
+    selector = new ClusterSelector(nowNanos, context, memory, host);
+    responder = new StateResponder(context, memory, host);
     election = new CoordinatorElection(context, memory);
-    initializer = new Initializer(context, memory, lifecycle, responder);
-    coordinator = new RecoveryCoordinator(context, memory, lifecycle, responder, election);
+    initializer = new Initializer(context, memory, host, responder);
+    coordinator = new RecoveryCoordinator(context, memory, host, responder, election);
   }
 
-  void initialize(long nowNanos, int floorViewNumber) {
+  public void initialize(long nowNanos, int floorViewNumber) {
     initializer.initialize(nowNanos, floorViewNumber);
   }
 
-  void recover(long nowNanos, int floorViewNumber) {
+  public void recover(long nowNanos, int floorViewNumber) {
     coordinator.recover(nowNanos, floorViewNumber);
   }
 
   /** Handles a notice of this process's cluster. */
-  void handleNotice(long nowNanos, ViewNotice notice) {
+  public void handleNotice(long nowNanos, ViewNotice notice) {
     if (notice.hasQuorum()) {
       election.recordServingMember(nowNanos);
     }
   }
 
-  boolean isSealed(long nowNanos) {
+  public boolean isSealed(long nowNanos) {
     return responder.isSealed(nowNanos);
   }
 
-  Blocker getBlocker(long nowNanos) {
+  public Blocker getBlocker(long nowNanos) {
     return Stream.of(
             initializer.getBlocker(), selector.getBlocker(nowNanos), election.getBlocker(nowNanos))
         .filter(blocker -> blocker.reason() != Blocker.Reason.NONE)
@@ -65,12 +65,12 @@ final class Bootstrap {
   }
 
   /** Handles {@code message} from a process of any cluster; false if it is of another protocol. */
-  boolean tryHandle(long nowNanos, NodeAddress source, ControlMessage message) {
+  public boolean tryHandle(long nowNanos, NodeAddress source, ControlMessage message) {
     if (message instanceof DiscoveryRequest request) {
       selector.handlePeer(nowNanos, source, request.sender());
       election.handlePeer(nowNanos, source, request.sender());
       notifyIfLagging(nowNanos, source, request.sender());
-      context.send(source, election.createReply(lifecycle.getState().isLeased(nowNanos)));
+      context.send(source, election.createReply(host.getState().isLeased(nowNanos)));
     } else if (message instanceof DiscoveryReply reply) {
       selector.handlePeer(nowNanos, source, reply.sender());
       election.handleReply(nowNanos, source, reply);
@@ -94,19 +94,17 @@ final class Bootstrap {
 
   /** A member of an earlier view may know no member of this one, and would block a recovery. */
   private void notifyIfLagging(long nowNanos, NodeAddress source, PeerInfo peer) {
-    MemberSession session = lifecycle.getSession();
-    ClusterState state = lifecycle.getState();
-    if (session != null
-        && !state.isLeased(nowNanos)
+    ClusterState state = host.getState();
+    if (!state.isLeased(nowNanos)
         && peer.clusterId() == state.clusterId()
         && peer.viewNumber() < state.view().getNumber()) {
-      session.getNotices().send(nowNanos, source);
+      host.sendNotice(nowNanos, source);
     }
   }
 
   /** Under {@code available}, the processes that reach no member continue without the others. */
   private boolean mayFoundSide(long nowNanos) {
-    Joiner joiner = lifecycle.getJoiner();
+    JoinAttempt joiner = host.getJoiner();
     long timeoutNanos =
         selector.hasHeardOtherCluster() ? ClusterSelector.SWITCH_TIMEOUT_NANOS : SIDE_TIMEOUT_NANOS;
     return context.config().getSplitPolicy().mayLead(/* hasQuorum= */ false)
@@ -114,13 +112,13 @@ final class Bootstrap {
         && joiner.getSilenceNanos(nowNanos) > timeoutNanos;
   }
 
-  void poll(long nowNanos) {
+  public void poll(long nowNanos) {
     initializer.poll(nowNanos);
     coordinator.poll(nowNanos, mayFoundSide(nowNanos));
     selector.poll(nowNanos);
   }
 
-  long getNextDeadlineNanos() {
+  public long getNextDeadlineNanos() {
     return Math.min(
         selector.getNextDeadlineNanos(),
         Math.min(initializer.getNextDeadlineNanos(), coordinator.getNextDeadlineNanos()));

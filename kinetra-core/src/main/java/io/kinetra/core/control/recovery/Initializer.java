@@ -1,4 +1,4 @@
-package io.kinetra.core.control.lifecycle;
+package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
@@ -19,7 +19,7 @@ final class Initializer {
 
   private final ControlContext context;
   private final ClusterMemory memory;
-  private final Lifecycle lifecycle;
+  private final RecoveryHost host;
   private final StateResponder responder;
   private @Nullable StateQuery query;
   private long nextQueryNanos = Durations.NEVER;
@@ -27,10 +27,10 @@ final class Initializer {
   private Blocker blocker = Blocker.NONE;
 
   Initializer(
-      ControlContext context, ClusterMemory memory, Lifecycle lifecycle, StateResponder responder) {
+      ControlContext context, ClusterMemory memory, RecoveryHost host, StateResponder responder) {
     this.context = context;
     this.memory = memory;
-    this.lifecycle = lifecycle;
+    this.host = host;
     this.responder = responder;
   }
 
@@ -50,7 +50,7 @@ final class Initializer {
   }
 
   void poll(long nowNanos) {
-    if (memory.getStore().getClusterId() != 0 || !lifecycle.isActive()) {
+    if (memory.getStore().getClusterId() != 0 || !host.isActive()) {
       cancel();
     }
     if (query == null && nowNanos >= nextQueryNanos) {
@@ -97,7 +97,7 @@ final class Initializer {
       cancel();
       if (viewNumber <= View.MAX_NUMBER) {
         memory.setClusterId(context.random().nextLong() | 1);
-        lifecycle.foundView(
+        host.foundView(
             nowNanos,
             ended.selectFounders(viewNumber),
             ended.getReports(),

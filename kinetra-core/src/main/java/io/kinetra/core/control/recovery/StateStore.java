@@ -1,4 +1,4 @@
-package io.kinetra.core.control.lifecycle;
+package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.consensus.ProposalLog;
@@ -15,6 +15,7 @@ import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * that brings in another disk, and a seal, count only once they are synced. So whoever may be a
  * member is listed on the disks of a quorum of an earlier view, and no eviction waits for a disk.
  */
-final class StateStore implements ProposalLog {
+public final class StateStore implements ProposalLog {
   private final ControlContext context;
-  private final ControlOutput output;
+  private final Consumer<byte[]> writer;
   private final ObjectLinkedOpenHashSet<MemberRecord> candidates;
 
   /** The state at the start, whose view counts until this process installs one. */
@@ -43,9 +44,9 @@ final class StateStore implements ProposalLog {
   private long syncedWriteCount;
   private long awaitedWriteCount;
 
-  StateStore(ControlContext context, byte[] hint, ControlOutput output) {
+  public StateStore(ControlContext context, byte[] hint, Consumer<byte[]> writer) {
     this.context = context;
-    this.output = output;
+    this.writer = writer;
     initial = StoredState.decode(hint);
     history = restoreHistory(initial);
     candidates = new ObjectLinkedOpenHashSet<>(initial.candidates());
@@ -57,16 +58,16 @@ final class StateStore implements ProposalLog {
     }
   }
 
-  long getMemberId() {
+  public long getMemberId() {
     return memberId;
   }
 
   /** Returns the cluster that this disk has been part of, or 0. */
-  long getClusterId() {
+  public long getClusterId() {
     return clusterId;
   }
 
-  int getHighestViewNumber() {
+  public int getHighestViewNumber() {
     return highestViewNumber;
   }
 
@@ -80,14 +81,14 @@ final class StateStore implements ProposalLog {
   }
 
   /** Returns the active wire version of the last view, or the lowest that this process supports. */
-  int getWireVersion() {
+  public int getWireVersion() {
     return Math.max(
         context.identity().profile().getMinWireVersion(),
         hasJoined() ? view.getWireVersion() : initial.wireVersion());
   }
 
   /** Returns the join id of an earlier process that has provably ended, or 0. */
-  int getEndedJoinId() {
+  public int getEndedJoinId() {
     long lockId = context.identity().lockId();
     return lockId != 0 && lockId == initial.lockId() ? initial.joinId() : 0;
   }
@@ -101,7 +102,7 @@ final class StateStore implements ProposalLog {
   }
 
   /** Returns a random member of the last view, or {@code NONE} if the draw yields no other node. */
-  NodeAddress drawContact() {
+  public NodeAddress drawContact() {
     int count = hasJoined() ? view.getSlotCount() : initial.members().size();
     if (count == 0) {
       return NodeAddress.NONE;
@@ -126,7 +127,7 @@ final class StateStore implements ProposalLog {
    * Returns the decision that followed {@code parent}, or null. After a restart, this disk may be
    * the only place that a member in {@code parent} can learn it from.
    */
-  @Nullable Decision findDecision(ViewRef parent) {
+  public @Nullable Decision findDecision(ViewRef parent) {
     ViewDelta delta = history.findDelta(parent);
     long fenceRemainingNanos = context.config().getUpperBound(context.config().leaseNanos());
     return delta == null
@@ -134,7 +135,7 @@ final class StateStore implements ProposalLog {
         : new Decision(parent, delta.deriveRef(parent), delta.number(), fenceRemainingNanos, delta);
   }
 
-  void recordView(long viewClusterId, ViewHistory installedHistory) {
+  public void recordView(long viewClusterId, ViewHistory installedHistory) {
     View installed = installedHistory.getView();
     if (installed.getNumber() <= getViewNumber()) {
       throw new IllegalStateException(
@@ -191,18 +192,18 @@ final class StateStore implements ProposalLog {
     return syncedWriteCount >= awaitedWriteCount;
   }
 
-  void handleSynced(long count) {
+  public void handleSynced(long count) {
     syncedWriteCount = Math.max(syncedWriteCount, count);
   }
 
   /** Writes the changes since the last call. */
-  void flush() {
+  public void flush() {
     if (!isDirty) {
       return;
     }
     isDirty = false;
     writeCount++;
-    output.storeHint(
+    writer.accept(
         new StoredState(
                 clusterId,
                 highestViewNumber,

@@ -1,4 +1,4 @@
-package io.kinetra.core.control.lifecycle;
+package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
@@ -19,7 +19,7 @@ final class StateResponder {
 
   private final ControlContext context;
   private final ClusterMemory memory;
-  private final Lifecycle lifecycle;
+  private final RecoveryHost host;
   private NodeAddress founder = NodeAddress.NONE;
   private long promiseEndNanos = Durations.DISTANT_PAST;
   private int sealNumber;
@@ -27,10 +27,10 @@ final class StateResponder {
   /** The join attempt that the seal began; the seal holds for as long as it lasts. */
   private int sealedJoinId;
 
-  StateResponder(ControlContext context, ClusterMemory memory, Lifecycle lifecycle) {
+  StateResponder(ControlContext context, ClusterMemory memory, RecoveryHost host) {
     this.context = context;
     this.memory = memory;
-    this.lifecycle = lifecycle;
+    this.host = host;
   }
 
   /** Returns whether another process has lately asked this one to take part in its first view. */
@@ -76,7 +76,7 @@ final class StateResponder {
     }
     if (request.purpose() == Purpose.INSPECT) {
       // A joiner that is about to vote may restore the quorum, so the recovery waits.
-      Joiner joiner = lifecycle.getJoiner();
+      JoinAttempt joiner = host.getJoiner();
       boolean isAdmitted = joiner != null && joiner.isAdmitted(nowNanos);
       return createReport(
           nowNanos, request, isAdmitted || (isSealed(nowNanos) && !founder.equals(source)));
@@ -117,13 +117,13 @@ final class StateResponder {
         return false;
       }
       memory.setClusterId(seal.clusterId());
-      lifecycle.restartJoining(nowNanos);
+      host.restartJoining(nowNanos);
       founder = source;
       sealNumber = seal.sealNumber();
       sealedJoinId = getJoinId();
     }
     promiseEndNanos = nowNanos + PROMISE_NANOS;
-    Joiner joiner = lifecycle.getJoiner();
+    JoinAttempt joiner = host.getJoiner();
     if (joiner != null && !source.equals(context.selfAddress())) {
       joiner.suggestContact(source);
     }
@@ -131,13 +131,13 @@ final class StateResponder {
   }
 
   private int getJoinId() {
-    Joiner joiner = lifecycle.getJoiner();
+    JoinAttempt joiner = host.getJoiner();
     return joiner == null ? 0 : joiner.getJoinId();
   }
 
   private StateReport createReport(long nowNanos, StateRequest request, boolean isContending) {
     StateStore store = memory.getStore();
-    ClusterState state = lifecycle.getState();
+    ClusterState state = host.getState();
     MemberProfile profile = context.identity().profile();
     boolean mayBeFounder =
         request.purpose() == Purpose.INITIALIZE

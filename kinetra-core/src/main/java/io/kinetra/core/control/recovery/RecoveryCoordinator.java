@@ -1,4 +1,4 @@
-package io.kinetra.core.control.lifecycle;
+package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
@@ -37,7 +37,7 @@ final class RecoveryCoordinator {
 
   private final ControlContext context;
   private final ClusterMemory memory;
-  private final Lifecycle lifecycle;
+  private final RecoveryHost host;
   private final StateResponder responder;
   private final CoordinatorElection election;
   private final RecoveryCondition condition;
@@ -55,12 +55,12 @@ final class RecoveryCoordinator {
   RecoveryCoordinator(
       ControlContext context,
       ClusterMemory memory,
-      Lifecycle lifecycle,
+      RecoveryHost host,
       StateResponder responder,
       CoordinatorElection election) {
     this.context = context;
     this.memory = memory;
-    this.lifecycle = lifecycle;
+    this.host = host;
     this.responder = responder;
     this.election = election;
     condition = new RecoveryCondition(memory, context.identity().isSeedListComplete());
@@ -85,7 +85,7 @@ final class RecoveryCoordinator {
    * @param mayOmitMembers whether the policy lets the responders continue as a side of their own
    */
   void poll(long nowNanos, boolean mayOmitMembers) {
-    boolean isIdle = !lifecycle.isActive() || lifecycle.getState().isLeased(nowNanos);
+    boolean isIdle = !host.isActive() || host.getState().isLeased(nowNanos);
     if (isIdle || memory.getClusterId() == 0) {
       election.stop();
     }
@@ -199,7 +199,7 @@ final class RecoveryCoordinator {
     if (hasSameFounders && responder.isSealedBy(context.selfAddress(), request.sealNumber())) {
       retryNanos = Durations.NEVER;
       previousQuery = null;
-      lifecycle.foundView(nowNanos, request.founders(), seal.getReports(), /* needsFence= */ true);
+      host.foundView(nowNanos, request.founders(), seal.getReports(), /* needsFence= */ true);
     }
   }
 
