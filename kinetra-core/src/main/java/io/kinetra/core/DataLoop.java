@@ -118,6 +118,12 @@ public final class DataLoop implements Loop {
     actors.handleEffectResult(effectId, result);
   }
 
+  /** Runs cheap application code whose messages are still in the cache; a poll must follow. */
+  public void runFastTurns(long nowNanos) {
+    advanceTime(nowNanos);
+    actors.runFastTurns();
+  }
+
   /** Takes back a turn that {@link ExecutorDriver#startTurn} passed to another thread. */
   public void handleTurn(long nowNanos, Turn turn) {
     advanceTime(nowNanos);

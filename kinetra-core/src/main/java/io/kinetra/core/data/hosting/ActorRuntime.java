@@ -278,6 +278,10 @@ public final class ActorRuntime {
     scheduler.poll();
   }
 
+  public void runFastTurns() {
+    scheduler.runFastTurns();
+  }
+
   /** Advances releases and moves. */
   public void poll() {
     releases.poll();

@@ -162,6 +162,17 @@ final class Scheduler implements DirectPort {
     }
   }
 
+  /** Runs waiting callbacks and fast turns, but nothing for which the queued output should wait. */
+  void runFastTurns() {
+    spentNanos = 1;
+    spentMediumNanos = MEDIUM_BUDGET_NANOS;
+    boolean hasRunCallbacks = runNodeCallbacks();
+    RunQueue queue = selectQueue();
+    if (queue != null && queue.speed == RunQueue.Speed.FAST) {
+      runTurns(!hasRunCallbacks);
+    }
+  }
+
   /** Takes back a turn that a worker has run. */
   void handleTurn(Turn turn) {
     Assignment assignment = assignments.remove(turn);
