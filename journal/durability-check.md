@@ -27,3 +27,6 @@ The last run's losses were among the busy names, so a repeated token is partly c
 
 All promises held for about 40,000 confirmed saves. One wrong guess: a rollback's last drain exited with status 3, which
 looked like a fault. The check's actor had not declared `isStateDurable`, so the drain was right to report it.
+
+The older schedules then found more than this one. When placement began to move actors without a drain, they showed 5,959
+moves in two minutes under uniform load, and calls that were refused after such a move. Both were fixed in placement.
