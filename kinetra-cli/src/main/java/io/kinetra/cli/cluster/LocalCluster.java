@@ -1,7 +1,6 @@
 package io.kinetra.cli.cluster;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.kinetra.cli.KinetraCommand;
 import io.kinetra.cli.node.Setting;
 import io.kinetra.cli.node.Settings;
 import io.kinetra.cli.support.ExitStatus;
@@ -33,6 +32,7 @@ import picocli.CommandLine.Option;
  * {@code node-N.log}.
  */
 final class LocalCluster {
+  private static final String MAIN_CLASS = "io.kinetra.cli.KinetraCommand";
   static final int GATEWAY_PORT_OFFSET = 2;
 
   private static final long POLL_INTERVAL_MILLIS = 20;
@@ -159,8 +159,7 @@ final class LocalCluster {
                     + new HostPort(address.host(), address.port() + GATEWAY_PORT_OFFSET),
                 "--machine=local-" + index));
     copyJars(index).forEach(jar -> arguments.add("--app=" + jar));
-    return launcher.startDetached(
-        KinetraCommand.class, arguments, getStoreVariables(), getLogFile(index));
+    return launcher.startDetached(MAIN_CLASS, arguments, getStoreVariables(), getLogFile(index));
   }
 
   /** The cluster remembers its store, so that no node starts with another one than its peers. */

@@ -4,7 +4,6 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.transport.DatagramHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -17,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * profiles once.
  */
 public final class MemberProfile {
+  /** The oldest wire version that this build supports. */
+  public static final int OLDEST_WIRE_VERSION = 2;
+
   /** The role of a node that runs actors. A node without it advertises no kinds. */
   public static final String HOST_ROLE = "host";
 
@@ -73,8 +75,8 @@ public final class MemberProfile {
             applicationVersion,
             roles,
             "",
-            DatagramHeader.WIRE_VERSION,
-            DatagramHeader.WIRE_VERSION);
+            OLDEST_WIRE_VERSION,
+            OLDEST_WIRE_VERSION);
     if (profile.encoded.length > MAX_ENCODED_LENGTH) {
       throw new IllegalArgumentException(
           "the kind names, application version and roles take "

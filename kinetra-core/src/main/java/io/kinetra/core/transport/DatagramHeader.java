@@ -2,6 +2,7 @@ package io.kinetra.core.transport;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.MemberProfile;
 
 /**
  * The first fields of every datagram on both channels, as a reusable decoder. Layout: wire version
@@ -13,7 +14,7 @@ import io.kinetra.core.codec.WireWriter;
  */
 public final class DatagramHeader {
   /** The oldest version that this build supports, and the newest outside of tests. */
-  public static final int WIRE_VERSION = 2;
+  public static final int WIRE_VERSION = MemberProfile.OLDEST_WIRE_VERSION;
 
   /** Exercises upgrades. It differs only in that the cluster id comes last. */
   public static final int TEST_WIRE_VERSION = 3;

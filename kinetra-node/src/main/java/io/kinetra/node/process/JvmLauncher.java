@@ -70,6 +70,10 @@ public final class JvmLauncher implements AutoCloseable {
    * and {@code jvmOptions} overrides both.
    */
   public static List<String> buildJavaCommand(Class<?> mainClass, List<String> jvmOptions) {
+    return buildJavaCommand(mainClass.getName(), jvmOptions);
+  }
+
+  private static List<String> buildJavaCommand(String mainClass, List<String> jvmOptions) {
     List<String> options = new ArrayList<>(LEAN_OPTIONS);
     if (hasOptionalHugePages()) {
       options.add("-XX:+UseTransparentHugePages"); // Measured in journal/saturated-throughput.md.
@@ -88,7 +92,7 @@ public final class JvmLauncher implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(options);
-    command.addAll(List.of("-cp", classPath, mainClass.getName()));
+    command.addAll(List.of("-cp", classPath, mainClass));
     return command;
   }
 
@@ -112,7 +116,7 @@ public final class JvmLauncher implements AutoCloseable {
       // when the shell exits.
       prefix.addAll(findUtility("setsid"));
     }
-    return startProcess(createBuilder(prefix, mainClass, jvmOptions, arguments, logFile));
+    return startProcess(createBuilder(prefix, mainClass.getName(), jvmOptions, arguments, logFile));
   }
 
   /**
@@ -120,7 +124,7 @@ public final class JvmLauncher implements AutoCloseable {
    * All its output is appended to {@code logFile}.
    */
   public Process startDetached(
-      Class<?> mainClass, List<String> arguments, Map<String, String> variables, Path logFile)
+      String mainClass, List<String> arguments, Map<String, String> variables, Path logFile)
       throws IOException {
     if (!Files.exists(logFile)) {
       PrivateFiles.createFile(logFile).close();
@@ -145,7 +149,7 @@ public final class JvmLauncher implements AutoCloseable {
 
   private static ProcessBuilder createBuilder(
       List<String> prefix,
-      Class<?> mainClass,
+      String mainClass,
       List<String> jvmOptions,
       List<String> arguments,
       Path logFile) {
