@@ -11,6 +11,7 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
+import io.kinetra.node.support.DaemonThreads;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.kinetra.node;
 
 import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.node.loop.LoopConfig;
 import io.kinetra.node.recording.RecordingConfig;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,31 +21,15 @@ public final class NodeConfig {
           "node.native_socket",
           true,
           "Whether the UDP sockets batch system calls through native code, where Linux allows it.");
-  public static final ConfigKey<Boolean> NATIVE_CIPHER =
-      ConfigKey.ofBoolean(
-          "node.native_cipher",
-          true,
-          "Whether datagrams are encrypted by the system's OpenSSL 3, where Linux has it, or by the JDK.");
+  public static final ConfigKey<Boolean> NATIVE_CIPHER = LoopConfig.NATIVE_CIPHER;
   public static final ConfigKey<Boolean> SHARED_MEMORY =
       ConfigKey.ofBoolean(
           "node.shared_memory",
           true,
           "Whether the nodes of one machine and user exchange messages through /dev/shm, which routers need.");
-  public static final ConfigKey<Long> BATCH_INTERVAL =
-      ConfigKey.ofDuration(
-          "node.batch_interval",
-          "1400us",
-          "0ms",
-          "2ms",
-          "Longest time for which a data loop with steady traffic lets datagrams and timers accumulate, to save CPU time.");
+  public static final ConfigKey<Long> BATCH_INTERVAL = LoopConfig.BATCH_INTERVAL;
 
-  public static final ConfigKey<Integer> TASK_QUEUE_CAPACITY =
-      ConfigKey.ofInt(
-          "node.task_queue_capacity",
-          65_536,
-          512,
-          1 << 24,
-          "Calls from other threads that may wait for the data loop, rounded up to a power of two.");
+  public static final ConfigKey<Integer> TASK_QUEUE_CAPACITY = LoopConfig.TASK_QUEUE_CAPACITY;
   public static final ConfigKey<Long> DRAIN_TIMEOUT =
       ConfigKey.ofDuration(
           "node.drain_timeout",
@@ -52,13 +37,7 @@ public final class NodeConfig {
           "100ms",
           "10m",
           "Time after which a draining node stops although it has not left the cluster.");
-  public static final ConfigKey<Long> BLOCKED_LOOP_THRESHOLD =
-      ConfigKey.ofDuration(
-          "node.blocked_loop_threshold",
-          "250ms",
-          "10ms",
-          "1m",
-          "Length of one data loop iteration that logs a warning with the running actor's name.");
+  public static final ConfigKey<Long> BLOCKED_LOOP_THRESHOLD = LoopConfig.BLOCKED_LOOP_THRESHOLD;
   public static final ConfigKey<Long> SEED_REFRESH_INTERVAL =
       ConfigKey.ofDuration(
           "node.seed_refresh_interval",

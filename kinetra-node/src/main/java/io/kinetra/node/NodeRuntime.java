@@ -26,6 +26,7 @@ import io.kinetra.node.recording.Recorder;
 import io.kinetra.node.security.KeyFileWatcher;
 import io.kinetra.node.socket.UdpSocket;
 import io.kinetra.node.storage.DataDirectory;
+import io.kinetra.node.support.DaemonThreads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,10 +2,10 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.auth.Authenticator;
 import io.kinetra.gateway.route.RouteTable;
-import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.security.KeyFileWatcher;
 import io.kinetra.node.security.KeyRing;
+import io.kinetra.node.support.DaemonThreads;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -2,9 +2,9 @@ package io.kinetra.harness.hosts;
 
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
+import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramPacket;

@@ -1,12 +1,12 @@
 package io.kinetra.harness.hosts;
 
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.admin.AdminServer;
 import io.kinetra.node.admin.FileTransfer;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
+import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

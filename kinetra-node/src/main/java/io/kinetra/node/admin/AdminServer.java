@@ -1,10 +1,10 @@
 package io.kinetra.node.admin;
 
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.DaemonThreads;
-import io.kinetra.node.ResourceUnavailableException;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
+import io.kinetra.node.support.DaemonThreads;
+import io.kinetra.node.support.ResourceUnavailableException;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.kinetra.node.log;
 
-import io.kinetra.node.DaemonThreads;
+import io.kinetra.node.support.DaemonThreads;
 import java.io.Closeable;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;

@@ -9,8 +9,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.hosting.ExecutorDriver;
-import io.kinetra.node.DaemonThreads;
-import io.kinetra.node.NodeConfig;
+import io.kinetra.node.support.DaemonThreads;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -125,7 +124,7 @@ final class ActorThreads implements ExecutorDriver {
   }
 
   static long getCheckIntervalNanos(Config config) {
-    return config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD) / LoopWatchdog.CHECKS_PER_THRESHOLD;
+    return config.get(LoopConfig.BLOCKED_LOOP_THRESHOLD) / LoopWatchdog.CHECKS_PER_THRESHOLD;
   }
 
   @Override

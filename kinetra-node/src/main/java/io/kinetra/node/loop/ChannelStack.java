@@ -11,7 +11,6 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
-import io.kinetra.node.NodeConfig;
 import io.kinetra.node.loop.EventLoop.BatchLimits;
 import io.kinetra.node.memory.SharedMemorySocket;
 import io.kinetra.node.security.DecryptingLoop;
@@ -78,13 +77,13 @@ public final class ChannelStack {
     this.keyRing = keyRing;
     this.clock = clock;
     this.hooks = hooks;
-    isNativeCipherAllowed = config.get(NodeConfig.NATIVE_CIPHER);
+    isNativeCipherAllowed = config.get(LoopConfig.NATIVE_CIPHER);
     encrypting = new EncryptingTransport(address, channel, keyRing, createCipherFactory(), socket);
     BatchLimits limits =
         channel == Channel.CONTROL
             ? new BatchLimits(MAX_CONTROL_BATCH, Long.MAX_VALUE, 0)
             : new BatchLimits(
-                MAX_DATA_BATCH, MAX_DATA_RECEIVE_NANOS, config.get(NodeConfig.BATCH_INTERVAL));
+                MAX_DATA_BATCH, MAX_DATA_RECEIVE_NANOS, config.get(LoopConfig.BATCH_INTERVAL));
     eventLoop =
         new EventLoop(
             socket,
@@ -92,9 +91,9 @@ public final class ChannelStack {
             limits,
             MemoryLimits.capCount(
                     config,
-                    NodeConfig.TASK_QUEUE_CAPACITY,
+                    LoopConfig.TASK_QUEUE_CAPACITY,
                     Math.max(512, Runtime.getRuntime().maxMemory() / 16_384))
-                .get(NodeConfig.TASK_QUEUE_CAPACITY));
+                .get(LoopConfig.TASK_QUEUE_CAPACITY));
     EventSink counter =
         new EventSink() {
           @Override

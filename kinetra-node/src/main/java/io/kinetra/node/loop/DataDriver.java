@@ -15,7 +15,7 @@ import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
-import io.kinetra.node.DaemonThreads;
+import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.kinetra.node.process;
 
-import io.kinetra.node.DaemonThreads;
 import io.kinetra.node.storage.PrivateFiles;
+import io.kinetra.node.support.DaemonThreads;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

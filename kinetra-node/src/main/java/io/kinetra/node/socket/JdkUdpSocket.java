@@ -2,7 +2,7 @@ package io.kinetra.node.socket;
 
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.node.ResourceUnavailableException;
+import io.kinetra.node.support.ResourceUnavailableException;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,7 +1,7 @@
 package io.kinetra.node.storage;
 
 import io.kinetra.core.control.recovery.StoredState;
-import io.kinetra.node.DaemonThreads;
+import io.kinetra.node.support.DaemonThreads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

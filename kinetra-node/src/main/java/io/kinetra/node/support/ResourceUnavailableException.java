@@ -1,4 +1,4 @@
-package io.kinetra.node;
+package io.kinetra.node.support;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

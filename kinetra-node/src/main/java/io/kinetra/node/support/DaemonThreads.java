@@ -1,4 +1,4 @@
-package io.kinetra.node;
+package io.kinetra.node.support;
 
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;

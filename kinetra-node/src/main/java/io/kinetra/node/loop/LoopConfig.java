@@ -1,0 +1,35 @@
+package io.kinetra.node.loop;
+
+import io.kinetra.core.config.ConfigKey;
+
+/** The tuning keys of the loops and their threads. */
+public final class LoopConfig {
+  public static final ConfigKey<Long> BATCH_INTERVAL =
+      ConfigKey.ofDuration(
+          "node.batch_interval",
+          "1400us",
+          "0ms",
+          "2ms",
+          "Longest time for which a data loop with steady traffic lets datagrams and timers accumulate, to save CPU time.");
+  public static final ConfigKey<Long> BLOCKED_LOOP_THRESHOLD =
+      ConfigKey.ofDuration(
+          "node.blocked_loop_threshold",
+          "250ms",
+          "10ms",
+          "1m",
+          "Length of one data loop iteration that logs a warning with the running actor's name.");
+  public static final ConfigKey<Boolean> NATIVE_CIPHER =
+      ConfigKey.ofBoolean(
+          "node.native_cipher",
+          true,
+          "Whether datagrams are encrypted by the system's OpenSSL 3, where Linux has it, or by the JDK.");
+  public static final ConfigKey<Integer> TASK_QUEUE_CAPACITY =
+      ConfigKey.ofInt(
+          "node.task_queue_capacity",
+          65_536,
+          512,
+          1 << 24,
+          "Calls from other threads that may wait for the data loop, rounded up to a power of two.");
+
+  private LoopConfig() {}
+}

@@ -1,0 +1,2 @@
+/** What every part of a real node shares. */
+package io.kinetra.node.support;
