@@ -154,7 +154,11 @@ final class Deliveries implements LocalReceiver {
       return refusal != null ? refusal : arrivals.tryStart(message.callerSlot, envelope);
     }
     if (resolution.status() == Resolution.Status.ELSEWHERE) {
-      responder.redirect(message.callerSlot, envelope, resolution.slot());
+      if (isPrimary(envelope)) {
+ responder.redirect(message.callerSlot, envelope, resolution.slot());
+ } else {
+ bounce(message, resolution.slot());
+ }
     } else if (resolution.status() == Resolution.Status.UNAVAILABLE) {
       return Refusal.UNAVAILABLE;
     } else if (!kinds.canHost(envelope.key())) {

@@ -84,14 +84,9 @@ final class AbandonedRoutes {
     scheduleCheck();
   }
 
-  /**
-   * Returns {@link Envelope#OVERTAKING} if the next message for {@code key} needs it, or else 0.
-   */
-  int getFlags(ActorKey key) {
-    return !unresolved.isEmpty() && flaggedShards.get(ShardTable.getShard(key))
-        ? Envelope.OVERTAKING
-        : 0;
-  }
+  boolean containsShardOf(ActorKey key) {
+ return !unresolved.isEmpty() && flaggedShards.get(ShardTable.getShard(key));
+ }
 
   /** Returns whether message {@code id} of {@code shard} was abandoned at {@code slot}. */
   boolean contains(int slot, int shard, long id) {

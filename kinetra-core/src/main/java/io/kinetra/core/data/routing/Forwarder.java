@@ -1,5 +1,6 @@
 package io.kinetra.core.data.routing;
 
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class Forwarder {
   private static final long ROTATION_NANOS = 50_000_000;
   private static final int MAX_RECENT_COUNT = 65_536;
-  private static final int NO_SLOT = -1;
+  private static final long DEPARTURE_NANOS = 3_000_000_000L;
+ private static final int NO_SLOT = -1;
 
   /** An answer that waits for forwards to be acknowledged. */
   private record Deferred(AckFence fence, int slot, int generation, DataMessage answer) {}
@@ -41,6 +43,9 @@ final class Forwarder {
 
   /** The forwards before it, which {@link #olderFence} covers. */
   private Int2IntOpenHashMap older = createMap();
+
+  /** The names whose actors are about to move, with the end of that state, oldest first. */
+  private final Object2LongLinkedOpenHashMap<ActorKey> departureEnds = new Object2LongLinkedOpenHashMap<>(0);
 
   private @Nullable AckFence olderFence;
   private long rotationNanos = Long.MIN_VALUE;
@@ -66,7 +71,7 @@ final class Forwarder {
             && !cluster.isUnresponsive(hostSlot)
             // The host may not know a caller whose admission has not settled.
             && view.getGeneration(slot) <= cluster.getState().settledViewNumber()
-            && !hasForward(slot, envelope.key())
+            && !hasForward(slot, envelope.key()) && !isDeparting(envelope.key())
             && recent.size() < MAX_RECENT_COUNT
             && sender.getLinks().hasCapacity(hostSlot, envelope.payload().length);
     if (isSafe) {
@@ -83,6 +88,15 @@ final class Forwarder {
   /** Returns whether a request of this caller for the shard of {@code key} may be on its way. */
   boolean hasForward(int slot, ActorKey key) {
     return findHost(slot, key) != NO_SLOT;
+  }
+
+  /**
+   * Stops forwarding for a name for a few seconds. A forward that missed its actor would have to be
+   * refused if its caller has sent more since.
+   */
+  void handleDeparting(ActorKey key) {
+    departureEnds.putAndMoveToLast(key, time.getNowNanos() + DEPARTURE_NANOS);
+    removeEndedDepartures();
   }
 
   /** Answers a flush once the caller's forward for the shard of its name has arrived. */
@@ -126,6 +140,17 @@ final class Forwarder {
       older = recent;
       recent = empty;
       olderFence = sender.getLinks().createPassiveFence();
+    }
+  }
+
+  private boolean isDeparting(ActorKey key) {
+    removeEndedDepartures();
+    return !departureEnds.isEmpty() && departureEnds.containsKey(key);
+  }
+
+  private void removeEndedDepartures() {
+    while (!departureEnds.isEmpty() && departureEnds.getLong(departureEnds.firstKey()) <= time.getNowNanos()) {
+      departureEnds.removeFirstLong();
     }
   }
 

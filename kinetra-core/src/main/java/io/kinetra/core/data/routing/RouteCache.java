@@ -1,5 +1,8 @@
 package io.kinetra.core.data.routing;
 
+import io.kinetra.core.data.link.AckFence;
+import io.kinetra.core.data.link.LinkLayer;
+import org.jspecify.annotations.Nullable;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
@@ -12,7 +15,7 @@ final class RouteCache {
   private static final int SLOT_BITS = 16;
 
   /**
-   * A half grows past its capacity for this long, so that evicted routes have nothing in flight.
+   * A half grows past its capacity for this long, so that evicted routes rarely have anything in flight.
    */
   private static final long MIN_HALF_AGE_NANOS = 1_000_000_000;
 
@@ -20,14 +23,22 @@ final class RouteCache {
 
   private final ClusterContext cluster;
   private final LoopTime time;
-  private final int halfCapacity;
+  private final LinkLayer links;
+ private final int halfCapacity;
   private RouteMap recent = new RouteMap();
   private RouteMap older = new RouteMap();
   private long recentSinceId;
   private long recentSinceNanos;
   private long forgottenBeforeId;
 
-  RouteCache(ClusterContext cluster, LoopTime time, int capacity) {
+  /** Follows the last message on any route of the older half. */
+  private AckFence olderFence = () -> true;
+
+  /** Follows the last message on any evicted route; null once it is complete. */
+  private @Nullable AckFence evictedFence;
+
+  RouteCache(ClusterContext cluster, LoopTime time, LinkLayer links, int capacity) {
+ this.links = links;
     this.cluster = cluster;
     this.time = time;
     halfCapacity = capacity / 2;
@@ -73,13 +84,23 @@ final class RouteCache {
     return id < forgottenBeforeId;
   }
 
+  /** Returns whether a message on a route that was since evicted may not have arrived yet. */
+  boolean hasEvictedMessages() {
+    if (evictedFence != null && evictedFence.isComplete()) {
+      evictedFence = null;
+    }
+    return evictedFence != null;
+  }
+
   private void putRoute(ActorKey key, long route, long nextId) {
     boolean isOldEnough = time.getNowNanos() - recentSinceNanos >= MIN_HALF_AGE_NANOS;
     if (recent.size() >= halfCapacity + (isOldEnough ? 0 : MAX_EXCESS_COUNT)) {
       recentSinceNanos = time.getNowNanos();
       forgottenBeforeId = recentSinceId;
       recentSinceId = nextId;
-      older = recent;
+      evictedFence = olderFence;
+ olderFence = links.createPassiveFence();
+ older = recent;
       recent = new RouteMap();
     }
     recent.put(key, route);

@@ -58,9 +58,14 @@ final class RouteTable {
     this.cluster = cluster;
     this.time = time;
     this.events = events;
-    cache = new RouteCache(cluster, time, cacheCapacity);
+    cache = new RouteCache(cluster, time, sender.getLinks(), cacheCapacity);
     defaults = new DefaultRoutes(cluster, time);
     abandoned = new AbandonedRoutes(cluster, time, sender, this::allocateId);
+  }
+
+  /** Returns {@link Envelope#OVERTAKING} if the next message for {@code key} needs it, or else 0. */
+  int getFlags(ActorKey key) {
+    return abandoned.containsShardOf(key) || cache.hasEvictedMessages() ? Envelope.OVERTAKING : 0;
   }
 
   AbandonedRoutes getAbandoned() {
@@ -83,6 +88,11 @@ final class RouteTable {
   /** Reads what a message to {@code slot} for a name in {@code shard} will write. */
   int prefetchRoute(int shard, int slot) {
     return shardTargets[shard] + (int) lastSentIds[slot];
+  }
+
+  /** Makes the next barrier over the whole node exchange a {@code SYNC} with {@code slot}. */
+  void requireSync(int slot) {
+    lastOneWayIds[slot] = allocateId();
   }
 
   long getLastOneWayId(int slot) {

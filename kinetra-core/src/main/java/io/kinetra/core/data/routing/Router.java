@@ -104,6 +104,18 @@ public final class Router {
     return barriers.startFor(log);
   }
 
+  /**
+   * Asks the primary of {@code key} to stop forwarding to this node. Its last forward arrives before
+   * the next barrier over the whole node completes.
+   */
+  public void announceDeparture(ActorKey key) {
+    int primary = cluster.getShards().getPrimary(ShardTable.getShard(key));
+    if (primary != cluster.getSelfSlot()) {
+      sender.send(primary, new RoutingMessages.Departing(key));
+      routes.requireSync(primary);
+    }
+  }
+
   /** Returns a log for the output from now on, which the caller adds to it. */
   public OutputLog createOutputLog() {
     return new OutputLog(routes.peekId());
@@ -178,7 +190,9 @@ public final class Router {
       responder.handleFlush(slot, flush);
     } else if (message instanceof RoutingMessages.Flushed flushed) {
       routeChanges.handleFlushed(slot, flushed);
-    } else if (message instanceof RoutingMessages.Sync sync) {
+    } else if (message instanceof RoutingMessages.Departing departing) {
+ forwarder.handleDeparting(departing.key());
+ } else if (message instanceof RoutingMessages.Sync sync) {
       handleSync(slot, sync);
     } else {
       long id = ((RoutingMessages.Synced) message).id();
@@ -328,7 +342,7 @@ public final class Router {
             && type == DataMessageType.ASK
             && slot >= 0
             && routes.isLastUncached(key, id);
-    int flags = routes.getAbandoned().getFlags(key) | (isForwardable ? Envelope.FORWARDABLE : 0);
+    int flags = routes.getFlags(key) | (isForwardable ? Envelope.FORWARDABLE : 0);
     Envelope envelope =
         new Envelope(
             type, id, 0, id, getTimeoutMillis(request), flags, target.pinnedToken(), key, payload);

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.routing;
 
+import io.kinetra.core.wire.RoutingMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
@@ -144,6 +145,16 @@ class RouterTest {
   }
 
   @Test
+  void redirectsWhileTheActorIsAboutToMove() {
+    router.handleMessage(HOST, new RoutingMessages.Departing(target.key()));
+
+    router.getResponder().redirect(3, createRequest(1), HOST);
+
+    assertThat(take(3, Bounce.class)).hasSize(1);
+    assertThat(fixture.takeMessages(HOST)).isEmpty();
+  }
+
+  @Test
   void flagsMessagesUntilAnAbandonedMemberHasAnswered() {
     int backup = fixture.cluster.getShards().findBackup(ShardTable.getShard(target.key()));
     fixture.unreachableSlots.set(PRIMARY);
@@ -160,11 +171,11 @@ class RouterTest {
     List<DataMessage> late = fixture.takeMessages(PRIMARY);
     bounce(PRIMARY, (Envelope) late.get(0), HOST);
     assertThat(router.getStatus().droppedTellCount()).isEqualTo(1);
-    assertThat(router.getRoutes().getAbandoned().getFlags(target.key()))
+    assertThat(router.getRoutes().getFlags(target.key()))
         .isEqualTo(Envelope.OVERTAKING);
 
     router.handleMessage(PRIMARY, new Synced(((Sync) late.get(1)).id()));
-    assertThat(router.getRoutes().getAbandoned().getFlags(target.key())).isZero();
+    assertThat(router.getRoutes().getFlags(target.key())).isZero();
   }
 
   @Test
