@@ -33,5 +33,22 @@ Abandoning was at first per node, so one stall of 250 ms refused the bounces of 
 - Lookups: a caller retries them when its own link stalls, which it does not see behind a forward. One to a frozen host
   ended unknown instead of refused.
 
+## Two holes that the search found
+
+A forward that missed a moving actor was refused in a healthy cluster. A host now tells the primary before a move, and the
+move's barrier waits for the primary's last forward.
+
+A route left the cache while a message on it was still delayed, so a later message overtook it by way of the primary and a
+move. Messages are now flagged until everything sent on evicted routes is acknowledged.
+
 ## Measurement
+
+`./kinetra run scenarios/matches.yaml`, with and without `--set config.routing.forwarding=false`; simulated time, seed 1:
+
+| Latency of random requests | p50 | p99 | p99.9 |
+|---|---|---|---|
+| Forwarding | 1.29 ms | 2.03 ms | 2.11 ms |
+| Redirects | 1.25 ms | 2.71 ms | 3.84 ms |
+
+The 30,000 names fit the route cache here. The CPU time of the two has not been compared.
 

@@ -43,7 +43,8 @@ public enum DataMessageType {
   LOAD_REPORT(30, false),
   LOAD_REQUEST(31, false),
   LOAD_TRANSFER(32, false),
-  FORWARD(33, false), DEPARTING(34, false);
+  FORWARD(33, false),
+  DEPARTING(34, false);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[256];
 
@@ -109,7 +110,7 @@ public enum DataMessageType {
       case BOUNCE -> RoutingMessages.Bounce.read(reader);
       case FORWARD -> RoutingMessages.Forward.read(reader);
       case DEPARTING -> RoutingMessages.Departing.read(reader);
- case FLUSH -> RoutingMessages.Flush.read(reader);
+      case FLUSH -> RoutingMessages.Flush.read(reader);
       case FLUSHED -> RoutingMessages.Flushed.read(reader);
       case SYNC -> RoutingMessages.Sync.read(reader);
       case SYNCED -> RoutingMessages.Synced.read(reader);

@@ -156,7 +156,10 @@ public final class RoutingMessages {
     }
   }
 
-    /** The actor of {@code key} is about to move, so its primary should redirect instead of forwarding. */
+  /**
+   * The actor of {@code key} is about to move, so its primary should redirect instead of
+   * forwarding.
+   */
   public record Departing(ActorKey key) implements DataMessage {
     public static Departing read(WireReader reader) {
       return new Departing(ActorKey.read(reader));
@@ -178,7 +181,7 @@ public final class RoutingMessages {
     }
   }
 
-/** Stop bouncing {@code key}, unless a message above {@code id} has bounced. */
+  /** Stop bouncing {@code key}, unless a message above {@code id} has bounced. */
   public record Flush(long id, ActorKey key, boolean expectsAnswer) implements DataMessage {
     public static Flush read(WireReader reader) {
       return new Flush(reader.readVarLong(), ActorKey.read(reader), reader.readBoolean());

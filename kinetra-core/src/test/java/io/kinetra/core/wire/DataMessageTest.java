@@ -76,7 +76,7 @@ class DataMessageTest {
             false,
             "21 02 03 01 ac02 08 00 KEY 5566"),
         new Golden(new RoutingMessages.Departing(KEY), false, "22 KEY"),
- new Golden(new RoutingMessages.Synced(2), false, "0c 02"));
+        new Golden(new RoutingMessages.Synced(2), false, "0c 02"));
   }
 
   private static List<Golden> listOtherMessages() {

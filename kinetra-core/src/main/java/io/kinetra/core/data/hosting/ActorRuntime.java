@@ -64,6 +64,7 @@ public final class ActorRuntime {
   private final Releases releases;
   private final Activations activations;
   private final HostedKinds kinds;
+  private final Router router;
   private final Deliveries deliveries;
   private final OutputDispatcher outputs;
   private final Moves moves;
@@ -90,6 +91,7 @@ public final class ActorRuntime {
     Callbacks callbacks = new Callbacks();
     startTasks = catalog.getStartTasks();
     registrar = new Registrar<>(cluster, sender, transfers);
+    this.router = router;
     Responder responder = router.getResponder();
     mailboxes = new Mailboxes(config, time);
     quarantine = new Quarantine(config, cluster, time, sender);
@@ -202,6 +204,7 @@ public final class ActorRuntime {
       case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
           moves.policy.handleMessage(slot, message);
       case FORWARD -> deliveries.handleForward((RoutingMessages.Forward) message);
+      case DEPARTING -> router.handleMessage(slot, message);
       case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->
           throw new IllegalArgumentException("type=" + message.type() + " is not a host's message");

@@ -155,10 +155,10 @@ final class Deliveries implements LocalReceiver {
     }
     if (resolution.status() == Resolution.Status.ELSEWHERE) {
       if (isPrimary(envelope)) {
- responder.redirect(message.callerSlot, envelope, resolution.slot());
- } else {
- bounce(message, resolution.slot());
- }
+        responder.redirect(message.callerSlot, envelope, resolution.slot());
+      } else {
+        bounce(message, resolution.slot());
+      }
     } else if (resolution.status() == Resolution.Status.UNAVAILABLE) {
       return Refusal.UNAVAILABLE;
     } else if (!kinds.canHost(envelope.key())) {

@@ -133,9 +133,9 @@ public final class Departures {
     departure.targetSlot = targetSlot;
     departure.targetGeneration = cluster.getView().getGeneration(targetSlot);
     actor.transit = departure;
- if (!cluster.isDraining()) { // Nothing is forwarded to a draining member.
- router.announceDeparture(actor.getKey());
- }
+    if (!cluster.isDraining()) { // Nothing is forwarded to a draining member.
+      router.announceDeparture(actor.getKey());
+    }
     preparing.add(departure);
   }
 

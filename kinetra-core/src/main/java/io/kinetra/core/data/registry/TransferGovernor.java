@@ -3,14 +3,15 @@ package io.kinetra.core.data.registry;
 /**
  * Scales the configured rate of registry transfers to what this node and its links take. The factor
  * halves when many messages time out, and exceeds 1 only while none does and the loop is on time.
- * Names stay unavailable until the slowest node is done, so it is below 1 only in the first seconds.
+ * Names stay unavailable until the slowest node is done, so it is below 1 only in the first
+ * seconds.
  */
 final class TransferGovernor {
   static final double MIN_FACTOR = 0.25;
   static final double MAX_FACTOR = 2;
   private static final double GROWTH = 1.25;
   private static final long INTERVAL_NANOS = 100_000_000;
- private static final long MAX_THROTTLE_NANOS = 2_000_000_000;
+  private static final long MAX_THROTTLE_NANOS = 2_000_000_000;
 
   /** A loop that wakes this late shares its cores with more work than they can do. */
   private static final long MAX_LATENESS_NANOS = 50_000_000;
@@ -20,7 +21,7 @@ final class TransferGovernor {
 
   private double factor = 1;
   private long throttleEndNanos = MAX_THROTTLE_NANOS;
- private long intervalStartNanos;
+  private long intervalStartNanos;
   private long sentCount;
   private long timeoutCount;
   private long maxLatenessNanos;
@@ -32,8 +33,8 @@ final class TransferGovernor {
   /** Begins a series of transfers, with the links' cumulative counters. */
   void reset(long nowNanos, long totalSentCount, long totalTimeoutCount) {
     factor = 1;
- throttleEndNanos = nowNanos + MAX_THROTTLE_NANOS;
- startInterval(nowNanos, totalSentCount, totalTimeoutCount);
+    throttleEndNanos = nowNanos + MAX_THROTTLE_NANOS;
+    startInterval(nowNanos, totalSentCount, totalTimeoutCount);
   }
 
   /** Notes a pass of the loop that came {@code latenessNanos} after transfers were due. */
@@ -44,14 +45,14 @@ final class TransferGovernor {
     }
     long newTimeoutCount = totalTimeoutCount - timeoutCount;
     if (newTimeoutCount > MAX_TIMEOUT_SHARE * (totalSentCount - sentCount)) {
- factor = Math.max(MIN_FACTOR, factor / 2);
- } else {
- boolean hasHeadroom = newTimeoutCount == 0 && maxLatenessNanos <= MAX_LATENESS_NANOS;
- factor = Math.min(hasHeadroom ? MAX_FACTOR : 1, factor * GROWTH);
- }
- if (nowNanos > throttleEndNanos) {
- factor = Math.max(1, factor);
- }
+      factor = Math.max(MIN_FACTOR, factor / 2);
+    } else {
+      boolean hasHeadroom = newTimeoutCount == 0 && maxLatenessNanos <= MAX_LATENESS_NANOS;
+      factor = Math.min(hasHeadroom ? MAX_FACTOR : 1, factor * GROWTH);
+    }
+    if (nowNanos > throttleEndNanos) {
+      factor = Math.max(1, factor);
+    }
     startInterval(nowNanos, totalSentCount, totalTimeoutCount);
   }
 

@@ -25,8 +25,8 @@ public final class TransferQueue {
   private static final long BURST_NANOS = 20_000_000;
   private static final int MAX_TRANSFERS_PER_POLL = 4_096;
 
- /** A late pass of the loop sends what was due in this much time, so that it keeps the rate. */
- private static final long MAX_CATCH_UP_NANOS = 500_000_000;
+  /** A late pass of the loop sends what was due in this much time, so that it keeps the rate. */
+  private static final long MAX_CATCH_UP_NANOS = 500_000_000;
 
   /** The number of moved shards from which every member counts as a sender, as after a split. */
   private static final int MASS_MOVE_COUNT = ShardTable.SHARD_COUNT / 4;
@@ -134,7 +134,7 @@ public final class TransferQueue {
         nowNanos, nowNanos - busyUntilNanos, links.sentMessageCount(), countTimeouts(links));
     long bytesPerSecond = (long) (governor.getFactor() * getBytesPerSecond());
     busyUntilNanos = Math.max(busyUntilNanos, nowNanos - MAX_CATCH_UP_NANOS);
- for (int i = 0;
+    for (int i = 0;
         i < MAX_TRANSFERS_PER_POLL && !queue.isEmpty() && busyUntilNanos < nowNanos + BURST_NANOS;
         i++) {
       busyUntilNanos += queue.remove().getAsInt() * NANOS_PER_SECOND / bytesPerSecond;

@@ -85,8 +85,8 @@ final class AbandonedRoutes {
   }
 
   boolean containsShardOf(ActorKey key) {
- return !unresolved.isEmpty() && flaggedShards.get(ShardTable.getShard(key));
- }
+    return !unresolved.isEmpty() && flaggedShards.get(ShardTable.getShard(key));
+  }
 
   /** Returns whether message {@code id} of {@code shard} was abandoned at {@code slot}. */
   boolean contains(int slot, int shard, long id) {

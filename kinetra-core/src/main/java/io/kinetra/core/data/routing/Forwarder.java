@@ -1,6 +1,5 @@
 package io.kinetra.core.data.routing;
 
-import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
@@ -12,6 +11,7 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ final class Forwarder {
   private static final long ROTATION_NANOS = 50_000_000;
   private static final int MAX_RECENT_COUNT = 65_536;
   private static final long DEPARTURE_NANOS = 3_000_000_000L;
- private static final int NO_SLOT = -1;
+  private static final int NO_SLOT = -1;
 
   /** An answer that waits for forwards to be acknowledged. */
   private record Deferred(AckFence fence, int slot, int generation, DataMessage answer) {}
@@ -45,7 +45,8 @@ final class Forwarder {
   private Int2IntOpenHashMap older = createMap();
 
   /** The names whose actors are about to move, with the end of that state, oldest first. */
-  private final Object2LongLinkedOpenHashMap<ActorKey> departureEnds = new Object2LongLinkedOpenHashMap<>(0);
+  private final Object2LongLinkedOpenHashMap<ActorKey> departureEnds =
+      new Object2LongLinkedOpenHashMap<>(0);
 
   private @Nullable AckFence olderFence;
   private long rotationNanos = Long.MIN_VALUE;
@@ -71,7 +72,8 @@ final class Forwarder {
             && !cluster.isUnresponsive(hostSlot)
             // The host may not know a caller whose admission has not settled.
             && view.getGeneration(slot) <= cluster.getState().settledViewNumber()
-            && !hasForward(slot, envelope.key()) && !isDeparting(envelope.key())
+            && !hasForward(slot, envelope.key())
+            && !isDeparting(envelope.key())
             && recent.size() < MAX_RECENT_COUNT
             && sender.getLinks().hasCapacity(hostSlot, envelope.payload().length);
     if (isSafe) {
@@ -149,7 +151,8 @@ final class Forwarder {
   }
 
   private void removeEndedDepartures() {
-    while (!departureEnds.isEmpty() && departureEnds.getLong(departureEnds.firstKey()) <= time.getNowNanos()) {
+    while (!departureEnds.isEmpty()
+        && departureEnds.getLong(departureEnds.firstKey()) <= time.getNowNanos()) {
       departureEnds.removeFirstLong();
     }
   }

@@ -1,11 +1,11 @@
 package io.kinetra.core.data.routing;
 
-import io.kinetra.core.data.link.AckFence;
-import io.kinetra.core.data.link.LinkLayer;
-import org.jspecify.annotations.Nullable;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.link.AckFence;
+import io.kinetra.core.data.link.LinkLayer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bounded map from names to hosts, in two halves: a full recent half replaces the older one. A
@@ -15,7 +15,8 @@ final class RouteCache {
   private static final int SLOT_BITS = 16;
 
   /**
-   * A half grows past its capacity for this long, so that evicted routes rarely have anything in flight.
+   * A half grows past its capacity for this long, so that evicted routes rarely have anything in
+   * flight.
    */
   private static final long MIN_HALF_AGE_NANOS = 1_000_000_000;
 
@@ -24,7 +25,7 @@ final class RouteCache {
   private final ClusterContext cluster;
   private final LoopTime time;
   private final LinkLayer links;
- private final int halfCapacity;
+  private final int halfCapacity;
   private RouteMap recent = new RouteMap();
   private RouteMap older = new RouteMap();
   private long recentSinceId;
@@ -38,7 +39,7 @@ final class RouteCache {
   private @Nullable AckFence evictedFence;
 
   RouteCache(ClusterContext cluster, LoopTime time, LinkLayer links, int capacity) {
- this.links = links;
+    this.links = links;
     this.cluster = cluster;
     this.time = time;
     halfCapacity = capacity / 2;
@@ -99,8 +100,8 @@ final class RouteCache {
       forgottenBeforeId = recentSinceId;
       recentSinceId = nextId;
       evictedFence = olderFence;
- olderFence = links.createPassiveFence();
- older = recent;
+      olderFence = links.createPassiveFence();
+      older = recent;
       recent = new RouteMap();
     }
     recent.put(key, route);

@@ -257,8 +257,7 @@ final class RouteChanges {
   }
 
   private void resend(Envelope message, int slot) {
-    Envelope retry =
-        message.createRetry(routes.allocateId(), routes.getFlags(message.key()));
+    Envelope retry = message.createRetry(routes.allocateId(), routes.getFlags(message.key()));
     if (retry.type() != DataMessageType.TELL) {
       Request request = requests.find(message.id());
       if (request == null) {

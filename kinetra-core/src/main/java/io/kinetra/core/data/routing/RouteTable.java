@@ -63,7 +63,9 @@ final class RouteTable {
     abandoned = new AbandonedRoutes(cluster, time, sender, this::allocateId);
   }
 
-  /** Returns {@link Envelope#OVERTAKING} if the next message for {@code key} needs it, or else 0. */
+  /**
+   * Returns {@link Envelope#OVERTAKING} if the next message for {@code key} needs it, or else 0.
+   */
   int getFlags(ActorKey key) {
     return abandoned.containsShardOf(key) || cache.hasEvictedMessages() ? Envelope.OVERTAKING : 0;
   }

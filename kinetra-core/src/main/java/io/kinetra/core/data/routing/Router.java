@@ -105,8 +105,8 @@ public final class Router {
   }
 
   /**
-   * Asks the primary of {@code key} to stop forwarding to this node. Its last forward arrives before
-   * the next barrier over the whole node completes.
+   * Asks the primary of {@code key} to stop forwarding to this node. Its last forward arrives
+   * before the next barrier over the whole node completes.
    */
   public void announceDeparture(ActorKey key) {
     int primary = cluster.getShards().getPrimary(ShardTable.getShard(key));
@@ -191,8 +191,8 @@ public final class Router {
     } else if (message instanceof RoutingMessages.Flushed flushed) {
       routeChanges.handleFlushed(slot, flushed);
     } else if (message instanceof RoutingMessages.Departing departing) {
- forwarder.handleDeparting(departing.key());
- } else if (message instanceof RoutingMessages.Sync sync) {
+      forwarder.handleDeparting(departing.key());
+    } else if (message instanceof RoutingMessages.Sync sync) {
       handleSync(slot, sync);
     } else {
       long id = ((RoutingMessages.Synced) message).id();

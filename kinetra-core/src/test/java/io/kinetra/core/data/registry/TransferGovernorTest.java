@@ -21,16 +21,16 @@ class TransferGovernorTest {
   }
 
   @Test
-void exceedsTheConfiguredRateOnlyWithoutLatenessAndTimeouts() {
- assertThat(runSecond(0, 5)).isEqualTo(1);
- assertThat(runSecond(0, 0)).isEqualTo(TransferGovernor.MAX_FACTOR);
- assertThat(runSecond(80_000_000, 0)).isEqualTo(1);
-}
+  void exceedsTheConfiguredRateOnlyWithoutLatenessAndTimeouts() {
+    assertThat(runSecond(0, 5)).isEqualTo(1);
+    assertThat(runSecond(0, 0)).isEqualTo(TransferGovernor.MAX_FACTOR);
+    assertThat(runSecond(80_000_000, 0)).isEqualTo(1);
+  }
 
-@Test
-void slowsDownForTimeoutsOnlyInTheFirstSeconds() {
- assertThat(runSecond(0, 40)).isEqualTo(TransferGovernor.MIN_FACTOR);
- runSecond(0, 40);
- assertThat(runSecond(0, 40)).isEqualTo(1);
-}
+  @Test
+  void slowsDownForTimeoutsOnlyInTheFirstSeconds() {
+    assertThat(runSecond(0, 40)).isEqualTo(TransferGovernor.MIN_FACTOR);
+    runSecond(0, 40);
+    assertThat(runSecond(0, 40)).isEqualTo(1);
+  }
 }

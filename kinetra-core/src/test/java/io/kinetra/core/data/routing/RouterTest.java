@@ -1,6 +1,5 @@
 package io.kinetra.core.data.routing;
 
-import io.kinetra.core.wire.RoutingMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
@@ -16,6 +15,7 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RoutingMessages;
 import io.kinetra.core.wire.RoutingMessages.Bounce;
 import io.kinetra.core.wire.RoutingMessages.Flush;
 import io.kinetra.core.wire.RoutingMessages.Flushed;
@@ -171,8 +171,7 @@ class RouterTest {
     List<DataMessage> late = fixture.takeMessages(PRIMARY);
     bounce(PRIMARY, (Envelope) late.get(0), HOST);
     assertThat(router.getStatus().droppedTellCount()).isEqualTo(1);
-    assertThat(router.getRoutes().getFlags(target.key()))
-        .isEqualTo(Envelope.OVERTAKING);
+    assertThat(router.getRoutes().getFlags(target.key())).isEqualTo(Envelope.OVERTAKING);
 
     router.handleMessage(PRIMARY, new Synced(((Sync) late.get(1)).id()));
     assertThat(router.getRoutes().getFlags(target.key())).isZero();
