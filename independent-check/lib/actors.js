@@ -148,7 +148,7 @@ export const ACTOR_CHECKS = {
 
   *"state-kept"(history) {
     for (const activation of history.activations) {
-      const { start, events, successor } = activation;
+      const { events, successor } = activation;
       const gap = listPairs(events).find(
         ([previous, next]) =>
           next.type !== "restore" && next.count !== previous.count + Number(next.type === "handle"),
@@ -158,8 +158,10 @@ export const ACTOR_CHECKS = {
       const isContinued =
         next?.detail === "MIGRATED"
           ? next.count === last?.count &&
-            history.hasFault(["drain"], start.node, start.timeMs, next.timeMs)
-          : (!next && last?.type !== "stop") ||
+            last.type === "stop" &&
+            last.detail === "MIGRATED" &&
+            last.timeMs <= next.timeMs
+          : (!next && (last?.type !== "stop" || last.timeMs > history.endMs)) ||
             history.mayBeLost(activation, next?.timeMs ?? last?.timeMs ?? 0);
       yield [!gap && isContinued, gap, last, next];
     }

@@ -38,10 +38,12 @@ export const AVAILABLE_CHECKS = {
             earlier.events.some(({ type, timeMs }) => type === "stop" && timeMs < overlapMs) ||
             history.hasFault(["kill"], earlier.start.node, earlier.start.timeMs, overlapMs);
           if (!hasEnded) {
-            const isLoserTold = [...earlier.events, ...later.events].some(
-              ({ type, actor, detail, timeMs }) =>
-                type === "stop" && isLoss(actor, detail) && timeMs <= deadlineMs,
-            );
+            const isLoserTold = [earlier, later]
+              .flatMap((activation) => history.listEventsAcrossMoves(activation))
+              .some(
+                ({ type, actor, detail, timeMs }) =>
+                  type === "stop" && isLoss(actor, detail) && timeMs <= deadlineMs,
+              );
             yield [isLoserTold, earlier.start, later.start];
           }
         }

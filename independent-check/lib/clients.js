@@ -10,6 +10,7 @@ import { getNowMs } from "./record.js";
 const TICK_MS = 10;
 const TICKS_PER_ROOM = 10;
 const COUNTER_COUNT = 60;
+const MOVING_COUNTER_COUNT = 20;
 const LEDGER_COUNT = 10;
 const MAX_PENDING_COUNT = 200;
 const NOT_READY_CLOSE_CODE = 4503;
@@ -63,8 +64,10 @@ export class Clients {
   /**
    * @param {string[]} addresses of the gateways
    * @param {() => boolean} shouldSendBadRequests
+   * @param {boolean} hasMovingActors whether some counters keep asking for another host
    */
-  constructor(addresses, shouldSendBadRequests) {
+  constructor(addresses, shouldSendBadRequests, hasMovingActors = false) {
+    this.hasMovingActors = hasMovingActors;
     this.shouldSendBadRequests = shouldSendBadRequests;
     this.gateways = addresses.map((address, node) => new GatewayClient(this, address, node));
     this.timer = setInterval(() => this.#sendRequests(), TICK_MS);
@@ -123,6 +126,9 @@ export class Clients {
     const percentile = drawIndex(100);
     if (percentile < 5) {
       return `ledger/${drawIndex(LEDGER_COUNT)}`;
+    }
+    if (this.hasMovingActors && percentile >= 75) {
+      return `counter/moving-${drawIndex(MOVING_COUNTER_COUNT)}`;
     }
     return percentile < 25
       ? `room/${drawIndex(this.#roomCount)}`

@@ -1,11 +1,12 @@
-// Five `kinetra node` processes with default timers, and the faults applied to them.
+// The `kinetra node` processes with default timers, and the faults applied to them.
 import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
+import { DEADLINE_MS } from "./history.js";
 import { APPLICATION_JAR, KEY_FILE, Processes, waitUntilOk } from "./processes.js";
 import { getNowMs } from "./record.js";
-import { NODES } from "./schedules.js";
+import { findRouter } from "./routers.js";
 
 /**
  * @import { Fault } from "./record.js"
@@ -23,13 +24,14 @@ export class Cluster {
 
   /**
    * @param {string} directory
-   * @param {number} basePort the first of 25 ports
+   * @param {number} basePort the first of five ports for each node
    * @param {Schedule} schedule
    */
   constructor(directory, basePort, schedule) {
     this.directory = directory;
     this.basePort = basePort;
     this.schedule = schedule;
+    this.nodes = [...schedule.hosts.keys()];
     const endpoints = schedule.hosts.map((host, node) => ({
       host,
       bound: basePort + PORTS_PER_NODE * node,
@@ -45,7 +47,7 @@ export class Cluster {
 
   async start() {
     await this.#runKeyCommand("generate");
-    NODES.forEach((node) => this.#startNode(node));
+    this.nodes.forEach((node) => this.#startNode(node));
     await this.#waitUntilLive();
     await this.#runClusterCommand("init");
     await this.#waitUntilReady();
@@ -53,7 +55,7 @@ export class Cluster {
 
   async runFaults() {
     await sleep(3_000);
-    for (const node of NODES) {
+    for (const node of this.nodes) {
       cpSync(join(this.directory, `data-${node}`), join(this.directory, `old-data-${node}`), {
         recursive: true,
       });
@@ -63,16 +65,34 @@ export class Cluster {
     }
   }
 
+  /** Kills the nodes once the moves that are under way have ended, so that their logs stop growing. */
+  async stop() {
+    await sleep(DEADLINE_MS);
+    await this.#processes.stop(
+      this.nodes.map((node) => `node-${node}`),
+      "SIGKILL",
+    );
+  }
+
   /** @param {Step} step */
   async #runFault(step) {
-    const { kind, nodes } = step;
+    const { kind } = step;
+    const router = step.targetsRouter ? await findRouter(this.gateways, step.nodes) : undefined;
+    const nodes = router ? [router.node] : step.nodes;
     console.error(`fault: ${kind} of nodes ${nodes}`);
     const startMs = getNowMs();
     this.activeFaultKind = kind;
-    const exitStatus = await this.#applyFault(step);
+    const exitStatus = await this.#applyFault({ ...step, nodes });
     this.activeFaultKind = undefined;
     /** @type {Fault} */
-    const fault = { kind, nodes, startMs, endMs: getNowMs(), exitStatus };
+    const fault = {
+      kind,
+      nodes,
+      startMs,
+      endMs: getNowMs(),
+      exitStatus,
+      forwardedCount: router?.forwardedCount,
+    };
     this.faults.push(fault);
     await this.#waitUntilReady();
     fault.readyMs = getNowMs();
@@ -85,7 +105,7 @@ export class Cluster {
    * @param {Step} step
    * @returns {Promise<number | null | undefined>}
    */
-  async #applyFault({ kind, nodes, durationMs, disk }) {
+  async #applyFault({ kind, nodes, durationMs, disk, omitsRecover }) {
     const nodeNames = nodes.map((node) => `node-${node}`);
     switch (kind) {
       case "short-pause":
@@ -104,7 +124,7 @@ export class Cluster {
         const signal = kind === "drain" ? "SIGTERM" : "SIGKILL";
         const exitStatus = await this.#processes.stop(nodeNames, signal, durationMs);
         nodes.forEach((node) => this.#startNode(node, disk));
-        if (kind === "majority-loss") {
+        if (kind === "majority-loss" && !omitsRecover) {
           await this.#waitUntilLive();
           await this.#runClusterCommand("recover");
         }
@@ -125,7 +145,7 @@ export class Cluster {
 
   /** @param {string} subcommand */
   async #runClusterCommand(subcommand) {
-    const seeds = NODES.map((node) => `127.0.0.1:${this.basePort + PORTS_PER_NODE * node}`);
+    const seeds = this.nodes.map((node) => `127.0.0.1:${this.basePort + PORTS_PER_NODE * node}`);
     const options = ["--seeds", seeds.join(), "--key-file", KEY_FILE];
     await this.#processes.run("cluster", subcommand, ...options);
   }
@@ -152,10 +172,14 @@ export class Cluster {
       app: APPLICATION_JAR,
       "gateway.bind": this.gateways[node],
       "config.gateway.player_request_rate": 10_000,
-      ...(this.schedule.sharesMachines && { "config.link.router_threshold": 0 }),
+      ...(this.schedule.forcesRouters && { "config.link.router_threshold": 0 }),
       "config.ownership.policy": this.schedule.policy ?? "exclusive",
     };
-    this.#processes.startNode(`node-${node}`, settings);
+    this.#processes.startNode(
+      `node-${node}`,
+      settings,
+      this.schedule.hasStreams ? { CHECK_STREAMS: "1" } : {},
+    );
   }
 
   async #waitUntilReady() {

@@ -1,4 +1,5 @@
 // Indexes over a record, which the promises share.
+import { NODES } from "./schedules.js";
 
 /**
  * @import { ActorEvent, Fault, RunRecord } from "./record.js"
@@ -47,7 +48,19 @@ export function listPairs(items) {
 
 export class History {
   /** @param {RunRecord} record */
-  constructor({ requests, updates, faults, statuses, events }) {
+  constructor({
+    requests,
+    updates,
+    faults,
+    statuses,
+    events,
+    nodeCount = NODES.length,
+    segments = [],
+    endMs = Infinity,
+  }) {
+    this.nodes = [...Array(nodeCount).keys()];
+    this.segments = segments;
+    this.endMs = endMs;
     this.statuses = statuses;
     this.requests = requests;
     this.updates = updates;
@@ -89,6 +102,23 @@ export class History {
         startMs <= toMs &&
         endMs >= fromMs,
     );
+  }
+
+  /**
+   * Returns the events of `activation` and of the activations to which its state moved.
+   *
+   * @param {Activation} activation
+   * @returns {ActorEvent[]}
+   */
+  listEventsAcrossMoves({ events, start }) {
+    const last = events.at(-1) ?? start;
+    const isTarget = (/** @type {Activation} */ { start: next }) =>
+      next.detail === "MIGRATED" && next.timeMs > last.timeMs && next.count === last.count;
+    const target =
+      last.type === "stop" && last.detail === "MIGRATED"
+        ? this.activationsByActor.get(start.actor)?.find(isTarget)
+        : undefined;
+    return target ? [...events, ...this.listEventsAcrossMoves(target)] : events;
   }
 
   /**

@@ -9,7 +9,7 @@ import { Cluster } from "./cluster.js";
 import { DURABILITY_CHECKS } from "./durability/checks.js";
 import { DurabilityRun } from "./durability/run.js";
 import { groupBy } from "./history.js";
-import { readRecord, writeRecord } from "./record.js";
+import { getNowMs, readRecord, writeRecord } from "./record.js";
 import { SCHEDULES } from "./schedules.js";
 import { StatusPoller } from "./statuses.js";
 import { applyChecks, checkRecord } from "./verdicts.js";
@@ -47,16 +47,23 @@ async function recordRun(directory, basePort, scheduleName) {
   }
   const cluster = new Cluster(directory, basePort, schedule);
   await cluster.start();
-  const clients = new Clients(cluster.gateways, () => cluster.activeFaultKind === "garbage");
+  const clients = new Clients(
+    cluster.gateways,
+    () => cluster.activeFaultKind === "garbage",
+    schedule.hasStreams,
+  );
   const { statuses } = new StatusPoller(cluster.gateways, cluster.addresses);
   try {
     await cluster.runFaults();
   } finally {
     await clients.stop();
+    const endMs = getNowMs();
+    await cluster.stop();
     const { requests, updates } = clients;
+    const { policy, hasStreams } = schedule;
     writeRecord(
       directory,
-      { requests, updates, statuses, faults: cluster.faults, policy: schedule.policy },
+      { requests, updates, statuses, faults: cluster.faults, policy, hasStreams, endMs },
       cluster.addresses,
     );
   }
@@ -112,6 +119,10 @@ function checkDirectory(directory) {
     "requests",
     record.requests.map(({ outcome }) => `${outcome}`),
   );
+  if (record.segments?.length) {
+    const counts = record.segments.map(({ first, last }) => last.sequence - first.sequence + 1);
+    console.log(`stream messages: ${counts.reduce((sum, count) => sum + count)}`);
+  }
   const transitions = record.events.filter(({ type }) => type !== "handle");
   printCounts(
     "actors",

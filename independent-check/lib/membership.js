@@ -1,6 +1,5 @@
 // The promises about members, judged from the nodes' answers to status queries.
 import { CONVERGENCE_MS, EVICTING_FAULTS, groupBy, listPairs } from "./history.js";
-import { NODES } from "./schedules.js";
 
 /**
  * @import { Check } from "./history.js"
@@ -9,25 +8,28 @@ import { NODES } from "./schedules.js";
 
 const DETECTION_MS = 15_000;
 
-/** @param {Status[]} round */
-function isAgreed(round) {
+/**
+ * @param {Status[]} round
+ * @param {number} nodeCount
+ */
+function isAgreed(round, nodeCount) {
   const views = round.map(({ viewNumber, members }) =>
     JSON.stringify([viewNumber, members.map(({ node, generation }) => [node, generation])]),
   );
   return (
-    round.length === NODES.length &&
+    round.length === nodeCount &&
     new Set(views).size === 1 &&
     round.every(
-      ({ members }) => members.filter(({ status }) => status === "ALIVE").length === NODES.length,
+      ({ members }) => members.filter(({ status }) => status === "ALIVE").length === nodeCount,
     )
   );
 }
 
 /** @type {Record<string, Check>} */
 export const MEMBERSHIP_CHECKS = {
-  *"crash-detected"({ faults, statuses }) {
+  *"crash-detected"({ nodes, faults, statuses }) {
     for (const fault of faults.filter(({ kind }) => kind === "kill" || kind === "majority-loss")) {
-      const observers = NODES.filter((node) => !fault.nodes.includes(node));
+      const observers = nodes.filter((node) => !fault.nodes.includes(node));
       for (const crashed of fault.nodes) {
         const last = statuses.findLast(
           ({ node, endedMs }) => node === crashed && endedMs < fault.startMs,
@@ -100,9 +102,11 @@ export const MEMBERSHIP_CHECKS = {
     }
   },
 
-  *"members-agree"({ faults, statuses }) {
+  *"members-agree"({ nodes, faults, statuses }) {
     const rounds = [...groupBy(statuses, ({ round }) => round).values()];
-    const agreementTimes = rounds.filter(isAgreed).map((round) => round[0]?.sentMs ?? 0);
+    const agreementTimes = rounds
+      .filter((round) => isAgreed(round, nodes.length))
+      .map((round) => round[0]?.sentMs ?? 0);
     for (const [index, fault] of faults.entries()) {
       const deadlineMs = fault.endMs + CONVERGENCE_MS;
       const agreementMs = agreementTimes.find((timeMs) => timeMs > fault.endMs) ?? Infinity;

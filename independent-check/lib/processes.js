@@ -87,6 +87,14 @@ export class Processes {
   }
 
   /**
+   * @param {string} name
+   * @returns {Promise<number | null | undefined>} its exit status
+   */
+  async waitForExit(name) {
+    return (await this.#processes.get(name)?.exit)?.[0];
+  }
+
+  /**
    * Returns the first process's exit status, `durationMs` after the last one has exited.
    *
    * @param {string[]} names
@@ -95,9 +103,9 @@ export class Processes {
    */
   async stop(names, signal, durationMs = 0) {
     this.sendSignal(names, signal);
-    const exits = await Promise.all(names.map((name) => this.#processes.get(name)?.exit));
+    const exits = await Promise.all(names.map((name) => this.waitForExit(name)));
     await sleep(durationMs);
-    return exits[0]?.[0];
+    return exits[0];
   }
 }
 

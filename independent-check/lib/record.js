@@ -1,6 +1,7 @@
 // The record of one run, and its files. All times are milliseconds of the monotonic clock.
 import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { readSegments } from "./streams/record.js";
 
 /**
  * @typedef {object} Request
@@ -42,6 +43,7 @@ import { join } from "node:path";
  * @property {number} endMs when the nodes were resumed, reconnected or started again
  * @property {number} [readyMs] when all nodes were ready again
  * @property {number | null} [exitStatus] of a drained process
+ * @property {number} [forwardedCount] the frames that a router forwarded in the second before
  *
  * @typedef {object} Status one answer to `GET /v1/admin/status`
  * @property {number} round shared by the queries that were sent together
@@ -54,8 +56,8 @@ import { join } from "node:path";
  * @property {number} unauthenticatedCount
  * @property {{node: number, generation: number, refutation: number, status: string}[]} members
  *
- * @typedef {{requests: Request[], updates: Update[], faults: Fault[], statuses: Status[], policy?: "available"}} ClientRecord
- * @typedef {ClientRecord & {events: ActorEvent[]}} RunRecord
+ * @typedef {{requests: Request[], updates: Update[], faults: Fault[], statuses: Status[], policy?: "available", hasStreams?: boolean, endMs?: number}} ClientRecord
+ * @typedef {ClientRecord & {events: ActorEvent[], nodeCount?: number, segments?: import("./streams/record.js").Segment[]}} RunRecord
  */
 
 const FORMAT_VERSION = 2;
@@ -101,5 +103,11 @@ export function readRecord(directory) {
         detail,
       };
     });
-  return { statuses: [], ...record, events };
+  return {
+    statuses: [],
+    ...record,
+    events,
+    nodeCount: addresses.length,
+    segments: [...readSegments(directory, addresses)],
+  };
 }

@@ -9,8 +9,16 @@
  * @property {number} durationMs
  * @property {number} recoveryMs the time without faults after all nodes are ready again
  * @property {"empty" | "old"} [disk] what a killed node finds in its data directory
+ * @property {boolean} [targetsRouter] whether only the router among `nodes` is affected
+ * @property {boolean} [omitsRecover] whether a lost majority must recover without the command
  *
- * @typedef {{hosts: string[], sharesMachines?: boolean, policy?: "available", steps: Step[]}} Schedule
+ * @typedef {object} Schedule
+ * @property {string[]} hosts of each node
+ * @property {Step[]} steps
+ * @property {boolean} [sharesMachines] whether the nodes of a host have one machine label
+ * @property {boolean} [forcesRouters] whether `link.router_threshold` is 0
+ * @property {boolean} [hasStreams] whether the nodes send streams, and actors keep moving
+ * @property {"available"} [policy]
  */
 
 export const NODES = [0, 1, 2, 3, 4];
@@ -26,6 +34,13 @@ const createStep = (kind, nodes, durationMs, recoveryMs, disk) => ({
 });
 
 const ROLLING_RESTART = NODES.map((node) => createStep("drain", [node], 0, 0));
+
+const FIRST_MACHINE = [0, 1, 2, 3, 4];
+const SECOND_MACHINE = [5, 6, 7, 8, 9];
+const BOTH_MACHINES = [...FIRST_MACHINE, ...SECOND_MACHINE];
+
+/** @type {(kind: Step["kind"], machine: number[], durationMs: number, recoveryMs: number) => Step} */
+const createRouterStep = (...parameters) => ({ ...createStep(...parameters), targetsRouter: true });
 
 /**
  * Faults that must cost no call come first, because `calls-succeed` ends at the first other one.
@@ -61,6 +76,7 @@ export const SCHEDULES = {
   machines: {
     hosts: ["127.0.0.2", "127.0.0.2", "127.0.0.3", "127.0.0.3", "127.0.0.4"],
     sharesMachines: true,
+    forcesRouters: true,
     steps: [
       createStep("garbage", NODES, 2_000, 1_000),
       createStep("key-rotation", NODES, 3_000, 1_000),
@@ -68,6 +84,39 @@ export const SCHEDULES = {
       createStep("short-pause", [0], 2_000, 3_000),
       createStep("long-pause", [2], 12_000, 2_000),
       createStep("kill", [0, 1], 8_000, 10_000),
+    ],
+  },
+  routers: {
+    hosts: [...FIRST_MACHINE.map(() => "127.0.0.2"), ...SECOND_MACHINE.map(() => "127.0.0.3")],
+    sharesMachines: true,
+    hasStreams: true,
+    steps: [
+      createStep("garbage", BOTH_MACHINES, 2_000, 3_000),
+      createRouterStep("drain", FIRST_MACHINE, 0, 3_000),
+      createRouterStep("short-pause", SECOND_MACHINE, 300, 2_000),
+      createRouterStep("short-pause", FIRST_MACHINE, 2_000, 3_000),
+      createRouterStep("kill", SECOND_MACHINE, 0, 5_000),
+      createRouterStep("long-pause", FIRST_MACHINE, 12_000, 3_000),
+      createRouterStep("kill", FIRST_MACHINE, 8_000, 3_000),
+      createStep("loss", BOTH_MACHINES, 5_000, 4_000),
+      { ...createStep("majority-loss", [0, 1, 2, 5, 6, 7], 3_000, 10_000), omitsRecover: true },
+      createRouterStep("short-pause", SECOND_MACHINE, 1_000, 5_000),
+    ],
+  },
+  moves: {
+    hosts: ONE_HOST,
+    hasStreams: true,
+    steps: [
+      createStep("garbage", NODES, 2_000, 2_000),
+      createStep("drain", [0, 1], 0, 2_000),
+      createStep("broken-link", [2, 3], 8_000, 2_000),
+      createStep("loss", NODES, 5_000, 4_000),
+      createStep("short-pause", [4], 2_000, 3_000),
+      createStep("kill", [1], 0, 4_000),
+      createStep("split", [0, 2], 10_000, 4_000),
+      createStep("long-pause", [3], 10_000, 4_000),
+      createStep("one-way-split", [4], 10_000, 4_000),
+      createStep("kill", [0], 6_000, 8_000),
     ],
   },
   available: {

@@ -2,6 +2,7 @@ import { AVAILABLE_CHECKS } from "./available.js";
 import { History } from "./history.js";
 import { MEMBERSHIP_CHECKS } from "./membership.js";
 import { ACTOR_CHECKS } from "./actors.js";
+import { ROUTER_CHECKS, STREAM_CHECKS } from "./streams/checks.js";
 import { TOLERANCE_CHECKS } from "./tolerance.js";
 
 /**
@@ -29,7 +30,7 @@ const POLICY_INDEPENDENT_NAMES = [
  *
  * @param {RunRecord} record
  */
-function selectChecks({ faults, policy }) {
+function selectChecks({ faults, policy, hasStreams }) {
   const commonChecks = { ...ACTOR_CHECKS, ...MEMBERSHIP_CHECKS };
   if (policy === "available") {
     const entries = Object.entries(commonChecks).filter(([name]) =>
@@ -41,6 +42,8 @@ function selectChecks({ faults, policy }) {
   return {
     ...commonChecks,
     ...(kinds.has("garbage") && TOLERANCE_CHECKS),
+    ...(faults.some(({ forwardedCount }) => forwardedCount !== undefined) && ROUTER_CHECKS),
+    ...(hasStreams && STREAM_CHECKS),
   };
 }
 

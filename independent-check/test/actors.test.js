@@ -124,6 +124,11 @@ const CORRUPTIONS = [
     "old state after a migration",
     (f) => f.record.events.filter(({ token }) => token === "11").forEach((event) => event.count--),
   ],
+  [
+    "state-kept",
+    "a migration whose source never stopped",
+    (f) => (f.record.events = f.record.events.filter(({ type }) => type !== "stop")),
+  ],
   ["state-kept", "a blank start after a drain", (f) => (f.third.detail = "ON_DEMAND")],
   [
     "state-kept",

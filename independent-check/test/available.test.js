@@ -3,7 +3,7 @@ import { testChecks } from "./support.js";
 
 /** @import { Request, RunRecord } from "../lib/record.js" */
 
-/** Node 3 is cut off from 1 s to 21 s, and its activation loses to that of node 0. */
+/** Nodes 3 and 4 are cut off from 1 s to 21 s, and their activation moves and then loses to that of node 0. */
 function createRecord() {
   const start = {
     timeMs: 0,
@@ -14,7 +14,9 @@ function createRecord() {
     count: 0,
     detail: "ON_DEMAND",
   };
-  const stop = { ...start, timeMs: 22_000, type: "stop", detail: "LOST" };
+  const moved = { ...start, timeMs: 9_001, node: 4, token: "3", detail: "MIGRATED" };
+  const move = [{ ...start, timeMs: 9_000, type: "stop", detail: "MIGRATED" }, moved];
+  const stop = { ...moved, timeMs: 22_000, type: "stop", detail: "LOST" };
   /** @type {Request} */
   const call = {
     id: 1,
@@ -29,10 +31,10 @@ function createRecord() {
   /** @type {RunRecord} */
   const record = {
     requests: [{ ...call, sentMs: 2_000, endedMs: 2_005, outcome: "refused" }, call],
-    events: [start, { ...start, timeMs: 8_000, node: 0, token: "2" }, stop],
+    events: [start, { ...start, timeMs: 8_000, node: 0, token: "2" }, ...move, stop],
     updates: [],
     statuses: [],
-    faults: [{ kind: "split", nodes: [3], startMs: 1_000, endMs: 21_000 }],
+    faults: [{ kind: "split", nodes: [3, 4], startMs: 1_000, endMs: 21_000 }],
   };
   return { record, call, stop };
 }

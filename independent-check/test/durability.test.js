@@ -13,14 +13,23 @@ function createFixture() {
   const last = createSave(2);
   const refused = { id: 3, actor: "a", phase: 0, sentMs: 0, endedMs: 1, outcome: "refused" };
   /** @type {import("../lib/durability/checks.js").Phase} */
-  const phase = { name: "deploy", isPlanned: true, silentActors: [], drainStatuses: [0] };
+  const phase = {
+    name: "deploy",
+    isPlanned: true,
+    silentActors: [],
+    drainStatuses: [0],
+    stoppedActors: [],
+  };
   const state = { ids: [1, 2], newFieldCount: 2 };
+  const alarm = { firedCount: 1, firedMs: 10 };
+  const reminder = { actor: "b", dueMs: 10, outcome: "ok", finalState: alarm, readMs: 20 };
   const record = {
+    reminders: [reminder],
     appends: [createSave(1), last, refused],
     phases: [phase],
     finalStates: { a: state },
   };
-  return { last, refused, phase, state, record };
+  return { last, refused, phase, state, alarm, reminder, record };
 }
 
 /** @type {[string, string[], (fixture: ReturnType<typeof createFixture>) => unknown][]} */
@@ -38,6 +47,20 @@ const CASES = [
     "an unknown outcome in a deploy",
     ["deploys-lose-nothing"],
     ({ refused }) => (refused.outcome = "unknown"),
+  ],
+  ["a lost reminder", ["reminders-fire-once"], ({ alarm }) => (alarm.firedCount = 0)],
+  ["a repeated reminder", ["reminders-fire-once"], ({ alarm }) => (alarm.firedCount = 2)],
+  ["an early reminder", ["reminders-fire-once"], ({ alarm }) => (alarm.firedMs = 9)],
+  ["a reminder that needs a message", ["reminders-fire-once"], ({ alarm }) => (alarm.firedMs = 21)],
+  [
+    "a refused reminder that fired",
+    ["reminders-fire-once"],
+    (f) => (f.reminder.outcome = "refused"),
+  ],
+  [
+    "an actor that stays stopped",
+    ["actors-restart"],
+    ({ phase }) => phase.stoppedActors?.push("c"),
   ],
 ];
 

@@ -17,9 +17,18 @@ import { groupBy } from "../history.js";
  * @property {string} name
  * @property {boolean} isPlanned whether nothing fails in it
  * @property {string[]} silentActors those that confirmed no save in time after it
+ * @property {string[]} [stoppedActors] those that did not restart by themselves in time after it
  * @property {(number | null | undefined)[]} drainStatuses
  *
+ * @typedef {object} Reminder in the wall clock's time
+ * @property {string} actor
+ * @property {number} dueMs
+ * @property {string} outcome of the request that set it
+ * @property {{firedCount: number, firedMs: number}} [finalState]
+ * @property {number} [readMs] when the actor got its next message, at the earliest
+ *
  * @typedef {object} DurabilityRecord
+ * @property {Reminder[]} [reminders]
  * @property {Append[]} appends
  * @property {Phase[]} phases
  * @property {Record<string, {ids: number[], newFieldCount: number}>} finalStates read by a new cluster
@@ -80,6 +89,25 @@ export const DURABILITY_CHECKS = {
     }
     for (const append of appends.filter(({ phase }) => phases[phase]?.isPlanned)) {
       yield [append.outcome !== "unknown", phases[append.phase]?.name, append];
+    }
+  },
+
+  *"reminders-fire-once"({ reminders = [] }) {
+    for (const reminder of reminders) {
+      const { outcome, dueMs, finalState, readMs = 0 } = reminder;
+      const isHeld =
+        finalState?.firedCount === 1
+          ? outcome !== "refused" && finalState.firedMs >= dueMs && finalState.firedMs < readMs
+          : finalState?.firedCount === 0 && outcome !== "ok";
+      yield [isHeld, reminder];
+    }
+  },
+
+  *"actors-restart"({ phases }) {
+    for (const { name, stoppedActors } of phases) {
+      if (stoppedActors) {
+        yield [stoppedActors.length === 0, name, stoppedActors];
+      }
     }
   },
 };

@@ -1,8 +1,9 @@
 // A PostgreSQL server on loopback, from Debian's binaries or those on PATH.
 import { execFile, execFileSync } from "node:child_process";
-import { chmodSync, existsSync, mkdtempSync, readdirSync, rmSync } from "node:fs";
+import { chmodSync, existsSync, mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 const DEBIAN_DIRECTORY = "/usr/lib/postgresql";
@@ -62,6 +63,20 @@ export class Postgres {
     );
     await promisify(execFile)(...command, this.#options);
     this.#isRunning = true;
+  }
+
+  /**
+   * Stops the server's processes for `durationMs`, with their connections open.
+   *
+   * @param {number} durationMs
+   */
+  async pause(durationMs) {
+    const pid = parseInt(readFileSync(join(this.#options.cwd, "data/postmaster.pid"), "utf8"));
+    process.kill(pid, "SIGSTOP");
+    const children = readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8").match(/\d+/g) ?? [];
+    children.forEach((child) => process.kill(Number(child), "SIGSTOP"));
+    await sleep(durationMs);
+    [...children, pid].forEach((stopped) => process.kill(Number(stopped), "SIGCONT"));
   }
 
   crash() {

@@ -3,14 +3,18 @@ import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { APPLICATION_JAR, KEY_FILE, Processes, waitUntilOk } from "../processes.js";
+import { Alarms } from "./alarms.js";
 import { Postgres } from "./postgres.js";
 import { Writers } from "./writers.js";
 
 /** @import { DurabilityRecord, Phase } from "./checks.js" */
 
+/** @typedef {"init" | "recover" | "none"} Command what the operator runs after a restart of all nodes */
+
 const NODES = [0, 1, 2];
 const PORTS_PER_NODE = 3;
 const FREEZE_MS = 12_000;
+const RESTART_EXIT_STATUS = 75;
 
 /** @param {number[]} nodes */
 const listNames = (nodes) => nodes.map((node) => `node-${node}`);
@@ -22,6 +26,7 @@ export class DurabilityRun {
   #processes;
   #postgres;
   #writers = new Writers();
+  #alarms = new Alarms(this.#writers);
   #version = 1;
   /** @type {Phase[]} */
   #phases = [];
@@ -42,7 +47,12 @@ export class DurabilityRun {
 
   /** @returns {DurabilityRecord} */
   getRecord() {
-    return { appends: this.#writers.appends, phases: this.#phases, finalStates: this.#finalStates };
+    return {
+      appends: this.#writers.appends,
+      phases: this.#phases,
+      finalStates: this.#finalStates,
+      reminders: this.#alarms.reminders,
+    };
   }
 
   async runPhases() {
@@ -50,6 +60,7 @@ export class DurabilityRun {
     await this.#processes.run("key", "generate", KEY_FILE);
     await this.#restartAll("init", { 0: "empty", 1: "empty", 2: "empty" });
     this.#writers.start();
+    await this.#alarms.start();
     await this.#runPhase("start", async () => {});
     this.#copyDisks("first");
     for (const actor of ["journal/0", "durable/0"]) {
@@ -63,18 +74,48 @@ export class DurabilityRun {
       await sleep(3_000);
       await this.#postgres.start();
     });
+    await this.#runPhase("database freeze", () => this.#postgres.pause(FREEZE_MS));
+    await this.#runCommands();
     await this.#runRecoveries();
+    await this.#alarms.stop();
     await this.#writers.stop();
     await this.#restartAll("recover", { 0: "current", 1: "current", 2: "current" });
     this.#finalStates = await this.#writers.readStates();
+    await this.#alarms.readStates();
+  }
+
+  async #runCommands() {
+    await this.#runPhase("cluster drain", async (phase) => {
+      phase.isPlanned = true;
+      await this.#runClusterCommand("drain", this.#getAddress(1));
+      phase.drainStatuses.push(await this.#processes.waitForExit("node-1"));
+      this.#startNode(1);
+      await this.#waitForPath([1], "/health/ready");
+    });
+    await this.#runPhase("cluster restart", async (phase) => {
+      phase.isPlanned = true;
+      // As a supervisor does.
+      const restarts = NODES.map(async (node) => {
+        const exitStatus = await this.#processes.waitForExit(`node-${node}`);
+        phase.drainStatuses.push(exitStatus === RESTART_EXIT_STATUS ? 0 : exitStatus || null);
+        this.#startNode(node);
+      });
+      await Promise.all([this.#runClusterCommand("restart"), ...restarts]);
+    });
+    await this.#runPhase("immediate restart", async () => {
+      await this.#processes.stop(listNames([0]), "SIGKILL");
+      this.#startNode(0);
+      await this.#waitForPath([0], "/health/ready");
+    });
   }
 
   async #runRecoveries() {
     const current = { 0: "current", 1: "current", 2: "current" };
     const empty = { 0: "empty", 1: "empty", 2: "empty" };
     const otherPort = this.#firstBasePort + NODES.length * PORTS_PER_NODE;
-    /** @type {[string, "init" | "recover", Record<number, string>, number?][]} */
+    /** @type {[string, Command, Record<number, string>, number?][]} */
     const steps = [
+      ["automatic recovery", "none", current],
       ["recovery of two nodes", "recover", { 0: "current", 1: "current" }],
       ["recovery from an old and an empty disk", "recover", { 0: "empty", 2: "current" }],
       ["restart of all", "recover", current],
@@ -124,7 +165,9 @@ export class DurabilityRun {
     const phase = { name, isPlanned: false, silentActors: [], drainStatuses: [] };
     this.#writers.phase = this.#phases.push(phase) - 1;
     await action(phase);
+    const stoppedActors = this.#alarms.findStoppedActors();
     phase.silentActors = await this.#writers.findSilentActors(this.#version);
+    phase.stoppedActors = await stoppedActors;
     // The next phase's fault may end requests that are still pending.
     this.#writers.phase = -1;
     await sleep(2_500);
@@ -149,7 +192,7 @@ export class DurabilityRun {
   /**
    * Kills every node and starts those in `disks`, each on its current disk, an empty one or a copy.
    *
-   * @param {"init" | "recover"} command
+   * @param {Command} command
    * @param {Record<number, string>} disks
    */
   async #restartAll(command, disks, basePort = this.#firstBasePort) {
@@ -167,15 +210,16 @@ export class DurabilityRun {
     }
     this.#writers.gateways = nodes.map((node) => this.#getAddress(node, 2));
     await this.#waitForPath(nodes, "/health/live");
-    await this.#processes.run(
-      "cluster",
-      command,
-      "--seeds",
-      this.#listSeeds(),
-      "--key-file",
-      KEY_FILE,
-    );
+    if (command !== "none") {
+      await this.#runClusterCommand(command);
+    }
     await this.#waitForPath(nodes, "/health/ready");
+  }
+
+  /** @param {string[]} commandArguments */
+  async #runClusterCommand(...commandArguments) {
+    const options = ["--seeds", this.#listSeeds(), "--key-file", KEY_FILE];
+    await this.#processes.run("cluster", ...commandArguments, ...options);
   }
 
   /** @param {string} label */

@@ -15,7 +15,8 @@ const listActors = (prefix, group = "") =>
     Array.from({ length: NAME_COUNT }, (_, index) => `${prefix}${kind}/${group}${index}`),
   );
 
-const OLD_ACTORS = listActors("");
+const MOVING_ACTORS = listActors("", "moving-").filter((actor) => actor.startsWith("durable/"));
+const OLD_ACTORS = [...listActors(""), ...MOVING_ACTORS];
 const NEW_ACTORS = listActors("new-");
 
 export class Writers {
@@ -73,7 +74,10 @@ export class Writers {
       outcome: "disconnected",
     };
     this.appends.push(append);
-    const { outcome, reason, fencing_token, value } = await this.#call(actor, append.id, freeze);
+    const { outcome, reason, fencing_token, value } = await this.sendRequest(`${actor}/append`, {
+      id: append.id,
+      freeze,
+    });
     Object.assign(append, { endedMs: getNowMs(), outcome, reason, token: fencing_token, value });
   }
 
@@ -98,29 +102,41 @@ export class Writers {
   }
 
   async readStates() {
-    const deadlineMs = getNowMs() + ANSWER_TIMEOUT_MS;
-    const entries = [...new Set(this.appends.map(({ actor }) => actor))].map(async (actor) => {
-      let result = await this.#call(actor, 0, "NEVER");
-      while (result.outcome !== "ok" && getNowMs() < deadlineMs) {
-        await sleep(PAUSE_MS);
-        result = await this.#call(actor, 0, "NEVER");
-      }
-      return [actor, result.value];
-    });
+    const entries = [...new Set(this.appends.map(({ actor }) => actor))].map(async (actor) => [
+      actor,
+      (await this.repeatRequest(`${actor}/append`, { id: 0, freeze: "NEVER" })).value,
+    ]);
     return Object.fromEntries((await Promise.all(entries)).filter(([, state]) => state));
   }
 
   /**
-   * @param {string} actor
-   * @param {number} id
-   * @param {string} freeze
+   * Returns the first `ok` result, or the last one at the timeout.
+   *
+   * @param {string} path
+   * @param {object} [body]
+   */
+  async repeatRequest(path, body) {
+    const deadlineMs = getNowMs() + ANSWER_TIMEOUT_MS;
+    let result = await this.sendRequest(path, body);
+    while (result.outcome !== "ok" && getNowMs() < deadlineMs) {
+      await sleep(PAUSE_MS);
+      result = await this.sendRequest(path, body);
+    }
+    return result;
+  }
+
+  /**
+   * Sends a call to a random gateway, or a lookup if there is no `body`.
+   *
+   * @param {string} path
+   * @param {object} [body]
    * @returns {Promise<any>}
    */
-  #call(actor, id, freeze) {
+  sendRequest(path, body) {
     const gateway = this.gateways[Math.floor(Math.random() * this.gateways.length)];
-    return fetch(`http://${gateway}/v1/actors/${actor}/append`, {
-      method: "POST",
-      body: JSON.stringify({ id, freeze }),
+    return fetch(`http://${gateway}/v1/actors/${path}`, {
+      method: body ? "POST" : "GET",
+      body: JSON.stringify(body),
       signal: AbortSignal.timeout(ANSWER_TIMEOUT_MS),
     })
       .then((response) => response.json())

@@ -10,14 +10,17 @@ import io.kinetra.independent.Counter.Count;
 import io.kinetra.independent.Counter.Increment;
 import io.kinetra.independent.Journal.Receipt;
 import io.kinetra.independent.Journal.Request;
+import io.kinetra.independent.StreamSender.Item;
 import io.kinetra.store.DurableKind;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Exposes {@link Counter} on demand (counter), by creation (room) and with checkpoints (ledger),
- * and {@link Journal} in the version that {@code CHECK_VERSION} selects.
+ * {@link Alarm}, and {@link Journal} in the version that {@code CHECK_VERSION} selects. {@code
+ * CHECK_STREAMS} adds the traffic of {@link StreamSender}.
  */
 public final class CheckApplication implements GatewayApplication {
   private final ActorLog log = new ActorLog();
@@ -27,11 +30,27 @@ public final class CheckApplication implements GatewayApplication {
           createKind("room", false),
           createKind("ledger", true).withActivationOnDemand());
 
+  private final List<ActorKind<Alarm.Request, Alarm.State>> alarmKinds =
+      List.of(
+          createAlarmKind("alarm").withIdleTimeout(Duration.ofSeconds(1)).toKind(),
+          createAlarmKind("restarting").withRestartAfterHostLoss().toKind());
+
   private final boolean isSecondVersion = "2".equals(System.getenv("CHECK_VERSION"));
   private final List<ActorKind<Request, Receipt>> journalKinds =
       isSecondVersion
           ? createJournalKinds(new Versions.Second(), "", "new-")
           : createJournalKinds(new Versions.First(), "");
+
+  private static DurableKind<Alarm.State, Alarm.Request, Alarm.State> createAlarmKind(String name) {
+    Codec<Alarm.State> states = Codecs.forType(Alarm.State.class);
+    return DurableKind.of(
+        name,
+        states,
+        () -> new Alarm.State(0, 0),
+        Codecs.forType(Alarm.Request.class),
+        states,
+        Alarm::new);
+  }
 
   private static <S> List<ActorKind<Request, Receipt>> createJournalKinds(
       Journal.Schema<S> schema, String... prefixes) {
@@ -69,6 +88,21 @@ public final class CheckApplication implements GatewayApplication {
     JdbcCheckpointStore.openDefault().configure(builder);
     kinds.forEach(builder::addKind);
     journalKinds.forEach(builder::addKind);
+    alarmKinds.forEach(builder::addKind);
+    if (System.getenv("CHECK_STREAMS") != null) {
+      addStreams(builder);
+    }
+  }
+
+  private static void addStreams(ApplicationBuilder builder) {
+    SegmentLog segments = new SegmentLog();
+    ActorKind<Item, Long> sinkKind =
+        ActorKind.of(
+                "sink", Codecs.forType(Item.class), Codecs.LONG, () -> new StreamSink(segments))
+            .withActivationOnDemand()
+            .withParallelExecution();
+    builder.addKind(sinkKind);
+    builder.addStartTask(system -> new StreamSender(system, sinkKind).startSendingToAll());
   }
 
   @Override
@@ -80,6 +114,8 @@ public final class CheckApplication implements GatewayApplication {
           .allowCreate()
           .allowWatch();
     }
+    alarmKinds.forEach(
+        kind -> routes.expose(kind).addMethod("set", Alarm.Request.class, (caller, body) -> body));
     journalKinds.forEach(
         kind -> routes.expose(kind).addMethod("append", Request.class, (caller, body) -> body));
   }

@@ -18,6 +18,8 @@ final class Counter implements Actor<Counter.Increment, Counter.Count> {
   /** The {@code count} after the message {@code id}. */
   public record Count(long id, long count, boolean isSaved) {}
 
+  private static final int ANCHOR_COUNT = 60;
+
   private final ActorLog log;
   private final boolean isDurable;
   private @Nullable Checkpoints<Long> restoredCheckpoints;
@@ -31,6 +33,7 @@ final class Counter implements Actor<Counter.Increment, Counter.Count> {
   @Override
   public void onStart(ActorContext<Increment, Count> context, StartReason reason) {
     log.append(context, "start", count, reason);
+    Anchors.changeIfMoving(context, ANCHOR_COUNT);
     if (isDurable) {
       Checkpoints<Long> checkpoints = new Checkpoints<>(context, Codecs.LONG);
       checkpoints.restore(

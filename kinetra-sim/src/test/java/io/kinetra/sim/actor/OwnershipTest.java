@@ -170,6 +170,20 @@ class OwnershipTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
+  void keepsLiveNamesReachableWhileTheirPrimaryIsDeadAndPlacementMovesThem(long seed) {
+    try (SimulatedCluster cluster = ledger.createBuilder(seed, 5).start()) {
+      List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 0, "match-", 200);
+      cluster.runFor(Duration.ofMillis(100)).crash(4);
+
+      for (ActorRef<Command, Long> ref : refs) {
+        assertThat(cluster.findNode(getValue(cluster.lookup(1, ref)).host())).isBetween(0, 3);
+        cluster.runFor(Duration.ofMillis(50));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
   void forgetsACachedRouteWithItsHostsGeneration(long seed) {
     try (SimulatedCluster cluster = ledger.createBuilder(seed, 4).start()) {
       List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 3, "match-", 20);
