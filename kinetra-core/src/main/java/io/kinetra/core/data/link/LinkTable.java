@@ -89,6 +89,17 @@ final class LinkTable {
     }
   }
 
+  /**
+   * Adds a token to every retry budget. While routers carry the traffic, links earn none by acks,
+   * and so few links hold data that their probes are no danger.
+   */
+  void addRetryTokens() {
+    for (RetryBudget budget : budgetsByMachine.values()) {
+      budget.addToken();
+      scheduleFirstWaitingLink(budget);
+    }
+  }
+
   void scheduleFirstWaitingLink(RetryBudget budget) {
     Link first = budget.findFirstWaitingLink();
     if (first != null) {

@@ -30,11 +30,6 @@ final class LoadShedder {
 
   private long nextHopSampleNanos;
 
-  /**
-   * Whether the samples come from a router of this machine, the path to which cannot become longer.
-   */
-  private boolean isLocal;
-
   private int baseRttTicks = Integer.MAX_VALUE;
   private int windowLength = 1;
   private int windowSampleCount;
@@ -52,7 +47,7 @@ final class LoadShedder {
       delayStartNanos = nowNanos;
     }
     score = isDelayed ? Math.min(score + 1, MAX_SCORE) : Math.max(score - 1, 0);
-    if (nowNanos - delayStartNanos > MAX_DELAYED_NANOS && !isLocal) {
+    if (nowNanos - delayStartNanos > MAX_DELAYED_NANOS) {
       // Refusals do not shorten this delay, so the path itself has become longer.
       baseRttTicks = Math.max(rttTicks, windowMaxRttTicks);
       windowLength = JITTER_WINDOW_LENGTH;
@@ -81,10 +76,9 @@ final class LoadShedder {
    * Adds one of the hundreds of samples that a hop gives each second. One short pause would delay
    * enough of them to cause refusals, so most are skipped.
    */
-  void addHopSample(long nowNanos, int rttTicks, boolean isLocal) {
+  void addHopSample(long nowNanos, int rttTicks) {
     if (nowNanos >= nextHopSampleNanos) {
       nextHopSampleNanos = nowNanos + HOP_SAMPLE_INTERVAL_NANOS;
-      this.isLocal = isLocal;
       addRttSample(nowNanos, rttTicks);
     }
   }

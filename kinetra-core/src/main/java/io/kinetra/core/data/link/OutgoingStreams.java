@@ -137,8 +137,7 @@ final class OutgoingStreams {
     if (ackedCount > 0) {
       int nowTicks = StreamHeader.toTicks(nowNanos);
       if (link.isHop) {
-        link.budget.shedder.addHopSample(
-            nowNanos, nowTicks - header.echo, /* isLocal= */ link.trunk == null);
+        link.budget.shedder.addHopSample(nowNanos, nowTicks - header.echo);
       } else if (queue.getQueuedBytes() <= LoadShedder.MAX_SPARSE_BYTES) {
         link.budget.shedder.addRttSample(nowNanos, nowTicks - header.echo);
       }

@@ -85,6 +85,10 @@ final class RetryBudget {
     return hasRelayCopy;
   }
 
+  void addToken() {
+    addBalance(tokenNanos);
+  }
+
   void addAckedSegments(int count) {
     addBalance(count * tokenNanos / ACKS_PER_TOKEN);
   }

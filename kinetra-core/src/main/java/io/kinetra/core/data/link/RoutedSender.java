@@ -22,6 +22,8 @@ final class RoutedSender {
   private static final int MAX_RETAINED_COUNT = 128;
 
   private static final long DIRECT_HOLD_NANOS = 1_000_000_000;
+  private static final long LONG_HOLD_NANOS = 20_000_000_000L;
+  private static final int MAX_LONG_HOLD_COUNT = 32;
 
   final SendLog log = new SendLog();
 
@@ -30,6 +32,7 @@ final class RoutedSender {
 
   private BitSet dueAckSlots = new BitSet();
   private final ObjectArrayList<RoutedStream> returningStreams = new ObjectArrayList<>();
+  private long longHoldEndNanos;
   private final LinkTable table;
   private final OutgoingStreams outgoing;
   private final RouterSelector selector;
@@ -149,9 +152,24 @@ final class RoutedSender {
   }
 
   /** Like {@link #switchToDirect}, and keeps the stream there for a while. */
-  void holdDirect(RoutedStream stream) {
+  private void holdDirect(RoutedStream stream) {
     switchToDirect(stream);
     stream.directEndNanos = table.nowNanos + DIRECT_HOLD_NANOS;
+  }
+
+  /**
+   * Moves a stream that the routers have failed to its own link. If that has happened lately it
+   * stays for longer, which only so many streams may do that they cannot flood the network.
+   */
+  void avoidRouters(RoutedStream stream) {
+    boolean isRepeated =
+        stream.directEndNanos > 0 && table.nowNanos - stream.directEndNanos < LONG_HOLD_NANOS;
+    holdDirect(stream);
+    longHoldEndNanos = Math.max(longHoldEndNanos, table.nowNanos);
+    if (isRepeated && longHoldEndNanos < table.nowNanos + LONG_HOLD_NANOS) {
+      longHoldEndNanos += LONG_HOLD_NANOS / MAX_LONG_HOLD_COUNT;
+      stream.directEndNanos = table.nowNanos + LONG_HOLD_NANOS;
+    }
   }
 
   void oweAck(int slot) {

@@ -28,7 +28,7 @@ final class RoutedStreams implements MachineRouter.Listener {
   /** Exceeds the longest ack delay, and the stall timeout after which a router is replaced. */
   private static final int TIMEOUT_TICK_COUNT = 10;
 
-  private static final int MAX_TIMEOUT_TICK_COUNT = 80;
+  private static final int MAX_TIMEOUT_TICK_COUNT = 16;
   private static final int PROBE_TICK_COUNT = 2;
 
   /** Covers the replacement of a router that failed just before it would have carried an ack. */
@@ -197,6 +197,9 @@ final class RoutedStreams implements MachineRouter.Listener {
     if (tickCount % ACK_SWEEP_TICK_COUNT == 0) {
       sender.sweepAcks(streams);
       extraTickCount -= Integer.signum(extraTickCount);
+      if (demand.isActive()) {
+        table.addRetryTokens();
+      }
     }
     advanceRecoveries();
     boolean isIdle = sender.log.isEmpty() && !sender.isAckOwed() && recoveringSlots.isEmpty();
@@ -316,7 +319,7 @@ final class RoutedStreams implements MachineRouter.Listener {
       if (recovery.workingLinkTickCount++ == 0) {
         recovery.nextProbeTick = recovery.tickCount;
       } else if (recovery.workingLinkTickCount > waitTickCount) {
-        sender.holdDirect(stream);
+        sender.avoidRouters(stream);
         return;
       }
     }

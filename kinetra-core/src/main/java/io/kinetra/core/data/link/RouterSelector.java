@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class RouterSelector {
   private static final int UNRESOLVED = -2;
   private static final int NO_ROUTER = -1;
+  private static final int SLOW_RTT_TICKS = StreamHeader.toTicks(200_000_000);
+
+  /** If this many candidates are slow, the cause is not one of them. */
+  private static final int MAX_SLOW_COUNT = 3;
 
   private final LinkTable table;
   private final Transport transport;
@@ -32,7 +36,9 @@ final class RouterSelector {
     nodesPerRouter = config.nodesPerRouter();
   }
 
-  /** Forgets the chosen routers, after the cluster state has changed. */
+  /**
+   * Forgets the chosen routers, after the cluster state has changed, as it does with each lease.
+   */
   void handleClusterState() {
     resolvedStallChangeCount = -1;
     if (view != table.getState().view()) {
@@ -105,19 +111,33 @@ final class RouterSelector {
     IntArrayList slots = getMachines().getSlots(machine);
     int routerCount = (slots.size() - 1) / nodesPerRouter + 1;
     int firstIndex = (machine + otherMachine) % routerCount;
-    int drainingSlot = NO_ROUTER;
-    for (int attempt = 0; attempt <= slots.size(); attempt++) {
+    int bestSlot = NO_ROUTER;
+    int bestPenalty = Integer.MAX_VALUE;
+    int slowCount = 0;
+    for (int attempt = 0;
+        attempt <= slots.size() && bestPenalty > 0 && slowCount < MAX_SLOW_COUNT;
+        attempt++) {
       int index =
           attempt == 0 ? firstIndex : (routerCount + firstIndex + attempt - 1) % slots.size();
       int slot = slots.getInt(index);
       if (isResponsive(slot) && (machine != ownMachine || isLocal(slot))) {
-        if (!view.isDraining(slot)) {
-          return slot;
+        int penalty = getPenalty(slot);
+        slowCount += penalty > 0 && !view.isDraining(slot) ? 1 : 0;
+        if (penalty < bestPenalty) {
+          bestPenalty = penalty;
+          bestSlot = slot;
         }
-        drainingSlot = drainingSlot == NO_ROUTER ? slot : drainingSlot;
       }
     }
-    return drainingSlot;
+    return bestSlot;
+  }
+
+  /** Returns 0 for a good router, the round trip of a slow one, and more for one that drains. */
+  private int getPenalty(int slot) {
+    Link link = table.findLink(slot);
+    int rttTicks = link == null ? 0 : link.path.getSmoothedRttTicks();
+    return (rttTicks > SLOW_RTT_TICKS ? rttTicks : 0)
+        + (view.isDraining(slot) ? Integer.MAX_VALUE / 2 : 0);
   }
 
   private boolean isResponsive(int slot) {
