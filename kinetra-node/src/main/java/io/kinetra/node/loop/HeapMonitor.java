@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeapMonitor {
   /**
-   * From this share of the long-lived space, garbage included, each actor's allocations are
-   * counted.
-   */
-  private static final double TRACKING_SHARE = 0.5;
+ * From this share of the long-lived space, garbage included, the allocations of actors are counted
+ * while it fills quickly. Counting slows every turn, and garbage may stay for hours.
+ */
+private static final double TRACKING_SHARE = 0.5;
 
   /** From this share, a collection finds out how much of it is live. */
   private static final double COLLECTION_SHARE = 0.85;
@@ -35,7 +35,10 @@ final class HeapMonitor {
    */
   private static final int COLLECTION_PAUSE_FACTOR = 50;
 
-  /** Receives the decisions, on the monitoring thread. */
+  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+private static final int PREDICTED_WINDOW_COUNT = 6;
+
+/** Receives the decisions, on the monitoring thread. */
   interface Listener {
     void onHeapLow(boolean isLow);
 
@@ -52,6 +55,11 @@ final class HeapMonitor {
   private long liveBytes;
   private long nextCollectionNanos = System.nanoTime();
   private int lowCollectionCount;
+private long nextWindowNanos = System.nanoTime();
+
+// The usage at the start of the present window and of the one before.
+private long windowBytes;
+private long previousWindowBytes;
 
   HeapMonitor(Listener listener) {
     this.listener = listener;
@@ -76,7 +84,8 @@ final class HeapMonitor {
     MemoryUsage usage = getPool().getUsage();
     long maxBytes = usage.getMax() > 0 ? usage.getMax() : runtime.maxMemory();
     long usedBytes = usage.getUsed();
-    if (usedBytes < TRACKING_SHARE * maxBytes && lowCollectionCount == 0) {
+    boolean isFillingSoon = predictUsedBytes(usedBytes) >= COLLECTION_SHARE * maxBytes;
+if ((usedBytes < TRACKING_SHARE * maxBytes || !isFillingSoon) && lowCollectionCount == 0) {
       tracker = null;
       return;
     }
@@ -89,7 +98,17 @@ final class HeapMonitor {
     }
   }
 
-  private void collect(long maxBytes) {
+  /** Returns the usage that the growth of the last one or two windows would reach in a few more. */
+private long predictUsedBytes(long usedBytes) {
+if (System.nanoTime() - nextWindowNanos >= 0) {
+nextWindowNanos = System.nanoTime() + WINDOW_NANOS;
+previousWindowBytes = windowBytes;
+windowBytes = usedBytes;
+}
+return usedBytes + PREDICTED_WINDOW_COUNT * Math.max(0, usedBytes - previousWindowBytes);
+}
+
+private void collect(long maxBytes) {
     long startNanos = System.nanoTime();
     System.gc();
     long endNanos = System.nanoTime();

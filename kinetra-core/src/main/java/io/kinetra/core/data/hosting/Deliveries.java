@@ -30,15 +30,7 @@ final class Deliveries implements LocalReceiver {
       this.request = request;
     }
 
-    @Override
-    public StartReason getReason() {
-      return StartReason.CREATED;
-    }
-
-    @Override
-    public byte @Nullable [] getState() {
-      return null;
-    }
+    
 
     @Override
     public void onStarted(long token) {

@@ -44,15 +44,7 @@ final class LocalCreation implements PendingStart {
         time.scheduleAfter(call.getTimeoutNanos() - call.getTimeoutNanos() / 64, this::expire);
   }
 
-  @Override
-  public StartReason getReason() {
-    return StartReason.CREATED;
-  }
-
-  @Override
-  public byte @Nullable [] getState() {
-    return null;
-  }
+  
 
   @Override
   public void onStarted(long token) {

@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The cause of an activation that waits for its name; exactly one of its callbacks runs. */
 public interface PendingStart {
-  StartReason getReason();
+  default StartReason getReason() { return StartReason.CREATED; }
 
   /** Returns the state to restore, or null. */
-  byte @Nullable [] getState();
+  default byte @Nullable [] getState() { return null; }
 
   void onStarted(long token);
 
