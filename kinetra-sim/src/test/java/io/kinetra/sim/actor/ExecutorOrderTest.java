@@ -1,5 +1,7 @@
 package io.kinetra.sim.actor;
 
+import io.kinetra.api.Owner;
+
 import static io.kinetra.sim.actor.Ledger.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -130,7 +132,23 @@ class ExecutorOrderTest {
   }
 
   @Test
-  void passesTheRestOfAMailboxToTheSuccessor() {
+void namesAnOwnerOnlyAfterItsStartHasSucceeded() {
+Ledger ledger = new Ledger();
+try (SimulatedCluster ledgerCluster = ledger.createBuilder(1, 1).start()) {
+List<Outcome<Owner>> outcomes = new ArrayList<>();
+ledgerCluster.execute(0, system -> {
+for (String name : List.of("fails-to-start", "starts")) {
+system.tell(ledger.onDemandKind.getRef(name), new Ledger.Append(1));
+system.lookup(ledger.onDemandKind.getRef(name), outcomes::add);
+}
+});
+ledgerCluster.runFor(Duration.ofSeconds(1));
+
+assertThat(outcomes).extracting(outcome -> outcome.getClass().getSimpleName()).containsExactlyInAnyOrder("Refused", "Ok");
+}
+}
+
+@Test void passesTheRestOfAMailboxToTheSuccessor() {
     Ledger ledger = new Ledger();
     try (SimulatedCluster ledgerCluster = ledger.createBuilder(1, 3).start()) {
       ActorRef<Ledger.Command, Long> ref = ledger.onDemandKind.getRef("session");

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.hosting;
 
+import java.util.List;
+
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
@@ -134,8 +136,7 @@ final class Activations {
   }
 
   void handleStarted(HostedActor actor) {
-    mailboxes.getMailbox(actor).isStarting = false;
-    completeStart(actor, null);
+    mailboxes.getMailbox(actor).isStarting = false; completeStart(actor, null); notifyStartListeners(actor);
   }
 
   void handleDeclined(HostedActor actor, boolean isBusy) {
@@ -166,7 +167,7 @@ final class Activations {
         isStartFailure
             ? new Outcome.Refused<>(Refusal.START_FAILED, cause == null ? "" : cause)
             : null);
-    completeStart(actor, Refusal.START_FAILED);
+    completeStart(actor, Refusal.START_FAILED); notifyStartListeners(actor);
     if (!actor.reportEnd(state, reason == StopReason.FAILED ? null : cause)
         && actor.isRegistered()) {
       releases.add(actor);
@@ -241,7 +242,13 @@ final class Activations {
     }
   }
 
-  private void setPhase(HostedActor actor, byte phase, ActorEvent event) {
+  private static void notifyStartListeners(HostedActor actor) {
+ActorMailbox mailbox = actor.mailbox;
+List<Runnable> listeners = mailbox == null ? null : mailbox.startListeners;
+if (mailbox != null && listeners != null) { mailbox.startListeners = null; listeners.forEach(Runnable::run); }
+}
+
+private void setPhase(HostedActor actor, byte phase, ActorEvent event) {
     actor.phase = phase;
     emitEvent(events, actor, event, null);
   }

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.hosting;
 
+import java.util.List;
+
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.actor.Turn;
@@ -32,6 +34,9 @@ final class ActorMailbox extends Mailbox {
 
   /** Whether the actor's start callback has yet to return. */
   boolean isStarting;
+
+/** Answers the lookups, watches and creations that wait for the start callback to end. */
+@Nullable List<Runnable> startListeners;
 
   /** Whether the actor holds its messages. */
   boolean isGateClosed;

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.hosting;
 
+import java.util.ArrayList;
+
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
@@ -22,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates each incoming envelope, and queues, answers, bounces or refuses it. */
 final class Deliveries implements LocalReceiver {
-  /** Answers a creation once the actor's start callback has run. */
+  private static final int MAX_START_LISTENER_COUNT = 4_096;
+
+/** Answers a creation once the actor's start callback has run. */
   private final class Creation implements PendingStart {
     private final Delivery request;
 
@@ -228,7 +232,8 @@ final class Deliveries implements LocalReceiver {
       return Refusal.UNAVAILABLE;
     }
     if (!message.isRequest() && envelope.type() != DataMessageType.TELL) {
-      return answerWithOwner(actor, message);
+      ActorMailbox mailbox = actor.mailbox;
+return mailbox != null && mailbox.isStarting ? answerAfterStart(mailbox, message) : answerWithOwner(actor, message);
     }
     if (message.isDirect && !admission.tryAdmit(actor, message)) {
       return Refusal.OVERLOADED;
@@ -237,7 +242,19 @@ final class Deliveries implements LocalReceiver {
     return null;
   }
 
-  private @Nullable Refusal answerWithOwner(HostedActor actor, Delivery message) {
+  /** An activation is no owner until its start callback has returned. */
+private @Nullable Refusal answerAfterStart(ActorMailbox mailbox, Delivery message) {
+mailbox.startListeners = mailbox.startListeners == null ? new ArrayList<>(1) : mailbox.startListeners;
+if (mailbox.startListeners.size() >= MAX_START_LISTENER_COUNT) { return Refusal.OVERLOADED; }
+mailbox.startListeners.add(() -> {
+if (message.hasCaller(cluster.getState())) {
+refuseIfSet(message.callerSlot, message.envelope, mailbox.actor.isRunning() ? answerWithOwner(mailbox.actor, message) : Refusal.UNAVAILABLE);
+}
+});
+return null;
+}
+
+private @Nullable Refusal answerWithOwner(HostedActor actor, Delivery message) {
     Envelope envelope = message.envelope;
     if (envelope.type() == DataMessageType.CREATE) {
       return Refusal.ALREADY_EXISTS;
