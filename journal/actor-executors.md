@@ -30,7 +30,6 @@ per CPU-second on one core per node, hand-written codecs (`benchmarks/run satura
 |---|---|---|---|---|
 | 994d0ef, with other cases running beside it | 435, 544, 706 | 762, 918, 905 | 432, 416, 610 | 600, 757, 780 |
 | d02181c | 866, 764, 810 | 624, 947, 924 | 737, 628, 740 | 517, 802, 822 |
-@@ROW
 
 The commits also hold other changes to links and placement. The steps below were each timed once or twice on a busy machine, beside
 9bdd085 or the previous step, so they show direction only:

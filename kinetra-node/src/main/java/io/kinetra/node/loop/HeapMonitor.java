@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeapMonitor {
   /**
- * From this share of the long-lived space, garbage included, the allocations of actors are counted
- * while it fills quickly. Counting slows every turn, and garbage may stay for hours.
- */
-private static final double TRACKING_SHARE = 0.5;
+   * From this share of the long-lived space, garbage included, the allocations of actors are
+   * counted while it fills quickly. Counting slows every turn, and garbage may stay for hours.
+   */
+  private static final double TRACKING_SHARE = 0.5;
 
   /** From this share, a collection finds out how much of it is live. */
   private static final double COLLECTION_SHARE = 0.85;
@@ -36,9 +36,9 @@ private static final double TRACKING_SHARE = 0.5;
   private static final int COLLECTION_PAUSE_FACTOR = 50;
 
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
-private static final int PREDICTED_WINDOW_COUNT = 6;
+  private static final int PREDICTED_WINDOW_COUNT = 6;
 
-/** Receives the decisions, on the monitoring thread. */
+  /** Receives the decisions, on the monitoring thread. */
   interface Listener {
     void onHeapLow(boolean isLow);
 
@@ -55,11 +55,11 @@ private static final int PREDICTED_WINDOW_COUNT = 6;
   private long liveBytes;
   private long nextCollectionNanos = System.nanoTime();
   private int lowCollectionCount;
-private long nextWindowNanos = System.nanoTime();
+  private long nextWindowNanos = System.nanoTime();
 
-// The usage at the start of the present window and of the one before.
-private long windowBytes;
-private long previousWindowBytes;
+  // The usage at the start of the present window and of the one before.
+  private long windowBytes;
+  private long previousWindowBytes;
 
   HeapMonitor(Listener listener) {
     this.listener = listener;
@@ -85,7 +85,7 @@ private long previousWindowBytes;
     long maxBytes = usage.getMax() > 0 ? usage.getMax() : runtime.maxMemory();
     long usedBytes = usage.getUsed();
     boolean isFillingSoon = predictUsedBytes(usedBytes) >= COLLECTION_SHARE * maxBytes;
-if ((usedBytes < TRACKING_SHARE * maxBytes || !isFillingSoon) && lowCollectionCount == 0) {
+    if ((usedBytes < TRACKING_SHARE * maxBytes || !isFillingSoon) && lowCollectionCount == 0) {
       tracker = null;
       return;
     }
@@ -99,16 +99,16 @@ if ((usedBytes < TRACKING_SHARE * maxBytes || !isFillingSoon) && lowCollectionCo
   }
 
   /** Returns the usage that the growth of the last one or two windows would reach in a few more. */
-private long predictUsedBytes(long usedBytes) {
-if (System.nanoTime() - nextWindowNanos >= 0) {
-nextWindowNanos = System.nanoTime() + WINDOW_NANOS;
-previousWindowBytes = windowBytes;
-windowBytes = usedBytes;
-}
-return usedBytes + PREDICTED_WINDOW_COUNT * Math.max(0, usedBytes - previousWindowBytes);
-}
+  private long predictUsedBytes(long usedBytes) {
+    if (System.nanoTime() - nextWindowNanos >= 0) {
+      nextWindowNanos = System.nanoTime() + WINDOW_NANOS;
+      previousWindowBytes = windowBytes;
+      windowBytes = usedBytes;
+    }
+    return usedBytes + PREDICTED_WINDOW_COUNT * Math.max(0, usedBytes - previousWindowBytes);
+  }
 
-private void collect(long maxBytes) {
+  private void collect(long maxBytes) {
     long startNanos = System.nanoTime();
     System.gc();
     long endNanos = System.nanoTime();

@@ -1,7 +1,5 @@
 package io.kinetra.sim.actor;
 
-import io.kinetra.api.Owner;
-
 import static io.kinetra.sim.actor.Ledger.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,7 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Reply;
 import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
@@ -132,23 +131,28 @@ class ExecutorOrderTest {
   }
 
   @Test
-void namesAnOwnerOnlyAfterItsStartHasSucceeded() {
-Ledger ledger = new Ledger();
-try (SimulatedCluster ledgerCluster = ledger.createBuilder(1, 1).start()) {
-List<Outcome<Owner>> outcomes = new ArrayList<>();
-ledgerCluster.execute(0, system -> {
-for (String name : List.of("fails-to-start", "starts")) {
-system.tell(ledger.onDemandKind.getRef(name), new Ledger.Append(1));
-system.lookup(ledger.onDemandKind.getRef(name), outcomes::add);
-}
-});
-ledgerCluster.runFor(Duration.ofSeconds(1));
+  void namesAnOwnerOnlyAfterItsStartHasSucceeded() {
+    Ledger ledger = new Ledger();
+    try (SimulatedCluster ledgerCluster = ledger.createBuilder(1, 1).start()) {
+      List<Outcome<Owner>> outcomes = new ArrayList<>();
+      ledgerCluster.execute(
+          0,
+          system -> {
+            for (String name : List.of("fails-to-start", "starts")) {
+              system.tell(ledger.onDemandKind.getRef(name), new Ledger.Append(1));
+              system.lookup(ledger.onDemandKind.getRef(name), outcomes::add);
+            }
+          });
+      ledgerCluster.runFor(Duration.ofSeconds(1));
 
-assertThat(outcomes).extracting(outcome -> outcome.getClass().getSimpleName()).containsExactlyInAnyOrder("Refused", "Ok");
-}
-}
+      assertThat(outcomes)
+          .extracting(outcome -> outcome.getClass().getSimpleName())
+          .containsExactlyInAnyOrder("Refused", "Ok");
+    }
+  }
 
-@Test void passesTheRestOfAMailboxToTheSuccessor() {
+  @Test
+  void passesTheRestOfAMailboxToTheSuccessor() {
     Ledger ledger = new Ledger();
     try (SimulatedCluster ledgerCluster = ledger.createBuilder(1, 3).start()) {
       ActorRef<Ledger.Command, Long> ref = ledger.onDemandKind.getRef("session");

@@ -1,7 +1,5 @@
 package io.kinetra.core.data.hosting;
 
-import java.util.List;
-
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
@@ -20,6 +18,7 @@ import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +135,9 @@ final class Activations {
   }
 
   void handleStarted(HostedActor actor) {
-    mailboxes.getMailbox(actor).isStarting = false; completeStart(actor, null); notifyStartListeners(actor);
+    mailboxes.getMailbox(actor).isStarting = false;
+    completeStart(actor, null);
+    notifyStartListeners(actor);
   }
 
   void handleDeclined(HostedActor actor, boolean isBusy) {
@@ -167,7 +168,8 @@ final class Activations {
         isStartFailure
             ? new Outcome.Refused<>(Refusal.START_FAILED, cause == null ? "" : cause)
             : null);
-    completeStart(actor, Refusal.START_FAILED); notifyStartListeners(actor);
+    completeStart(actor, Refusal.START_FAILED);
+    notifyStartListeners(actor);
     if (!actor.reportEnd(state, reason == StopReason.FAILED ? null : cause)
         && actor.isRegistered()) {
       releases.add(actor);
@@ -243,12 +245,15 @@ final class Activations {
   }
 
   private static void notifyStartListeners(HostedActor actor) {
-ActorMailbox mailbox = actor.mailbox;
-List<Runnable> listeners = mailbox == null ? null : mailbox.startListeners;
-if (mailbox != null && listeners != null) { mailbox.startListeners = null; listeners.forEach(Runnable::run); }
-}
+    ActorMailbox mailbox = actor.mailbox;
+    List<Runnable> listeners = mailbox == null ? null : mailbox.startListeners;
+    if (mailbox != null && listeners != null) {
+      mailbox.startListeners = null;
+      listeners.forEach(Runnable::run);
+    }
+  }
 
-private void setPhase(HostedActor actor, byte phase, ActorEvent event) {
+  private void setPhase(HostedActor actor, byte phase, ActorEvent event) {
     actor.phase = phase;
     emitEvent(events, actor, event, null);
   }

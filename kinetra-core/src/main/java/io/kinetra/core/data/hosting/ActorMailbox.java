@@ -1,11 +1,10 @@
 package io.kinetra.core.data.hosting;
 
-import java.util.List;
-
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.data.migration.PendingStart;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The inputs and the scheduling state of an actor that has work. An idle actor has none. */
@@ -35,8 +34,8 @@ final class ActorMailbox extends Mailbox {
   /** Whether the actor's start callback has yet to return. */
   boolean isStarting;
 
-/** Answers the lookups, watches and creations that wait for the start callback to end. */
-@Nullable List<Runnable> startListeners;
+  /** Answers the lookups, watches and creations that wait for the start callback to end. */
+  @Nullable List<Runnable> startListeners;
 
   /** Whether the actor holds its messages. */
   boolean isGateClosed;

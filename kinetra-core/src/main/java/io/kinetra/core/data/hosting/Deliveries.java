@@ -1,7 +1,5 @@
 package io.kinetra.core.data.hosting;
 
-import java.util.ArrayList;
-
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
@@ -20,21 +18,20 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Validates each incoming envelope, and queues, answers, bounces or refuses it. */
 final class Deliveries implements LocalReceiver {
   private static final int MAX_START_LISTENER_COUNT = 4_096;
 
-/** Answers a creation once the actor's start callback has run. */
+  /** Answers a creation once the actor's start callback has run. */
   private final class Creation implements PendingStart {
     private final Delivery request;
 
     Creation(Delivery request) {
       this.request = request;
     }
-
-    
 
     @Override
     public void onStarted(long token) {
@@ -233,7 +230,9 @@ final class Deliveries implements LocalReceiver {
     }
     if (!message.isRequest() && envelope.type() != DataMessageType.TELL) {
       ActorMailbox mailbox = actor.mailbox;
-return mailbox != null && mailbox.isStarting ? answerAfterStart(mailbox, message) : answerWithOwner(actor, message);
+      return mailbox != null && mailbox.isStarting
+          ? answerAfterStart(mailbox, message)
+          : answerWithOwner(actor, message);
     }
     if (message.isDirect && !admission.tryAdmit(actor, message)) {
       return Refusal.OVERLOADED;
@@ -243,18 +242,27 @@ return mailbox != null && mailbox.isStarting ? answerAfterStart(mailbox, message
   }
 
   /** An activation is no owner until its start callback has returned. */
-private @Nullable Refusal answerAfterStart(ActorMailbox mailbox, Delivery message) {
-mailbox.startListeners = mailbox.startListeners == null ? new ArrayList<>(1) : mailbox.startListeners;
-if (mailbox.startListeners.size() >= MAX_START_LISTENER_COUNT) { return Refusal.OVERLOADED; }
-mailbox.startListeners.add(() -> {
-if (message.hasCaller(cluster.getState())) {
-refuseIfSet(message.callerSlot, message.envelope, mailbox.actor.isRunning() ? answerWithOwner(mailbox.actor, message) : Refusal.UNAVAILABLE);
-}
-});
-return null;
-}
+  private @Nullable Refusal answerAfterStart(ActorMailbox mailbox, Delivery message) {
+    mailbox.startListeners =
+        mailbox.startListeners == null ? new ArrayList<>(1) : mailbox.startListeners;
+    if (mailbox.startListeners.size() >= MAX_START_LISTENER_COUNT) {
+      return Refusal.OVERLOADED;
+    }
+    mailbox.startListeners.add(
+        () -> {
+          if (message.hasCaller(cluster.getState())) {
+            refuseIfSet(
+                message.callerSlot,
+                message.envelope,
+                mailbox.actor.isRunning()
+                    ? answerWithOwner(mailbox.actor, message)
+                    : Refusal.UNAVAILABLE);
+          }
+        });
+    return null;
+  }
 
-private @Nullable Refusal answerWithOwner(HostedActor actor, Delivery message) {
+  private @Nullable Refusal answerWithOwner(HostedActor actor, Delivery message) {
     Envelope envelope = message.envelope;
     if (envelope.type() == DataMessageType.CREATE) {
       return Refusal.ALREADY_EXISTS;

@@ -4,14 +4,12 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
-import io.kinetra.api.StartReason;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.migration.PendingStart;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code create} with local placement. A claim is never withdrawn, so after a timeout
@@ -43,8 +41,6 @@ final class LocalCreation implements PendingStart {
     timeout =
         time.scheduleAfter(call.getTimeoutNanos() - call.getTimeoutNanos() / 64, this::expire);
   }
-
-  
 
   @Override
   public void onStarted(long token) {

@@ -6,10 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The cause of an activation that waits for its name; exactly one of its callbacks runs. */
 public interface PendingStart {
-  default StartReason getReason() { return StartReason.CREATED; }
+  default StartReason getReason() {
+    return StartReason.CREATED;
+  }
 
   /** Returns the state to restore, or null. */
-  default byte @Nullable [] getState() { return null; }
+  default byte @Nullable [] getState() {
+    return null;
+  }
 
   void onStarted(long token);
 
