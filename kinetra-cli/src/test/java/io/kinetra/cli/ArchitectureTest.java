@@ -2,6 +2,7 @@ package io.kinetra.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -49,6 +50,11 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage(forbiddenPackages)
         .check(CLASSES);
+  }
+
+  @Test
+  void findsNoCycleAmongPackages() {
+    slices().matching("io.kinetra.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test
