@@ -123,7 +123,8 @@ final class ClockSolver {
   private boolean isSampled(ProcessSurvey first, ProcessSurvey second) {
     long pairHash =
         SeededRandom.mix(first.process.index()) + SeededRandom.mix(second.process.index());
-    return Math.floorMod(pairHash, surveys.size()) < SAMPLED_PEER_COUNT
+    // The plain sum would arrange the processes in a ring, around which corrections spread slowly.
+    return Math.floorMod(SeededRandom.mix(pairHash), surveys.size()) < SAMPLED_PEER_COUNT
         || Math.min(first.sent.getCount(), second.sent.getCount()) < SHORT_LOG_LENGTH;
   }
 
