@@ -21,6 +21,10 @@ The first hour gave 2,733 delays of about 20 ms that nobody had injected, and th
 sweeps held the first clock fixed, and over an hour of drift the other 1,199 move towards it only slowly, as one mass. Five nodes over a minute
 never showed it. No clock is fixed now; the median wall clock anchors the result afterwards.
 
+That left a third of all receipts about 1 ms before their sends. The pairs were sampled by the sum of two hashes, which links each process only to a band
+of others, so corrections crept around a ring. Hashing the sum gives a random graph, and 563 early receipts instead of 16 million. The fixed point now revisits only
+those. A few wrongly paired copies form a cycle, which the limit on its rounds ends.
+
 ## Periods
 
 Choosing segments by their wall clock fails on the machine whose clock is wrong, and aligning first would read everything. The ends of the
