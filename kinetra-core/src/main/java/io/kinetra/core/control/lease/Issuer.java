@@ -271,8 +271,10 @@ final class Issuer {
     return sorted[sorted.length - FenceTracker.getTransferSetSize(view)];
   }
 
+  /** Relayed members count: the leader's direct quorum may include the impaired ones. */
   private boolean hasUnimpairedQuorum(long nowNanos) {
-    long[] nanos = contacts.directNanos.clone();
+    long[] nanos = contacts.servingNanos.clone();
+    nanos[selfSlot] = nowNanos;
     contacts.impairedSlots.stream().forEach(slot -> nanos[slot] = 0);
     long unimpairedNanos = Quorums.findQuorumValue(sender.getView(), nanos);
     return unimpairedNanos != 0 && nowNanos - unimpairedNanos < config.getLeaderTimeoutNanos();
