@@ -44,8 +44,8 @@ import java.util.function.Consumer;
  * A node's data plane: links, routing, the registry and actors. Every input checks the lease first.
  */
 public final class DataLoop implements Loop {
-  private static final long PROGRESS_INTERVAL_NANOS = 1_000_000_000;
-  private static final long MAX_TURNAROUND_NANOS = 250_000_000;
+  
+  
 
   private final DataOutput output;
   private final LinkLayer links;
@@ -58,8 +58,8 @@ public final class DataLoop implements Loop {
   private final Router router;
   private final ActorRuntime actors;
   private final InboundBatch inbound;
-  private long nextProgressNanos;
-  private long lastPollNanos = Long.MIN_VALUE / 2;
+  private final ProgressReporter progress;
+  
 
   public DataLoop(
       NodeIdentity identity,
@@ -87,7 +87,7 @@ public final class DataLoop implements Loop {
             identity, config, catalog, driver, cluster, time, sender, events, router, directory,
             transfers, output);
     inbound = new InboundBatch(router, actors, dispatcher::rejectMalformed);
-    nextProgressNanos = nowNanos;
+    progress = new ProgressReporter(nowNanos);
   }
 
   /** Adds the protocol fields of one link message to {@code fields}. */
@@ -165,7 +165,7 @@ public final class DataLoop implements Loop {
   @Override
   public void poll(long nowNanos) {
     advanceTime(nowNanos);
-    reportProgress(nowNanos);
+    if (progress.recordPoll(nowNanos)) { output.sendCommand(new ControlCommand.ReportProgress()); }
     router.expireRequests();
     router.poll();
     time.getTimers().runDue(nowNanos);
@@ -176,12 +176,12 @@ public final class DataLoop implements Loop {
     inbound.flush();
     // Messages to this node itself are delivered by the poll above, and may complete a fence.
     actors.poll();
-    transfers.reportCompletion();
-  }
+ transfers.reportCompletion();
+ progress.recordSleep(getNextDeadlineNanos()); }
 
   @Override
   public long getNextDeadlineNanos() {
-    long deadline = Math.min(nextProgressNanos, links.getNextDeadlineNanos());
+    long deadline = Math.min(progress.getDeadlineNanos(), links.getNextDeadlineNanos());
     deadline = Math.min(deadline, time.getTimers().getNextDeadlineNanos(time.getNowNanos()));
     deadline = Math.min(deadline, router.getNextDeadlineNanos());
     deadline = Math.min(deadline, transfers.getNextDeadlineNanos());
@@ -234,17 +234,7 @@ public final class DataLoop implements Loop {
     return actors;
   }
 
-  /**
-   * Reports progress only in a poll that promptly follows another; a due report causes that second
-   * poll. An overloaded loop still turns around quickly, and a starved one answers nothing in time.
-   */
-  private void reportProgress(long nowNanos) {
-    if (nowNanos >= nextProgressNanos && nowNanos - lastPollNanos < MAX_TURNAROUND_NANOS) {
-      nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
-      output.sendCommand(new ControlCommand.ReportProgress());
-    }
-    lastPollNanos = nowNanos;
-  }
+
 
   private void advanceTime(long nowNanos) {
     time.advanceTo(nowNanos);

@@ -107,7 +107,7 @@ public final class Membership {
     sender.setClusterId(clusterId);
     IntList changedSlots = table.applyView(nowNanos, view, selfSlot, leftAddresses);
     if (!changedSlots.isEmpty()) {
-      reachMonitor.cancel();
+      reachMonitor.enterView();
     }
     for (int slot : changedSlots) {
       prober.cancelProbe(slot);

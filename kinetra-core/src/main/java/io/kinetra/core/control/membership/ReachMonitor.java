@@ -27,7 +27,8 @@ final class ReachMonitor {
   /** From when a member whose probe has timed out should have been evicted. */
   private long evictionDueNanos = Long.MAX_VALUE;
 
-  private boolean isShort;
+  private int countedRefutation;
+ private boolean isShort;
 
   ReachMonitor(Config config, MemberTable table, MessageSender sender, SeededRandom random) {
     this.table = table;
@@ -42,10 +43,10 @@ final class ReachMonitor {
     return isShort;
   }
 
-  /** Discards a count of the members of an earlier view. */
-  void cancel() {
+  /** Starts a count in progress again, for the members of a new view. */
+  void enterView() {
+    evictionDueNanos = census == null ? Long.MAX_VALUE : Long.MIN_VALUE;
     census = null;
-    evictionDueNanos = Long.MAX_VALUE;
   }
 
   /** Records that a member has answered neither directly nor through helpers. */
@@ -75,6 +76,10 @@ final class ReachMonitor {
     if (nowNanos < deadlineNanos) {
       return;
     }
+    // An accusation of this node means that the other end of some pair has timed out.
+    int refutation = table.hasSelf() ? table.getRefutation(table.getSelfSlot()) : 0;
+    evictionDueNanos = refutation > countedRefutation ? nowNanos : evictionDueNanos;
+    countedRefutation = refutation;
     boolean isDue = isShort || nowNanos >= evictionDueNanos || !table.getDeadSlots().isEmpty();
     if (census == null && hasQuorum && isDue) {
       evictionDueNanos = Long.MAX_VALUE;

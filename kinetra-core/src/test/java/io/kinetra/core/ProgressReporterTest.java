@@ -1,0 +1,39 @@
+package io.kinetra.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ProgressReporterTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  @Test
+  void reportsEverySecondWhileIdleOrBusyWithShortTurns() {
+    assertThat(countReports(1_000, 1_000)).isEqualTo(10);
+    assertThat(countReports(0, 50)).isEqualTo(10);
+  }
+
+  @Test
+  void reportsDespiteAnOccasionalLongTurn() {
+    assertThat(countReports(0, 400, 150, 150, 150, 150)).isEqualTo(10);
+  }
+
+  @Test
+  void reportsNothingDespiteAnOccasionalShortTurn() {
+    assertThat(countReports(0, 400, 30, 400, 10)).isZero();
+  }
+
+  /** Polls for 10 s at the repeating {@code gapMillis}, of which the loop may sleep a part. */
+  private static int countReports(int sleepMillis, int... gapMillis) {
+    ProgressReporter reporter = new ProgressReporter(0);
+    assertThat(reporter.recordPoll(0)).isTrue();
+    int reportCount = 0;
+    long nowNanos = 0;
+    for (int i = 0; nowNanos < 10_000 * MILLISECOND; i++) {
+      reporter.recordSleep(nowNanos + sleepMillis * MILLISECOND);
+      nowNanos += gapMillis[i % gapMillis.length] * MILLISECOND;
+      reportCount += reporter.recordPoll(nowNanos) ? 1 : 0;
+    }
+    return reportCount;
+  }
+}
