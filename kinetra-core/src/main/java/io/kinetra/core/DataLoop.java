@@ -44,8 +44,6 @@ import java.util.function.Consumer;
  * A node's data plane: links, routing, the registry and actors. Every input checks the lease first.
  */
 public final class DataLoop implements Loop {
-  
-  
 
   private final DataOutput output;
   private final LinkLayer links;
@@ -59,7 +57,6 @@ public final class DataLoop implements Loop {
   private final ActorRuntime actors;
   private final InboundBatch inbound;
   private final ProgressReporter progress;
-  
 
   public DataLoop(
       NodeIdentity identity,
@@ -165,7 +162,9 @@ public final class DataLoop implements Loop {
   @Override
   public void poll(long nowNanos) {
     advanceTime(nowNanos);
-    if (progress.recordPoll(nowNanos)) { output.sendCommand(new ControlCommand.ReportProgress()); }
+    if (progress.recordPoll(nowNanos)) {
+      output.sendCommand(new ControlCommand.ReportProgress());
+    }
     router.expireRequests();
     router.poll();
     time.getTimers().runDue(nowNanos);
@@ -176,8 +175,9 @@ public final class DataLoop implements Loop {
     inbound.flush();
     // Messages to this node itself are delivered by the poll above, and may complete a fence.
     actors.poll();
- transfers.reportCompletion();
- progress.recordSleep(getNextDeadlineNanos()); }
+    transfers.reportCompletion();
+    progress.recordSleep(getNextDeadlineNanos());
+  }
 
   @Override
   public long getNextDeadlineNanos() {
@@ -233,8 +233,6 @@ public final class DataLoop implements Loop {
   ActorRuntime getActors() {
     return actors;
   }
-
-
 
   private void advanceTime(long nowNanos) {
     time.advanceTo(nowNanos);

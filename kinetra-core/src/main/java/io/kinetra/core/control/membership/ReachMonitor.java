@@ -28,7 +28,7 @@ final class ReachMonitor {
   private long evictionDueNanos = Long.MAX_VALUE;
 
   private int countedRefutation;
- private boolean isShort;
+  private boolean isShort;
 
   ReachMonitor(Config config, MemberTable table, MessageSender sender, SeededRandom random) {
     this.table = table;
