@@ -37,7 +37,8 @@ of one match is the failure that this project exists to prevent.
 Three of 100,035 generated schedules left nodes in an old view for good. The members that they could reach had moved to a
 newer, smaller view, which did not outrank the old one because that still counted unreachable members. The stranded nodes
 never formed a side of their own either, probably because the others answer their pings and so are never marked dead. Size
-now decides only for the first 8 s without a quorum (`available-stranded-node.yaml`, `available-stranded-half.yaml`).
+then decided only for the first 8 s without a quorum (`available-stranded-node.yaml`, `available-stranded-half.yaml`).
+[The election](leader-election.md) later replaced that timer and the rule for nodes that resume.
 
 ## Nodes that resume
 

@@ -1,5 +1,7 @@
 # When a member is suspected, and who may declare it dead
 
+[One rule](membership-rule.md) later replaced the lossy and lagged states.
+
 ## Problem
 
 At 1,000 nodes and 5% loss every node must mark a crash within 7.5 s, and 16 two-second pauses per second must never

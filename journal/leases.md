@@ -1,5 +1,8 @@
 # Leases through one relay
 
+[The election](leader-election.md) and [the fence](overlapped-fence.md) later replaced the votes at several ranks; a vote is now a
+renewal, and its relay an issuer.
+
 ## Problem
 
 A lease needs a quorum's word, but 1,200 members cannot each ask 601 others. Leases must stay up through a dead relay, 5% loss and 2 s

@@ -1,5 +1,7 @@
 # Which members are probed
 
+[One budget](membership-rule.md) later replaced the pacing, and changed when a sweep starts.
+
 All figures come from the detector alone in `TestNetwork`, at 5% loss, unless they name the simulator.
 
 ## The tail of the first probe
