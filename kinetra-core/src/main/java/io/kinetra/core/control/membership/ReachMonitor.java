@@ -78,7 +78,9 @@ final class ReachMonitor {
     }
     // An accusation of this node means that the other end of some pair has timed out.
     int refutation = table.hasSelf() ? table.getRefutation(table.getSelfSlot()) : 0;
-    if (refutation > countedRefutation && hasQuorum) { recordTimeout(nowNanos); }
+    if (refutation > countedRefutation && hasQuorum) {
+      recordTimeout(nowNanos);
+    }
     countedRefutation = refutation;
     boolean isDue = isShort || nowNanos >= evictionDueNanos || !table.getDeadSlots().isEmpty();
     if (census == null && hasQuorum && isDue) {

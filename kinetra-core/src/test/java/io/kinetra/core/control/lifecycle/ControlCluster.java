@@ -155,10 +155,12 @@ final class ControlCluster {
   /** Pauses a random node for 2 s at each interval; it has run for at least 2 s before. */
   void pauseContinuously(long intervalNanos, long durationNanos) {
     for (long offset = 0; offset < durationNanos; offset += intervalNanos) {
+      // Drawn in advance, so that a change to the protocol's datagrams does not move the pauses.
+      int index = random.nextInt(size());
       schedule(
           offset,
           () -> {
-            ControlProcess process = get(random.nextInt(size()));
+            ControlProcess process = get(index);
             if (process.getResumeNanos() + 2 * SECOND <= nowNanos) {
               process.pause(2 * SECOND);
             }
