@@ -64,7 +64,7 @@ export class ComparisonPanel {
         createElement("th", "", `Activation ${index + 1} on node ${host}`),
       ),
       createLine("Players", "players", ({ players }) =>
-        createElement("td", "", players.join(", ") || "none recorded"),
+        createElement("td", "", players.join(", ") || "none so far"),
       ),
       createLine("Events", "", (column) => this.#createEvents(column)),
       ...paths.map((path) =>
