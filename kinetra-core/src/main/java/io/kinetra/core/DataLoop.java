@@ -77,7 +77,7 @@ public final class DataLoop implements Loop {
     DataSender sender = new DataSender(config, cluster, links);
     viewGate = new ViewGate(cluster, dispatcher);
     transfers = new TransferQueue(config, cluster, time, sender, output);
-    directory = new Directory(config, cluster, time, sender, transfers);
+    directory = new Directory(config, cluster, time, sender, transfers, output);
     router = new Router(config, cluster, time, sender, events);
     actors =
         new ActorRuntime(
@@ -295,7 +295,7 @@ public final class DataLoop implements Loop {
     public void handle(int slot, int senderView, DataMessage message) {
       try {
         switch (message.type()) {
-          case GRANT, DENY, MIGRATE -> actors.handleMessage(slot, message);
+          case GRANT, DENY, MIGRATE, MIGRATED -> actors.handleMessage(slot, message);
           default -> directory.handleMessage(slot, senderView, message);
         }
       } catch (MalformedMessageException e) {

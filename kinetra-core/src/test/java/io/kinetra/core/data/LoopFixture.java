@@ -7,6 +7,7 @@ import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.link.LinkListener;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
@@ -68,6 +69,20 @@ public final class LoopFixture {
 
   /** What the part under test does in each pass of the loop. */
   public Runnable pollTask = () -> {};
+
+  /** The commands that {@link #output} has received. */
+  public final List<ControlCommand> commands = new ArrayList<>();
+
+  public final DataOutput output =
+      new DataOutput() {
+        @Override
+        public void sendCommand(ControlCommand command) {
+          commands.add(command);
+        }
+
+        @Override
+        public void startEffect(long effectId, String effectName, byte[] input) {}
+      };
 
   private final List<Peer> peers;
   private final ArrayDeque<Runnable> datagrams = new ArrayDeque<>();

@@ -3,6 +3,7 @@ package io.kinetra.core.data.registry;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
@@ -60,11 +61,12 @@ public final class Directory {
       ClusterContext cluster,
       LoopTime time,
       DataSender sender,
-      TransferQueue transfers) {
+      TransferQueue transfers,
+      DataOutput output) {
     this.cluster = cluster;
     this.time = time;
     this.sender = sender;
-    tokens = new FencingTokens(cluster);
+    tokens = new FencingTokens(cluster, new TokenFloor(output));
     shards = new OwnedShards(cluster, time);
     history = new GrantHistory(config, cluster, time, sender, shards, transfers);
     hints = new HintStore(cluster, time, shards);

@@ -4,9 +4,7 @@ import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.ViewNumbers;
 
-/**
- * Passes the tokens that stores have seen to the control loop, once for each higher view number.
- */
+/** Asks the control loop for a view above that of a token, once for each higher view number. */
 public final class TokenFloor {
   private final DataOutput output;
   private int floorViewNumber;

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
-import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.LoopFixture;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.ClusterState;
-import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Predecessor;
 import io.kinetra.core.wire.RegistryMessages.Claim;
@@ -30,19 +28,10 @@ class DirectoryTest {
   private final LoopFixture fixture = new LoopFixture(4);
   private final TransferQueue transfers =
       new TransferQueue(
-          Config.DEFAULT,
-          fixture.cluster,
-          fixture.time,
-          fixture.sender,
-          new DataOutput() {
-            @Override
-            public void sendCommand(ControlCommand command) {}
-
-            @Override
-            public void startEffect(long effectId, String effectName, byte[] input) {}
-          });
+          Config.DEFAULT, fixture.cluster, fixture.time, fixture.sender, fixture.output);
   private final Directory directory =
-      new Directory(Config.DEFAULT, fixture.cluster, fixture.time, fixture.sender, transfers);
+      new Directory(
+          Config.DEFAULT, fixture.cluster, fixture.time, fixture.sender, transfers, fixture.output);
   private ActorKey key;
 
   @BeforeEach
