@@ -26,7 +26,7 @@ public enum DataMessageType {
   UPDATE(13, false),
   TERMINATED(14, false),
   UNWATCH(15, false),
-  MIGRATED(16, false),
+  MIGRATED(16, true),
   CLAIM(17, true),
   GRANT(18, true),
   DENY(19, true),

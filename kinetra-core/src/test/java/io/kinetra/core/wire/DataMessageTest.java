@@ -85,7 +85,7 @@ class DataMessageTest {
         new Golden(new WatchMessages.Terminated(1), false, "0e 01"),
         new Golden(new WatchMessages.Unwatch(1), false, "0f 01"),
         new Golden(
-            new HostingMessages.Migrated(HostingMessages.Answer.FAILED, KEY), false, "10 02 KEY"),
+            new HostingMessages.Migrated(HostingMessages.Answer.FAILED, KEY), true, "10 02 KEY"),
         new Golden(
             new RegistryMessages.Claim(KEY, 1, 2, new Predecessor(3, 4, 5, 6)),
             true,
