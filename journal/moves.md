@@ -48,3 +48,10 @@ calls silently or made every drain of an actor that ignores requests fail.
   replaced the suggestion. The caller went in circles until its deadline.
 - A message on a route that the caller had given up arrived after the actor had moved to that very node, behind later
   ones. See [forwarding](forwarding.md).
+
+## An open case
+
+A move waits until the actor's output has been accepted. The release of a finished actor waits only until its output is
+acknowledged. A one-way message that is returned and sent again can therefore arrive after a message of the name's next
+activation. The two activations do not overlap, but the match workload reports it as S1. It was seen with two nodes, lifetimes
+of 4 s, and 10 s in which one direction lost every datagram over 103 bytes. Releasing after an output barrier would close it.
