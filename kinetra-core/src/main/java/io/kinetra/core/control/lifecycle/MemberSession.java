@@ -255,7 +255,13 @@ final class MemberSession {
       long nowNanos, int slot, NodeAddress source, ViewMessage message) {
     Proposer proposer = leader == null ? null : leader.getProposer();
     if (message instanceof Prepare prepare) {
-      context.send(source, acceptor.handlePrepare(nowNanos, prepare));
+      // Where ballots need no quorum, a nearly deaf member would take the few that it hears away
+      // from a working leader.
+      if (context.config().getSplitPolicy().hasOneHistory()
+          || slot == leases.getLeaderSlot()
+          || !lease.hasFreshQuorum(nowNanos)) {
+        context.send(source, acceptor.handlePrepare(nowNanos, prepare));
+      }
     } else if (message instanceof Accept accept) {
       handleAccept(nowNanos, accept);
     } else if (message instanceof Promise promise && proposer != null) {
