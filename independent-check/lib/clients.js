@@ -63,12 +63,12 @@ export class Clients {
 
   /**
    * @param {string[]} addresses of the gateways
-   * @param {() => boolean} shouldSendBadRequests
+   * @param {() => import("./schedules.js").Step | undefined} getActiveStep
    * @param {boolean} hasMovingActors whether some counters keep asking for another host
    */
-  constructor(addresses, shouldSendBadRequests, hasMovingActors = false) {
+  constructor(addresses, getActiveStep, hasMovingActors = false) {
     this.hasMovingActors = hasMovingActors;
-    this.shouldSendBadRequests = shouldSendBadRequests;
+    this.getActiveStep = getActiveStep;
     this.gateways = addresses.map((address, node) => new GatewayClient(this, address, node));
     this.timer = setInterval(() => this.#sendRequests(), TICK_MS);
     // The product's client is an object of the check here: it promises order across gateways.
@@ -104,10 +104,11 @@ export class Clients {
   }
 
   #sendRequests() {
+    const step = this.getActiveStep();
     if (this.#tickCount++ % TICKS_PER_ROOM === 0) {
       const room = `room/${this.#roomCount++}`;
       this.gateways.forEach((gateway) => gateway.sendOverHttp("create", room));
-      for (const badRequest of this.shouldSendBadRequests() ? BAD_REQUESTS : []) {
+      for (const badRequest of step?.kind === "garbage" ? BAD_REQUESTS : []) {
         this.gateways.forEach((gateway) =>
           gateway.sendOverHttp("call", badRequest.actor, badRequest),
         );
@@ -119,6 +120,9 @@ export class Clients {
       gateway.sendOverWebSocket("tell", actor);
       gateway.sendOverWebSocket("call", actor);
       gateway.sendOverHttp(drawIndex(3) === 0 ? "lookup" : "call", this.#drawActor());
+      if (step?.actor) {
+        gateway.sendToHarmfulActor(step.actor);
+      }
     }
   }
 
@@ -183,6 +187,17 @@ class GatewayClient {
       .on("error", handleError)
       .on("close", () => this.#pendingHttpCount--)
       .end(operation === "call" ? body : undefined);
+  }
+
+  /**
+   * Calls `actor` unless that would leave too few pending requests for the other actors.
+   *
+   * @param {string} actor
+   */
+  sendToHarmfulActor(actor) {
+    if (this.#pendingHttpCount < MAX_PENDING_COUNT / 2) {
+      this.sendOverHttp("call", actor);
+    }
   }
 
   /**

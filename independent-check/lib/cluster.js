@@ -18,8 +18,8 @@ const PORTS_PER_NODE = 5;
 export class Cluster {
   /** @type {Fault[]} */
   faults = [];
-  /** @type {Fault["kind"] | undefined} */
-  activeFaultKind;
+  /** @type {Step | undefined} */
+  activeStep;
   #processes;
 
   /**
@@ -76,18 +76,19 @@ export class Cluster {
 
   /** @param {Step} step */
   async #runFault(step) {
-    const { kind } = step;
+    const { kind, actor } = step;
     const router = step.targetsRouter ? await findRouter(this.gateways, step.nodes) : undefined;
     const nodes = router ? [router.node] : step.nodes;
     console.error(`fault: ${kind} of nodes ${nodes}`);
     const startMs = getNowMs();
-    this.activeFaultKind = kind;
+    this.activeStep = step;
     const exitStatus = await this.#applyFault({ ...step, nodes });
-    this.activeFaultKind = undefined;
+    this.activeStep = undefined;
     /** @type {Fault} */
     const fault = {
       kind,
       nodes,
+      actor,
       startMs,
       endMs: getNowMs(),
       exitStatus,

@@ -47,11 +47,7 @@ async function recordRun(directory, basePort, scheduleName) {
   }
   const cluster = new Cluster(directory, basePort, schedule);
   await cluster.start();
-  const clients = new Clients(
-    cluster.gateways,
-    () => cluster.activeFaultKind === "garbage",
-    schedule.hasStreams,
-  );
+  const clients = new Clients(cluster.gateways, () => cluster.activeStep, schedule.hasStreams);
   const { statuses } = new StatusPoller(cluster.gateways, cluster.addresses);
   try {
     await cluster.runFaults();

@@ -37,10 +37,11 @@ import { readSegments } from "./streams/record.js";
  *
  * @typedef {object} Fault
  * @property {"kill" | "short-pause" | "long-pause" | "split" | "one-way-split" | "drain"
- *   | "majority-loss" | "loss" | "broken-link" | "garbage" | "key-rotation"} kind
+ *   | "majority-loss" | "loss" | "broken-link" | "garbage" | "key-rotation" | "harmful-actor"} kind
  * @property {number[]} nodes
  * @property {number} startMs
  * @property {number} endMs when the nodes were resumed, reconnected or started again
+ * @property {string} [actor] the harmful actor, which every gateway calls meanwhile
  * @property {number} [readyMs] when all nodes were ready again
  * @property {number | null} [exitStatus] of a drained process
  * @property {number} [forwardedCount] the frames that a router forwarded in the second before

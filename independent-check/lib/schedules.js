@@ -9,6 +9,7 @@
  * @property {number} durationMs
  * @property {number} recoveryMs the time without faults after all nodes are ready again
  * @property {"empty" | "old"} [disk] what a killed node finds in its data directory
+ * @property {Fault["actor"]} [actor]
  * @property {boolean} [targetsRouter] whether only the router among `nodes` is affected
  * @property {boolean} [omitsRecover] whether a lost majority must recover without the command
  *
@@ -117,6 +118,20 @@ export const SCHEDULES = {
       createStep("long-pause", [3], 10_000, 4_000),
       createStep("one-way-split", [4], 10_000, 4_000),
       createStep("kill", [0], 6_000, 8_000),
+    ],
+  },
+  harmful: {
+    hosts: ONE_HOST,
+    steps: [
+      createStep("garbage", NODES, 2_000, 1_000),
+      ...Object.entries({ throwing: 5_000, slow: 10_000, stuck: 10_000, leaking: 20_000 }).map(
+        ([name, durationMs]) => ({
+          ...createStep("harmful-actor", NODES, durationMs, 3_000),
+          actor: `harmful/${name}`,
+        }),
+      ),
+      createStep("drain", [0], 0, 3_000),
+      createStep("kill", [1], 0, 8_000),
     ],
   },
   available: {

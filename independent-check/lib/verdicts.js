@@ -1,5 +1,6 @@
 import { AVAILABLE_CHECKS } from "./available.js";
 import { History } from "./history.js";
+import { ISOLATION_CHECKS } from "./isolation.js";
 import { MEMBERSHIP_CHECKS } from "./membership.js";
 import { ACTOR_CHECKS } from "./actors.js";
 import { ROUTER_CHECKS, STREAM_CHECKS } from "./streams/checks.js";
@@ -43,6 +44,7 @@ function selectChecks({ faults, policy, hasStreams }) {
     ...commonChecks,
     ...(kinds.has("garbage") && TOLERANCE_CHECKS),
     ...(faults.some(({ forwardedCount }) => forwardedCount !== undefined) && ROUTER_CHECKS),
+    ...(kinds.has("harmful-actor") && ISOLATION_CHECKS),
     ...(hasStreams && STREAM_CHECKS),
   };
 }

@@ -28,6 +28,7 @@ export class DurabilityRun {
   #writers = new Writers();
   #alarms = new Alarms(this.#writers);
   #version = 1;
+  #hasNextWireVersion = false;
   /** @type {Phase[]} */
   #phases = [];
   /** @type {DurabilityRecord["finalStates"]} */
@@ -94,6 +95,7 @@ export class DurabilityRun {
     });
     await this.#runPhase("cluster restart", async (phase) => {
       phase.isPlanned = true;
+      this.#hasNextWireVersion = true;
       // As a supervisor does.
       const restarts = NODES.map(async (node) => {
         const exitStatus = await this.#processes.waitForExit(`node-${node}`);
@@ -101,6 +103,10 @@ export class DurabilityRun {
         this.#startNode(node);
       });
       await Promise.all([this.#runClusterCommand("restart"), ...restarts]);
+    });
+    await this.#runPhase("cluster upgrade", async (phase) => {
+      phase.isPlanned = true;
+      await this.#runClusterCommand("upgrade");
     });
     await this.#runPhase("immediate restart", async () => {
       await this.#processes.stop(listNames([0]), "SIGKILL");
@@ -252,6 +258,7 @@ export class DurabilityRun {
       data_directory: this.#getDisk(node),
       app: APPLICATION_JAR,
       "gateway.bind": this.#getAddress(node, 2),
+      ...(this.#hasNextWireVersion && { "config.wire.max_version": 3 }),
     };
     const variables = { KINETRA_STORE_URL: this.#postgres.url, CHECK_VERSION: `${this.#version}` };
     this.#processes.startNode(`node-${node}`, settings, variables);

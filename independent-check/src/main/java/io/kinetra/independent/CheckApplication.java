@@ -19,7 +19,7 @@ import java.util.List;
 
 /**
  * Exposes {@link Counter} on demand (counter), by creation (room) and with checkpoints (ledger),
- * {@link Alarm}, and {@link Journal} in the version that {@code CHECK_VERSION} selects. {@code
+ * {@link HarmfulActor}, {@link Alarm}, and {@link Journal} in the version that {@code CHECK_VERSION} selects. {@code
  * CHECK_STREAMS} adds the traffic of {@link StreamSender}.
  */
 public final class CheckApplication implements GatewayApplication {
@@ -28,7 +28,10 @@ public final class CheckApplication implements GatewayApplication {
       List.of(
           createKind("counter", false).withActivationOnDemand(),
           createKind("room", false),
-          createKind("ledger", true).withActivationOnDemand());
+          createKind("ledger", true).withActivationOnDemand(),
+          ActorKind.of("harmful", Codecs.forType(Increment.class), Codecs.forType(Count.class), HarmfulActor::new)
+              .withActivationOnDemand()
+              .withParallelExecution());
 
   private final List<ActorKind<Alarm.Request, Alarm.State>> alarmKinds =
       List.of(

@@ -1,0 +1,29 @@
+# Checking routers and moves from the outside
+
+## Problem
+
+The independent check sent 1,500 requests a second to five nodes. Routers start at 15,000 messages a second on a machine of
+four nodes, so its only routed schedule set the threshold to 0, and no fault was aimed at a router. Few moves met a fault.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More client load, one log line per message | Not built: 10 million lines a run, and a system call for each |
+| Receivers log only anomalies | Not built: a killed receiver cannot say what it handled last, so a repeat after a crash is invisible |
+| Receivers extend segments of consecutive numbers in a mapped file | Chosen: 10.2 million messages took 28,000 segments, and SIGKILL loses none |
+
+The router is found by its forwarded-frames metric. It was not always the machine's first node, so a fixed index would miss it.
+
+## Wrong guesses
+
+- The first run showed 233 gaps and 3 broken moves. The checker had read the logs while the nodes still ran and actors still
+  moved. Read again afterwards, 3 gaps remained. The nodes are now killed first.
+- Those 3 were in streams of parallel actors, whose `tell` cannot report a refusal. Only the nodes' own streams prove a loss.
+- A call can be refused while another node is frozen, if its route leads through that node. `bystanders-serve` therefore
+  judges calls whose gateway has already had an answer from the activation.
+
+## What it found
+
+- A lookup could name an activation before its `onStart` had run: 2 to 14 times in each run with a recovery.
+- When cold JVMs on a busy machine stalled for a second, admission dropped 2,236 and 1,476 cheap one-way messages in two runs.
