@@ -15,6 +15,7 @@ public enum Reason {
   UNKNOWN_KIND(404, "the actor kind is unknown"),
   MALFORMED(400, "the message cannot be encoded"),
   START_FAILED(500, "the actor threw an exception while it started"),
+  QUARANTINED(503, "the actor has harmed its host and may not start now; repeat the request later"),
   UNAUTHENTICATED(401, "the token is missing or invalid"),
   FORBIDDEN(403, "the token does not allow this"),
   UNKNOWN_METHOD(404, "the method is unknown"),
@@ -31,7 +32,17 @@ public enum Reason {
 
   /** Returns the reason that has the name of {@code refusal}. */
   public static Reason of(Refusal refusal) {
-    return valueOf(refusal.name());
+    return switch (refusal) {
+      case UNAVAILABLE -> UNAVAILABLE;
+      case NOT_FOUND -> NOT_FOUND;
+      case ALREADY_EXISTS -> ALREADY_EXISTS;
+      case OVERLOADED -> OVERLOADED;
+      case TOO_LARGE -> TOO_LARGE;
+      case UNKNOWN_KIND -> UNKNOWN_KIND;
+      case MALFORMED -> MALFORMED;
+      case START_FAILED -> START_FAILED;
+      case QUARANTINED -> QUARANTINED;
+    };
   }
 
   public int getHttpStatus() {
