@@ -230,6 +230,28 @@ class ContainmentTest {
         .hasSizeGreaterThan(outcomes.size() / 5);
   }
 
+  @ParameterizedTest(name = "isParallel={0}")
+  @ValueSource(booleans = {true, false})
+  void dropsNoCheapMessageAfterOneHandlerHasStalled(boolean isParallel) {
+    startCluster(isParallel);
+    ActorRef<Long, Long> cheap = createOnFirstNode("cheap-", 1).get(0);
+    List<Integer> acceptedIndexes = new ArrayList<>();
+
+    for (int burstIndex = 0; burstIndex < 200; burstIndex++) {
+      long firstNanos = burstIndex == 10 ? 1_500 * MILLI : 5_000;
+      cluster.execute(
+          1,
+          system ->
+              IntStream.range(0, 100)
+                  .filter(index -> system.tell(cheap, index == 0 ? firstNanos : 5_000))
+.forEach(acceptedIndexes::add));
+      cluster.runFor(Duration.ofMillis(20));
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(handledCount).isGreaterThan(10_000).isEqualTo(acceptedIndexes.size());
+  }
+
   @Test
   void letsARequestWithALongTimeoutWaitLonger() {
     startCluster(true);

@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The inputs and the scheduling state of an actor that has work. An idle actor has none. */
 final class ActorMailbox extends Mailbox {
+  private static final long INITIAL_COST_NANOS = 5_000;
+  private static final int MAX_SAMPLE_RATIO = 32;
+  private static final int COST_WEIGHT_SHIFT = 3;
+
   final HostedActor actor;
 
   /** A suspension or loss, which goes before all other inputs. */
@@ -43,8 +47,24 @@ final class ActorMailbox extends Mailbox {
   /** When this mailbox entered {@link #queue}. */
   long readyNanos;
 
+  private long steadyCostNanos = INITIAL_COST_NANOS;
+
   ActorMailbox(HostedActor actor) {
     this.actor = actor;
+  }
+
+  /**
+   * Returns the expected time of all waiting inputs. Only repeated slow turns raise it much, because
+   * a single one may be a pause of the process, a collection or the first run of some code.
+   */
+  long estimateWorkNanos() {
+    return getCount() * steadyCostNanos;
+  }
+
+  /** Accounts for a turn whose inputs took {@code costNanos} each. */
+  void addCostSample(long costNanos) {
+    long maxNanos = MAX_SAMPLE_RATIO * Math.max(steadyCostNanos, INITIAL_COST_NANOS);
+    steadyCostNanos += (Math.min(costNanos, maxNanos) - steadyCostNanos) >> COST_WEIGHT_SHIFT;
   }
 
   /** Returns whether a turn would have an input. */

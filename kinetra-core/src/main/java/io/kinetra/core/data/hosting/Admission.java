@@ -127,6 +127,6 @@ final class Admission {
     }
     long limitNanos = mailbox.isShedding ? maxDelayNanos / SHEDDING_DIVISOR : maxDelayNanos;
     return mailbox.getDelayNanos(time.getNowNanos()) > limitNanos
-        && (long) mailbox.getCount() * actor.getCostNanos() > limitNanos;
+        && mailbox.estimateWorkNanos() > limitNanos;
   }
 }

@@ -456,6 +456,7 @@ final class Scheduler implements DirectPort {
     if (turn.getHandledCount() > 0) {
       actor.addTurn(
           time.getNowNanos(), turn.getHandlerNanos(), turn.getHandledCount(), messageCount);
+      mailbox.addCostSample(turn.getHandlerNanos() / turn.getHandledCount());
     }
     mailbox.isGateClosed = actor.activation.isHoldingMessages();
     boolean hadEnded = actor.isEnded();
