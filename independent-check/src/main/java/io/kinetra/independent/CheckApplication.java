@@ -19,8 +19,8 @@ import java.util.List;
 
 /**
  * Exposes {@link Counter} on demand (counter), by creation (room) and with checkpoints (ledger),
- * {@link HarmfulActor}, {@link Alarm}, and {@link Journal} in the version that {@code CHECK_VERSION} selects. {@code
- * CHECK_STREAMS} adds the traffic of {@link StreamSender}.
+ * {@link HarmfulActor}, {@link Alarm}, and {@link Journal} in the version that {@code
+ * CHECK_VERSION} selects. {@code CHECK_STREAMS} adds the traffic of {@link StreamSender}.
  */
 public final class CheckApplication implements GatewayApplication {
   private final ActorLog log = new ActorLog();
@@ -29,7 +29,11 @@ public final class CheckApplication implements GatewayApplication {
           createKind("counter", false).withActivationOnDemand(),
           createKind("room", false),
           createKind("ledger", true).withActivationOnDemand(),
-          ActorKind.of("harmful", Codecs.forType(Increment.class), Codecs.forType(Count.class), HarmfulActor::new)
+          ActorKind.of(
+                  "harmful",
+                  Codecs.forType(Increment.class),
+                  Codecs.forType(Count.class),
+                  HarmfulActor::new)
               .withActivationOnDemand()
               .withParallelExecution());
 

@@ -244,7 +244,7 @@ class ContainmentTest {
           system ->
               IntStream.range(0, 100)
                   .filter(index -> system.tell(cheap, index == 0 ? firstNanos : 5_000))
-.forEach(acceptedIndexes::add));
+                  .forEach(acceptedIndexes::add));
       cluster.runFor(Duration.ofMillis(20));
     }
     cluster.runFor(Duration.ofSeconds(1));

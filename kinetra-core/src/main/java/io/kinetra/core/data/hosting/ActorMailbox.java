@@ -54,8 +54,8 @@ final class ActorMailbox extends Mailbox {
   }
 
   /**
-   * Returns the expected time of all waiting inputs. Only repeated slow turns raise it much, because
-   * a single one may be a pause of the process, a collection or the first run of some code.
+   * Returns the expected time of all waiting inputs. Only repeated slow turns raise it much,
+   * because a single one may be a pause of the process, a collection or the first run of some code.
    */
   long estimateWorkNanos() {
     return getCount() * steadyCostNanos;
