@@ -30,6 +30,7 @@ per CPU-second on one core per node, hand-written codecs (`benchmarks/run satura
 |---|---|---|---|---|
 | 994d0ef, with other cases running beside it | 435, 544, 706 | 762, 918, 905 | 432, 416, 610 | 600, 757, 780 |
 | d02181c | 866, 764, 810 | 624, 947, 924 | 737, 628, 740 | 517, 802, 822 |
+| c6ccfa4, on a host that took much CPU time away | 501, 791, 706 | 625, 884, 1,010 | 473, 676, 627 | 512, 674, 821 |
 
 The commits also hold other changes to links and placement. The steps below were each timed once or twice on a busy machine, beside
 9bdd085 or the previous step, so they show direction only:
@@ -41,6 +42,13 @@ The commits also hold other changes to links and placement. The steps below were
 | The previews removed, by a change of the links | 67%, 85% |
 | `InboundBatch`: the same prefetch on decoded messages, with no hook in the links | 71%, 99%; Zipf still had the stall below |
 | Fast turns after every 12 datagrams, not after 512 | +16 to 18% and +0 to 2% on the step before |
+
+So the medians are 80 to 88% of 9bdd085's with Zipf names and 92 to 93% with uniform ones, and the last step's gain is not established.
+What remains is a clock reading for each handler, more allocation, and one more object between a name and its actor.
+
+In the runs of c6ccfa4, an idle node among 20 used 1.39 to 1.66% of a core in its first 20 s (1.10 to 1.27% before), and the first four
+minutes of the incident hour, with 30 s of its first faults, took 35 to 45 s to simulate (21 to 25 s). Neither is attributed. In a profile of
+the simulation, mailboxes and turns with all that they call are 8% of the samples, collections 14% and the prefetch of each loop's objects 6%.
 
 `RouteMap` and the single deadline heap were not timed alone. An idle actor takes 250 to 255 bytes (204 to 207 before), so
 `HostedActor` has no byte to spare. Creating actors fell from 156 to 248 thousand per CPU-second to 133 to 195.

@@ -31,7 +31,7 @@ class ArchitectureTest {
       core.data.link,       core.control.membership core.control.lease core.data.registry core.data.routing core.actor
       core.data.registry,   core.control.membership core.control.lease
       core.data.routing,    core.control.membership core.control.lease
-      core.actor,      core.control.membership core.control.lease
+      core.actor,      core.control core.data core.wire
       verify.scenario, verify.workload verify.trace verify.check verify.report
       verify.workload, verify.check core.control.lifecycle core.data.link core.data.registry core.data.routing core.actor
       verify.trace,    verify.workload
