@@ -1,6 +1,7 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.transport.Transport;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
@@ -118,10 +119,10 @@ final class DatagramAssembler {
     if (link.isStalled && link.condition != null) {
       link.condition.relaySlot = PathCondition.NO_RELAY;
     }
-    sendDatagram(nowNanos, link, AckMode.PROBE);
+        int length = sendDatagram(nowNanos, link, AckMode.PROBE);
     if (queue.probeCount > 1
         && link.condition == null
-        && Records.MAX_BODY_LENGTH - freeLength > Records.BASE_BODY_LENGTH) {
+        && length > Transport.BASE_DATAGRAM_LENGTH) {
       link.condition = new PathCondition(); // Its length may be why this datagram is lost.
       link.condition.nextProbeNanos = nowNanos;
     }
@@ -207,7 +208,8 @@ final class DatagramAssembler {
     excessLength = Records.MAX_BODY_LENGTH - link.getMaxBodyLength();
   }
 
-  private void sendDatagram(long nowNanos, Link link, AckMode ackMode) {
+    /** Sends the current datagram, and returns its length with the padding. */
+  private int sendDatagram(long nowNanos, Link link, AckMode ackMode) {
     header.ackMode = link.needsRepeat ? AckMode.PROBE : ackMode;
     link.needsRepeat = false;
     header.ackSequence = link.nextReceiveSequence;
@@ -234,6 +236,7 @@ final class DatagramAssembler {
     if (nowNanos >= link.gapReportDeadlineNanos) {
       link.gapReportDeadlineNanos = Link.NEVER;
     }
-    router.sendStream(nowNanos, link);
+        router.sendStream(nowNanos, link);
+    return writer.getLength();
   }
 }

@@ -23,7 +23,9 @@ final class RoutedSender {
 
   private static final long DIRECT_HOLD_NANOS = 1_000_000_000;
   private static final long LONG_HOLD_NANOS = 20_000_000_000L;
-  private static final int MAX_LONG_HOLD_COUNT = 32;
+    private static final int MAX_LONG_HOLD_COUNT = 32;
+  private static final int MEMBERS_PER_RECOVERY_SCALE = 50;
+
 
   final SendLog log = new SendLog();
 
@@ -167,9 +169,17 @@ final class RoutedSender {
     holdDirect(stream);
     longHoldEndNanos = Math.max(longHoldEndNanos, table.nowNanos);
     if (isRepeated && longHoldEndNanos < table.nowNanos + LONG_HOLD_NANOS) {
-      longHoldEndNanos += LONG_HOLD_NANOS / MAX_LONG_HOLD_COUNT;
+      longHoldEndNanos += LONG_HOLD_NANOS * getRecoveryScale() / MAX_LONG_HOLD_COUNT;
       stream.directEndNanos = table.nowNanos + LONG_HOLD_NANOS;
     }
+  }
+
+    /**
+   * Returns the factor by which this node slows its probes and its moves to direct links. Every
+   * member reacts to one slow machine, and their sum must not overload that machine for good.
+   */
+  int getRecoveryScale() {
+    return Math.max(1, table.getState().view().getMemberCount() / MEMBERS_PER_RECOVERY_SCALE);
   }
 
   void oweAck(int slot) {

@@ -37,8 +37,7 @@ final class RoutedStreams implements MachineRouter.Listener {
   private static final int MAX_PROBE_TICK_COUNT = 16;
   private static final int TICKS_PER_SECOND = 40;
 
-  /** When a machine is cut off, these tests must not flood the network with small datagrams. */
-  private static final int MAX_LINK_TESTS_PER_TICK = 1;
+  
 
   private record Congestion(int refusedShare, long endNanos) {}
 
@@ -53,7 +52,9 @@ final class RoutedStreams implements MachineRouter.Listener {
       new Int2ObjectOpenHashMap<>(0);
   private @Nullable RoutedStream[] streams = new RoutedStream[0];
   private long nextTickNanos = Link.NEVER;
-  private long tickCount;
+    private long tickCount;
+  private long nextLinkTestTick;
+
   private long lastCongestionEndNanos;
 
   /** What the longest round trip that a router has lately reported adds to each wait. */
@@ -293,7 +294,8 @@ final class RoutedStreams implements MachineRouter.Listener {
   }
 
   private void advanceRecoveries() {
-    int testCount = 0;
+        int scale = sender.getRecoveryScale();
+
     for (int slot = recoveringSlots.nextSetBit(0);
         slot >= 0;
         slot = recoveringSlots.nextSetBit(slot + 1)) {
@@ -305,14 +307,16 @@ final class RoutedStreams implements MachineRouter.Listener {
       }
       if (recovery.testEndPosition == 0
           && recovery.tickCount >= MAX_PROBE_TICK_COUNT
-          && testCount++ < MAX_LINK_TESTS_PER_TICK) {
+                    && tickCount >= nextLinkTestTick) {
+        nextLinkTestTick = tickCount + scale;
+
         recovery.testEndPosition = sender.testDirectLink(stream);
       }
-      advanceRecovery(stream, recovery);
+      advanceRecovery(stream, recovery, scale);
     }
   }
 
-  private void advanceRecovery(RoutedStream stream, RoutedStream.Recovery recovery) {
+  private void advanceRecovery(RoutedStream stream, RoutedStream.Recovery recovery, int scale) {
     int waitTickCount = STALL_TICK_COUNT + extraTickCount;
     if (recovery.testEndPosition > 0
         && table.hasDelivered(stream.getSlot(), recovery.testEndPosition)) {
@@ -324,9 +328,10 @@ final class RoutedStreams implements MachineRouter.Listener {
       }
     }
     if (recovery.tickCount >= recovery.nextProbeTick) {
-      recovery.nextProbeTick =
-          recovery.tickCount
-              + Math.min(Math.max(recovery.tickCount / 4, PROBE_TICK_COUNT), MAX_PROBE_TICK_COUNT);
+            int backoffTickCount =
+          Math.min(Math.max(recovery.tickCount / 4, PROBE_TICK_COUNT), MAX_PROBE_TICK_COUNT);
+      recovery.nextProbeTick = recovery.tickCount + Math.max(backoffTickCount, scale);
+
       sender.sendControlFrame(stream, Frames.PROBE);
     }
     int elapsedTickCount = recovery.tickCount++;
