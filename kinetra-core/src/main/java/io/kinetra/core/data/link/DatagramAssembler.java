@@ -119,10 +119,8 @@ final class DatagramAssembler {
     if (link.isStalled && link.condition != null) {
       link.condition.relaySlot = PathCondition.NO_RELAY;
     }
-        int length = sendDatagram(nowNanos, link, AckMode.PROBE);
-    if (queue.probeCount > 1
-        && link.condition == null
-        && length > Transport.BASE_DATAGRAM_LENGTH) {
+    int length = sendDatagram(nowNanos, link, AckMode.PROBE);
+    if (queue.probeCount > 1 && link.condition == null && length > Transport.BASE_DATAGRAM_LENGTH) {
       link.condition = new PathCondition(); // Its length may be why this datagram is lost.
       link.condition.nextProbeNanos = nowNanos;
     }
@@ -208,7 +206,7 @@ final class DatagramAssembler {
     excessLength = Records.MAX_BODY_LENGTH - link.getMaxBodyLength();
   }
 
-    /** Sends the current datagram, and returns its length with the padding. */
+  /** Sends the current datagram, and returns its length with the padding. */
   private int sendDatagram(long nowNanos, Link link, AckMode ackMode) {
     header.ackMode = link.needsRepeat ? AckMode.PROBE : ackMode;
     link.needsRepeat = false;
@@ -236,7 +234,7 @@ final class DatagramAssembler {
     if (nowNanos >= link.gapReportDeadlineNanos) {
       link.gapReportDeadlineNanos = Link.NEVER;
     }
-        router.sendStream(nowNanos, link);
+    router.sendStream(nowNanos, link);
     return writer.getLength();
   }
 }

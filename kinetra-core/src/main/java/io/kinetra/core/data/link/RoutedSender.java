@@ -23,9 +23,8 @@ final class RoutedSender {
 
   private static final long DIRECT_HOLD_NANOS = 1_000_000_000;
   private static final long LONG_HOLD_NANOS = 20_000_000_000L;
-    private static final int MAX_LONG_HOLD_COUNT = 32;
+  private static final int MAX_LONG_HOLD_COUNT = 32;
   private static final int MEMBERS_PER_RECOVERY_SCALE = 50;
-
 
   final SendLog log = new SendLog();
 
@@ -174,7 +173,7 @@ final class RoutedSender {
     }
   }
 
-    /**
+  /**
    * Returns the factor by which this node slows its probes and its moves to direct links. Every
    * member reacts to one slow machine, and their sum must not overload that machine for good.
    */

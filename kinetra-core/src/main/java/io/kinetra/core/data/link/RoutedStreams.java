@@ -37,8 +37,6 @@ final class RoutedStreams implements MachineRouter.Listener {
   private static final int MAX_PROBE_TICK_COUNT = 16;
   private static final int TICKS_PER_SECOND = 40;
 
-  
-
   private record Congestion(int refusedShare, long endNanos) {}
 
   private final LinkTable table;
@@ -52,7 +50,7 @@ final class RoutedStreams implements MachineRouter.Listener {
       new Int2ObjectOpenHashMap<>(0);
   private @Nullable RoutedStream[] streams = new RoutedStream[0];
   private long nextTickNanos = Link.NEVER;
-    private long tickCount;
+  private long tickCount;
   private long nextLinkTestTick;
 
   private long lastCongestionEndNanos;
@@ -294,7 +292,7 @@ final class RoutedStreams implements MachineRouter.Listener {
   }
 
   private void advanceRecoveries() {
-        int scale = sender.getRecoveryScale();
+    int scale = sender.getRecoveryScale();
 
     for (int slot = recoveringSlots.nextSetBit(0);
         slot >= 0;
@@ -307,7 +305,7 @@ final class RoutedStreams implements MachineRouter.Listener {
       }
       if (recovery.testEndPosition == 0
           && recovery.tickCount >= MAX_PROBE_TICK_COUNT
-                    && tickCount >= nextLinkTestTick) {
+          && tickCount >= nextLinkTestTick) {
         nextLinkTestTick = tickCount + scale;
 
         recovery.testEndPosition = sender.testDirectLink(stream);
@@ -328,7 +326,7 @@ final class RoutedStreams implements MachineRouter.Listener {
       }
     }
     if (recovery.tickCount >= recovery.nextProbeTick) {
-            int backoffTickCount =
+      int backoffTickCount =
           Math.min(Math.max(recovery.tickCount / 4, PROBE_TICK_COUNT), MAX_PROBE_TICK_COUNT);
       recovery.nextProbeTick = recovery.tickCount + Math.max(backoffTickCount, scale);
 

@@ -12,7 +12,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -187,6 +189,30 @@ class RoutedDeliveryTest {
 
     traffic.assertAllDelivered();
     assertThat(traffic.sumCounter(LinkStatus::routedMessageCount)).isEqualTo(1_000);
+  }
+
+  @Test
+  void opensFewDirectLinksToASilentMachineOfALargeCluster() {
+    Config config = ALWAYS_ROUTED.with(LinkConfig.RELAY, "false");
+    LinkNetwork network = new LinkNetwork(1, 40 * NODES_PER_MACHINE, config);
+    network.isMemoryShared = true;
+    Set<List<Integer>> pairs = new HashSet<>();
+    network.dropRule =
+        (from, to, length) -> {
+          if (to < NODES_PER_MACHINE && from % NODES_PER_MACHINE == SENDER) {
+            pairs.add(List.of(from, to));
+          }
+          return to < NODES_PER_MACHINE;
+        };
+    for (int machine = 1; machine <= 10; machine++) {
+      for (int to = 0; to < NODES_PER_MACHINE; to++) {
+        network.getNode(machine * NODES_PER_MACHINE + SENDER).sendMessage(to, new byte[100]);
+      }
+    }
+
+    network.runFor(3 * SECOND);
+
+    assertThat(pairs).as("direct links among 300 streams").hasSizeBetween(10, 60);
   }
 
   @Test
