@@ -27,3 +27,10 @@ The router is found by its forwarded-frames metric. It was not always the machin
 
 - A lookup could name an activation before its `onStart` had run: 2 to 14 times in each run with a recovery.
 - When cold JVMs on a busy machine stalled for a second, admission dropped 2,236 and 1,476 cheap one-way messages in two runs.
+  One stalled handler had raised the actor's average cost to over 100 ms. Admission now has a cost that one turn cannot raise.
+- The gateway never answered a request to a quarantined name, because it had no reason for that refusal.
+- After a cluster was founded anew on the same ports, 3 of 9 actors with `withRestartAfterHostLoss()` stayed stopped. A lookup
+  that found any activation postponed the wake-up by five minutes, even if the store then rejected that activation's token.
+  The wake-up is now postponed only for the activation that holds the claim, on the host that the wake-up names.
+- If a move's target or source fails, one-way messages of the next 3.5 s can be lost although the actor keeps its state. At
+  most once allows that, so `stream-complete` counts them as endpoints. Holding the messages until the fence would avoid it.

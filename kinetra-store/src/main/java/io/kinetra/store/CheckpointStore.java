@@ -88,8 +88,12 @@ public interface CheckpointStore extends Application {
    */
   record Poll(
       String kind, long nowMillis, String host, boolean isHostNew, List<Running> runningActors) {
-    /** An actor that was running when its wake-up was taken until {@code leaseEndMillis}. */
-    public record Running(String name, long leaseEndMillis) {}
+    /**
+     * An activation that was running when its wake-up was taken until {@code leaseEndMillis}. It
+     * postpones the wake-up only if {@code fencingToken} has claimed the name and the wake-up names
+     * {@code host}. Until then it may still be rejected or lost, and nothing would notice.
+     */
+    public record Running(String name, long leaseEndMillis, String host, long fencingToken) {}
 
     long getLeaseEndMillis() {
       return nowMillis + WakeUps.LEASE_MILLIS;

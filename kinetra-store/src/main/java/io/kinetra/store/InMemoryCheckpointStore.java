@@ -35,7 +35,13 @@ public final class InMemoryCheckpointStore implements CheckpointStore {
 
   @Override
   public synchronized List<String> takeWakeUps(Poll poll) {
-    return getWakeUps(poll.kind()).take(poll);
+    return getWakeUps(poll.kind())
+        .take(
+            poll,
+            running -> {
+              Write stored = writes.get(List.of(poll.kind(), running.name()));
+              return stored != null && stored.writer().fencingToken() == running.fencingToken();
+            });
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * The wake-ups of one kind in an {@link InMemoryCheckpointStore}, as {@link WakeUpTable} keeps
@@ -34,9 +35,11 @@ final class InMemoryWakeUps {
     rowsByTime.add(row);
   }
 
-  List<String> take(Poll poll) {
+  List<String> take(Poll poll, Predicate<Poll.Running> hasClaim) {
     if (!poll.host().isEmpty()) {
-      poll.runningActors().forEach(running -> postpone(running, poll.nowMillis()));
+      poll.runningActors().stream()
+          .filter(hasClaim)
+          .forEach(running -> postpone(running, poll.nowMillis()));
       long expiryMillis = poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS;
       hostExpiries.put(poll.host(), expiryMillis);
       for (String host : List.copyOf(hostExpiries.keySet())) {
@@ -63,6 +66,7 @@ final class InMemoryWakeUps {
   private void postpone(Poll.Running running, long nowMillis) {
     Row row = rowsByName.get(running.name());
     if (row != null
+        && row.wakeUp().host().equals(running.host())
         && row.getWakeMillis() == running.leaseEndMillis()
         && row.wakeUp().dueMillis() > row.getWakeMillis()) {
       setWakeMillis(

@@ -4,6 +4,7 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.store.CheckpointStore.Poll;
@@ -85,8 +86,11 @@ final class WakeUpPoller {
     system.lookup(
         ref,
         outcome -> {
-          if (outcome instanceof Outcome.Ok) {
-            runningActors.add(new Poll.Running(ref.getName(), leaseEndMillis));
+          if (outcome instanceof Outcome.Ok<Owner> ok) {
+            Owner owner = ok.value();
+            runningActors.add(
+                new Poll.Running(
+                    ref.getName(), leaseEndMillis, owner.host(), owner.fencingToken()));
           } else if (outcome instanceof Outcome.Refused<?> refused
               && refused.reason() == Refusal.NOT_FOUND) {
             system.create(ref, Placement.PRIMARY, unused -> {});

@@ -74,10 +74,20 @@ final class WakeUpTable {
             createUpdate(
                 "kinetra_wake_up_v1",
                 "wake_millis = CASE WHEN due_millis < ? THEN due_millis ELSE ? END",
-                "kind = ? AND name = ? AND wake_millis = ? AND due_millis > wake_millis"))) {
+                "kind = ? AND name = ? AND wake_millis = ? AND due_millis > wake_millis"
+                    + " AND host = ? AND ? = (SELECT fencing_token FROM kinetra_checkpoint_v1"
+                    + " WHERE kind = kinetra_wake_up_v1.kind AND name = kinetra_wake_up_v1.name)"))) {
       for (Poll.Running running : poll.runningActors()) {
         byte[] name = running.name().getBytes(StandardCharsets.UTF_8);
-        bind(statement, checkMillis, checkMillis, poll.kind(), name, running.leaseEndMillis())
+        bind(
+                statement,
+                checkMillis,
+                checkMillis,
+                poll.kind(),
+                name,
+                running.leaseEndMillis(),
+                running.host(),
+                running.fencingToken())
             .addBatch();
       }
       statement.executeBatch();

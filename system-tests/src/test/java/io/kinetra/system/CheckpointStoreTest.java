@@ -178,11 +178,35 @@ class CheckpointStoreTest {
     assertThat(poll(store, "world", 4_000, "host-b")).isEmpty();
 
     assertThat(poll(store, "world", 4_001, "host-b")).containsExactly("a");
-    assertThat(poll(store, "world", 5_000, "host-a", new Poll.Running("a", 6_001))).isEmpty();
+    assertThat(poll(store, "world", 5_000, "host-a", new Poll.Running("a", 6_001, "host-a", 1)))
+        .isEmpty();
     assertThat(poll(store, "world", 7_000, "host-b")).as("postponed").isEmpty();
 
     assertThat(store.takeWakeUps(new Poll("world", 8_000, "host-b", true, List.of())))
         .containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @MethodSource("openStores")
+  void repeatsAWakeUpUntilTheRunningActivationHasClaimedItAndNamedItsHost(CheckpointStore store)
+      throws Exception {
+    List<String> names = List.of("low-token", "other-host", "owner");
+    for (String name : names) {
+      store.save(createWakeUp("realm", name, 5, new WakeUp(WakeUp.NEVER, 0, "host-a")));
+    }
+    assertThat(poll(store, "realm", 0, "host-a")).containsExactlyInAnyOrderElementsOf(names);
+
+    poll(
+        store,
+        "realm",
+        1_000,
+        "host-a",
+        new Poll.Running("low-token", 2_000, "host-a", 4),
+        new Poll.Running("other-host", 2_000, "host-b", 5),
+        new Poll.Running("owner", 2_000, "host-a", 5));
+
+    assertThat(poll(store, "realm", 2_000, "host-a"))
+        .containsExactlyInAnyOrder("low-token", "other-host");
   }
 
   @ParameterizedTest
