@@ -20,7 +20,7 @@ are too few to meet every such set, the fence also waits for the leases of all o
 
 ## Numbers
 
-`crash-detection.yaml` at 1,000 nodes, seed 1: failover fell from 7.55 to 4.48 s. With the control plane alone, 3 to 100 nodes, 5%
+`crash-detection.yaml` at 1,000 nodes, seed 1: failover fell from 7.55 to 4.48 s, and was 4.72 s after later changes. With the control plane alone, 3 to 100 nodes, 5%
 loss and 60 to 300 seeds each, the time from a crash until the fence had passed everywhere was at most 4.76 s, and 4.95 s for the
 leader's crash. `fence.pml` holds up to 7 nodes, and each of its nine mutations fails.
 
