@@ -78,13 +78,14 @@ fraction of what is left. Generations on two sides can still coincide, once in a
 - One seed of `exclusive` broke the assumption itself: the cluster shrank to one node, whose disk was later rolled back, and the third node was
   unreachable. Requiring every seed for views of two as well would catch it, but would send the commonest small case, one of three nodes gone for good, to the operator.
 
-The search over whole nodes found six more, each now in `scenarios/regressions`:
+The search over whole nodes found seven more, each now in `scenarios/regressions`:
 
 | Symptom | Cause | Change |
 |---|---|---|
 | No recovery, although every disk answered | A member of an earlier view, evicted since, was counted towards a quorum of the newest | Only members of the stored view count |
 | Two clusters after every disk was emptied | `recover` revived a cluster that the nodes had only heard of, beside an `init` | A recovery needs one disk that names the cluster |
 | No node asked for `init` | The selection of a cluster reused answers from before the last crash | Each selection starts without answers |
+| No node asked for `init` for 10 s | A node waited as long for a cluster that it had only heard of as for that of its disk | 5 s; asking the seeds again loses nothing |
 | A recovery evicted two healthy survivors | They were a quorum of a view that only a restarted node had installed | The disk keeps the last decisions, up to 768 bytes, and the next process passes them on |
 | Under `available`, two restarted neighbours founded a side each | Each ran its own 15 s timer | A side is founded by an ordinary recovery with a weaker condition, which removed a code path |
 | Under `available`, the last node was unavailable for 19 s | The same timer, plus the fence | 6 s, unless the node may still move to another cluster |

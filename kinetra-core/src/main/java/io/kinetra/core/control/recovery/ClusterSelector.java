@@ -109,9 +109,11 @@ final class ClusterSelector {
   }
 
   private boolean isSelecting(long nowNanos) {
+    // A cluster that this process has only heard of has no stored state to lose.
+    long timeoutNanos = CLUSTER_TIMEOUT_NANOS / (memory.getStore().getClusterId() == 0 ? 2 : 1);
     return host.getJoiner() != null
         && !memory.getStore().hasJoined()
-        && (memory.getClusterId() == 0 || nowNanos - clusterHeardNanos > CLUSTER_TIMEOUT_NANOS);
+        && (memory.getClusterId() == 0 || nowNanos - clusterHeardNanos > timeoutNanos);
   }
 
   private boolean isEarly(long nowNanos) {
