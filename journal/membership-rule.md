@@ -36,6 +36,9 @@ the answer to a probe.
 The code is not smaller. The detector went from 2,894 to about 2,700 lines, partly because its messages moved, and leasing from 670
 to 1,700, partly because the evidence for evictions moved there.
 
+A node behind about a second of delay, or seconds of jitter, passes its trials and can still fail calls. A trial timeout of 1.25 s
+ended three such failures of the search, and was rejected: a good link may have a round trip of 1 s, so healthy nodes would fail it.
+
 False deaths under the cluster's own load were not reproduced. `fleet/split-under-load.yaml` gave the earlier control plane none at
 82,000 or 35,000 datagrams per second and machine. At 35,000 it took 14.3 s to fail over and the current code 8.4 s, but with other
 changes to the data path, and the p99 of probes rose from 0.2 to 2.1 s.
