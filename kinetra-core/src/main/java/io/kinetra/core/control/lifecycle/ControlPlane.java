@@ -32,8 +32,7 @@ public final class ControlPlane implements Loop {
   public ControlPlane(long nowNanos, ControlContext context, byte[] hint, ControlOutput output) {
     membership = context.membership();
     profile = context.identity().profile();
-    memory =
-        new ClusterMemory(context.identity(), new StateStore(context, hint, output::storeHint));
+    memory = new ClusterMemory(context.identity(), new StateStore(context, hint, output));
     lifecycle = new Lifecycle(nowNanos, context, memory, output);
     bootstrap = new Bootstrap(nowNanos, context, memory, lifecycle);
     router = new InboundRouter(context, memory, lifecycle, bootstrap);

@@ -15,7 +15,6 @@ import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateStore implements ProposalLog {
   private final ControlContext context;
-  private final Consumer<byte[]> writer;
+  private final HintWriter writer;
   private final ObjectLinkedOpenHashSet<MemberRecord> candidates;
 
   /** The state at the start, whose view counts until this process installs one. */
@@ -44,7 +43,7 @@ public final class StateStore implements ProposalLog {
   private long syncedWriteCount;
   private long awaitedWriteCount;
 
-  public StateStore(ControlContext context, byte[] hint, Consumer<byte[]> writer) {
+  public StateStore(ControlContext context, byte[] hint, HintWriter writer) {
     this.context = context;
     this.writer = writer;
     initial = StoredState.decode(hint);
@@ -203,7 +202,7 @@ public final class StateStore implements ProposalLog {
     }
     isDirty = false;
     writeCount++;
-    writer.accept(
+    writer.storeHint(
         new StoredState(
                 clusterId,
                 highestViewNumber,
