@@ -47,7 +47,10 @@ public final class JvmLauncher implements AutoCloseable {
           "-XX:InlineSmallCode=600",
           "-XX:FreqInlineSize=100",
           "-XX:LoopOptsCount=5",
-          "-XX:LoopUnrollLimit=0");
+          "-XX:LoopUnrollLimit=0",
+          // Compile branches that were never taken, or a first fault discards the hot code.
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0");
 
   private final Set<Process> children = ConcurrentHashMap.newKeySet();
   private final Thread shutdownHook = new Thread(this::killChildren, "kinetra-launcher-shutdown");
