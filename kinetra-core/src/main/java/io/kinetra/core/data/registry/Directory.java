@@ -139,6 +139,7 @@ public final class Directory {
   /** Acquires and gives up shards; returns whether any was given up. */
   public boolean handleView(ShardTable previous) {
     tokens.handleView();
+    history.discardExpired();
     List<Shard> lost = shards.handleView(previous);
     history.handleView(lost, previous.getView().getMemberCount() == 0);
     if (!lost.isEmpty()) {

@@ -133,6 +133,12 @@ final class GrantHistory {
 
   /** Returns whether any eviction is within the reclaim window, after dropping expired history. */
   private boolean isRecording() {
+    discardExpired();
+    return !evictions.isEmpty();
+  }
+
+  /** Must precede a change of the owned shards, whose {@code historyStartView} it updates. */
+  void discardExpired() {
     while (!evictions.isEmpty() && evictions.element().expiryNanos() <= time.getNowNanos()) {
       evictions.remove();
       discardBefore(
@@ -140,7 +146,6 @@ final class GrantHistory {
               ? cluster.getView().getNumber() + 1
               : evictions.element().viewNumber());
     }
-    return !evictions.isEmpty();
   }
 
   private void discardBefore(int viewNumber) {
