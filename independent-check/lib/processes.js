@@ -39,6 +39,9 @@ export class Processes {
       stdio: ["ignore", log, log],
     });
     closeSync(log);
+    child.on("exit", (status, signal) =>
+      console.error(`exit: ${name} status=${status} signal=${signal}`),
+    );
     this.#processes.set(name, { child, exit: once(child, "exit") });
   }
 
