@@ -125,8 +125,10 @@ export class Cluster {
         const signal = kind === "drain" ? "SIGTERM" : "SIGKILL";
         const exitStatus = await this.#processes.stop(nodeNames, signal, durationMs);
         nodes.forEach((node) => this.#startNode(node, disk));
-        if (kind === "majority-loss" && !omitsRecover) {
+        if (kind === "majority-loss") {
           await this.#waitUntilLive();
+        }
+        if (kind === "majority-loss" && !omitsRecover) {
           await this.#runClusterCommand("recover");
         }
         return exitStatus;

@@ -92,7 +92,8 @@ export const SCHEDULES = {
     sharesMachines: true,
     hasStreams: true,
     steps: [
-      createStep("garbage", BOTH_MACHINES, 2_000, 3_000),
+      // A node that is not a router gets only a few datagrams a second from the network.
+      createStep("garbage", BOTH_MACHINES, 10_000, 3_000),
       createRouterStep("drain", FIRST_MACHINE, 0, 3_000),
       createRouterStep("short-pause", SECOND_MACHINE, 300, 2_000),
       createRouterStep("short-pause", FIRST_MACHINE, 2_000, 3_000),
