@@ -55,3 +55,7 @@ A move waits until the actor's output has been accepted. The release of a finish
 acknowledged. A one-way message that is returned and sent again can therefore arrive after a message of the name's next
 activation. The two activations do not overlap, but the match workload reports it as S1. It was seen with two nodes, lifetimes
 of 4 s, and 10 s in which one direction lost every datagram over 103 bytes. Releasing after an output barrier would close it.
+
+That was tried, with one barrier over the whole node. It ended these failures (0 of 400 seeds, against 2 of 60), but 2 of 500 generated schedules then failed P5, so it was
+not kept. The probable cause is a circular wait: the barrier also covers a returned message to a stopped actor, which waits for that actor's release. Two nodes can wait for each
+other in the same way. The barrier must cover only the stopped actors' own output, and a message to a name that is being released must not hold it.

@@ -7,6 +7,9 @@ import { CONVERGENCE_MS, DEADLINE_MS, FAILOVER_MS, groupBy, listPairs } from "./
 /** The time after SIGCONT in which a handler that had passed its lease check may still run. */
 const FROZEN_HANDLER_MS = 250;
 
+/** The time after its stop for a move in which an actor's state may still be only at the source. */
+const MOVE_MS = 250;
+
 /** @type {Record<string, Check>} */
 export const ACTOR_CHECKS = {
   *"at-most-once"({ handlingsById, requestsById }) {
@@ -162,7 +165,10 @@ export const ACTOR_CHECKS = {
             last.detail === "MIGRATED" &&
             last.timeMs <= next.timeMs
           : (!next && (last?.type !== "stop" || last.timeMs > history.endMs)) ||
-            history.mayBeLost(activation, next?.timeMs ?? last?.timeMs ?? 0);
+            history.mayBeLost(
+              activation,
+              next?.timeMs ?? (last?.timeMs ?? 0) + (last?.detail === "MIGRATED" ? MOVE_MS : 0),
+            );
       yield [!gap && isContinued, gap, last, next];
     }
   },

@@ -122,7 +122,8 @@ class ContainmentProcessTest {
   @Order(2)
   void survivesAnExternalServiceThatHangsAndRunsOtherEffects() throws Exception {
     ActorRef<String, String> saver = HarmfulNode.PARALLEL.getRef("saver");
-    assertThat(client.ask(saver, "save").join()).isInstanceOf(Outcome.Ok.class);
+    // The flood of the previous test may still cause refusals.
+    waitUntil(() -> client.ask(saver, "save").join() instanceof Outcome.Ok<String>);
     Thread.sleep(1_500);
 
     waitUntil(
