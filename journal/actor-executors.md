@@ -71,3 +71,16 @@ Pekko, on eight cores in the earlier runs, answered 152,000 to 194,000.
   have sent later messages elsewhere. Those messages are refused instead of returned.
 - **Waiting effects started at their own deadline** and ended unknown, where a refusal was certain.
 - Not tried: mailboxes by index, which would avoid dirtying the card table (about 2% in the profile).
+
+## The last comparison
+
+684a4f55 against 9bdd085, medians of three alternating runs of `benchmarks/run saturated latency sparse` on JDK 25. The causes of these losses are not known. The sparse case uses
+ordinary code now, and used tuned code in 9bdd085.
+
+| Figure | 9bdd085 | 684a4f55 |
+|---|---|---|
+| Saturated, tuned: thousand replies per CPU-second, Zipf; uniform | 965; 781 | 681; 632 |
+| 40,000 requests/s per node: p99, ms; cores | 0.88; 0.86 | 1.26; 0.93 |
+| Sparse: thousand replies per CPU-second; p99, ms | 22.9; 4.1 | 24.4; 8.7 |
+| Sparse with 16 requests in flight: thousand replies per CPU-second | 39.9 | 34.2 |
+| Idle afterwards, % of a core | 0.66 | 1.39 |

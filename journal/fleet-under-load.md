@@ -33,3 +33,10 @@ that is not known.
 2. Let a router tell remote senders that its own nodes are behind. Today only a slow trunk causes shedding.
 3. Warm up the code for refusals, timeouts and view changes before a node serves.
 4. Do not take lost datagrams of an overloaded machine for a small MTU, as hundreds of links did.
+
+## The same overload without a fault
+
+`steady.yaml` had held 7,000 requests/s per node for 50 s. Held for two minutes at b28b0cd2, it ran well for 50 s. Then two machines fell behind, others followed, and healthy nodes
+were evicted: 84% answered, 941 false deaths. Without the compiler options of the third row it collapsed within 10 s of the ramp's end: 47% answered, 881 false deaths, and one virtual machine
+was lost at some time in that run. So the options stay, and 7,000 is not a rate that these machines sustain. What starts the overload after 50 s is not known.
+5,000 requests/s per node passed for two minutes. The faults' rate was derived from 7,000, so their survivors carried more than any rate that has been held that long.

@@ -1,5 +1,5 @@
 # A lost machine, a lost fifth with empty disks, and a split with a crash on the larger side.
-# The split's 750 survivors then carry 75% of the rate that steady.yaml sustains.
+# The split's 750 survivors then carry about 5,400 requests/s each.
 name: fleet-faults-under-load
 duration: 400s
 cluster: {nodes: 1200, machines: 40}
