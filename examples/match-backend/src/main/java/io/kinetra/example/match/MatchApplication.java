@@ -39,7 +39,7 @@ public final class MatchApplication implements GatewayApplication {
   @Override
   public void configure(ApplicationBuilder builder) {
     store.configure(builder);
-    builder.setVersion("0.1.0").addKind(Match.KIND);
+    builder.setVersion("0.2.0").addKind(Match.KIND);
     builder.addService(
         new Service() {
           @Override
