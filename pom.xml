@@ -209,6 +209,9 @@
                   <includes>
                     <include>io/kinetra/api/**/*.class</include>
                     <include>io/kinetra/core/**/*.class</include>
+                    <include>io/kinetra/scenario/**/*.class</include>
+                    <include>io/kinetra/trace/**/*.class</include>
+                    <include>io/kinetra/workload/**/*.class</include>
                     <include>io/kinetra/verify/**/*.class</include>
                     <include>io/kinetra/sim/**/*.class</include>
                   </includes>
@@ -223,8 +226,8 @@
                   <includes>
                     <include>io/kinetra/api/**/*.class</include>
                     <include>io/kinetra/core/**/*.class</include>
-                    <include>io/kinetra/verify/scenario/**/*.class</include>
-                    <include>io/kinetra/verify/workload/**/*.class</include>
+                    <include>io/kinetra/scenario/**/*.class</include>
+                    <include>io/kinetra/workload/**/*.class</include>
                   </includes>
                 </configuration>
               </execution>

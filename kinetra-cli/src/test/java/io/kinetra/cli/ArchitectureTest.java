@@ -32,11 +32,11 @@ class ArchitectureTest {
       core.data.registry,   core.control.membership core.control.lease
       core.data.routing,    core.control.membership core.control.lease
       core.actor,      core.control core.data core.wire
-      verify.scenario, verify.workload verify.trace verify.check verify.report
-      verify.workload, verify.check core.control.lifecycle core.data.link core.data.registry core.data.routing core.actor
-      verify.trace,    verify.workload
+      scenario,        workload trace verify
+      workload,        verify.check core.control.lifecycle core.data.link core.data.registry core.data.routing core.actor
+      trace,           workload
       sim,             node cli
-      node,            sim verify cli
+      node,            sim verify scenario trace workload cli
       """)
   void keepsLayersApart(String layer, String forbiddenLayers) {
     String[] forbiddenPackages =
@@ -65,7 +65,13 @@ class ArchitectureTest {
         .and()
         .areDeclaredInClassesThat()
         .resideInAnyPackage(
-            "io.kinetra.api..", "io.kinetra.core..", "io.kinetra.verify..", "io.kinetra.sim..")
+            "io.kinetra.api..",
+            "io.kinetra.core..",
+            "io.kinetra.scenario..",
+            "io.kinetra.trace..",
+            "io.kinetra.workload..",
+            "io.kinetra.verify..",
+            "io.kinetra.sim..")
         .should()
         .beFinal()
         .check(CLASSES);

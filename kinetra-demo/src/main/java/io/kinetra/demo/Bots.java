@@ -8,7 +8,7 @@ import io.kinetra.example.match.Command;
 import io.kinetra.example.match.Frame;
 import io.kinetra.example.match.Match;
 import io.kinetra.example.match.Player;
-import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.trace.NodeAddresses;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.kinetra.demo;
 
 import io.kinetra.harness.SocketRun;
 import io.kinetra.harness.SocketSettings;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.ScenarioReader;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.ScenarioReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

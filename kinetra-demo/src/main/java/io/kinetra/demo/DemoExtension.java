@@ -18,7 +18,7 @@ import io.kinetra.harness.child.NodePlan;
 import io.kinetra.harness.child.RunFiles;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.store.JdbcCheckpointStore;
-import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.trace.NodeAddresses;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,6 @@
 package io.kinetra.demo;
 
-import io.kinetra.verify.scenario.WorkloadSpec;
+import io.kinetra.scenario.WorkloadSpec;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;

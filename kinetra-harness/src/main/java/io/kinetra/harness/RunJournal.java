@@ -1,12 +1,12 @@
 package io.kinetra.harness;
 
 import io.kinetra.harness.hosts.Coordination;
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.trace.DurableStream;
-import io.kinetra.verify.trace.FaultRecorder;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.RunDirectory;
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.trace.DurableStream;
+import io.kinetra.trace.FaultRecorder;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.RunDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

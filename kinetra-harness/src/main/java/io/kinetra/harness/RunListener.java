@@ -1,7 +1,7 @@
 package io.kinetra.harness;
 
 import io.kinetra.harness.child.NodeReport;
-import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.trace.ProcessEvent;
 import java.util.SortedMap;
 
 /** Follows a socket run. All calls come from the thread that executes it. */

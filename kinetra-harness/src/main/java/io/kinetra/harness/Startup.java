@@ -6,7 +6,7 @@ import io.kinetra.harness.child.RunFiles;
 import io.kinetra.harness.hosts.Coordination;
 import io.kinetra.harness.hosts.Phase;
 import io.kinetra.harness.hosts.SingleHost;
-import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.scenario.Scenario;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

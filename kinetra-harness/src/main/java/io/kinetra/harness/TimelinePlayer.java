@@ -2,10 +2,10 @@ package io.kinetra.harness;
 
 import io.kinetra.harness.child.ChildCommand;
 import io.kinetra.harness.child.NodeReport;
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.TimelineEvent;
-import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.TimelineEvent;
+import io.kinetra.trace.ProcessEvent;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.BitSet;

@@ -1,6 +1,6 @@
 package io.kinetra.replay;
 
-import io.kinetra.verify.trace.TraceWriter;
+import io.kinetra.trace.TraceWriter;
 import java.util.function.Consumer;
 
 /** An event that the replay itself adds to the trace, such as a divergence. */

@@ -4,13 +4,13 @@ import static io.kinetra.replay.Recordings.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.scenario.Selection;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.report.Report;
-import io.kinetra.verify.scenario.FaultEffect;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.ScenarioReader;
-import io.kinetra.verify.scenario.Selection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.kinetra.replay;
 
 import io.kinetra.api.Application;
 import io.kinetra.node.NodeConfig;
+import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.sim.SimulationOptions;
+import io.kinetra.trace.EventFields;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.Trace;
 import io.kinetra.verify.report.Report;
-import io.kinetra.verify.scenario.ScenarioReader;
-import io.kinetra.verify.trace.EventFields;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.Trace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,16 +1,16 @@
 package io.kinetra.sim;
 
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.sim.engine.Scheduler;
 import io.kinetra.sim.fabric.Fabric;
 import io.kinetra.sim.fabric.ProcessObserver;
 import io.kinetra.sim.fabric.SimulatedNode;
 import io.kinetra.sim.fabric.SimulatedProcess;
+import io.kinetra.trace.FaultRecorder;
+import io.kinetra.trace.NodeAddresses;
 import io.kinetra.verify.report.Report;
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.TimelineEvent;
-import io.kinetra.verify.trace.FaultRecorder;
-import io.kinetra.verify.trace.NodeAddresses;
 import java.util.Locale;
 import java.util.function.Function;
 

@@ -2,8 +2,8 @@ package io.kinetra.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.verify.report.Report;
-import io.kinetra.verify.scenario.ScenarioReader;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

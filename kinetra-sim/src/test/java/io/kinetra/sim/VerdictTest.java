@@ -2,10 +2,10 @@ package io.kinetra.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.scenario.ScenarioReader;
 import org.junit.jupiter.api.Test;
 
 /** A run passes only if it has tested the promises. */

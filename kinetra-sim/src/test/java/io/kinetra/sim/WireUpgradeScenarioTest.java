@@ -2,8 +2,8 @@ package io.kinetra.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.verify.report.Report;
-import io.kinetra.verify.scenario.ScenarioReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,13 +1,13 @@
 package io.kinetra.testkit;
 
 import io.kinetra.api.Cancellable;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.NetworkFault;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.fabric.SimulatedProcess;
-import io.kinetra.verify.scenario.Fault;
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.NetworkFault;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.TimelineEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

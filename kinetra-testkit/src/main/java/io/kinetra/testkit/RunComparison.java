@@ -1,7 +1,7 @@
 package io.kinetra.testkit;
 
-import io.kinetra.verify.trace.Trace;
-import io.kinetra.verify.trace.TraceDifference;
+import io.kinetra.trace.Trace;
+import io.kinetra.trace.TraceDifference;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

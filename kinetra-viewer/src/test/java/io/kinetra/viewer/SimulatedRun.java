@@ -1,10 +1,10 @@
 package io.kinetra.viewer;
 
+import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.scenario.ScenarioReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

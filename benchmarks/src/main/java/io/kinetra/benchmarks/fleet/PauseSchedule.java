@@ -1,8 +1,8 @@
 package io.kinetra.benchmarks.fleet;
 
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.ScenarioReader;
-import io.kinetra.verify.scenario.TimelineEvent;
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.scenario.TimelineEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import io.kinetra.replay.Replay;
 import io.kinetra.replay.ReplayReport;
 import io.kinetra.replay.actor.ActorReplay;
 import io.kinetra.replay.actor.ActorReport;
-import io.kinetra.verify.trace.ActorSelector;
+import io.kinetra.trace.ActorSelector;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

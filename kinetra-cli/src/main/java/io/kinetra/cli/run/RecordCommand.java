@@ -2,9 +2,9 @@ package io.kinetra.cli.run;
 
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.replay.SimulatedRecording;
+import io.kinetra.scenario.Scenario;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.report.Report;
-import io.kinetra.verify.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,9 +1,9 @@
 package io.kinetra.cli.run;
 
 import io.kinetra.config.BadInputException;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.sim.search.SearchSpace;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.ScenarioReader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

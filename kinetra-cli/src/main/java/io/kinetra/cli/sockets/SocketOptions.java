@@ -8,7 +8,7 @@ import io.kinetra.harness.SocketSettings;
 import io.kinetra.harness.child.DatagramDetail;
 import io.kinetra.harness.hosts.HostList;
 import io.kinetra.node.socket.HostPort;
-import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.scenario.Scenario;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;

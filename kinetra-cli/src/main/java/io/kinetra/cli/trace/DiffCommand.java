@@ -1,8 +1,8 @@
 package io.kinetra.cli.trace;
 
 import io.kinetra.cli.support.ExitStatus;
-import io.kinetra.verify.trace.Trace;
-import io.kinetra.verify.trace.TraceDifference;
+import io.kinetra.trace.Trace;
+import io.kinetra.trace.TraceDifference;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,14 +1,14 @@
 package io.kinetra.cli.trace;
 
 import io.kinetra.cli.support.ExitStatus;
+import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.EventFields;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.Trace;
+import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.TraceReader;
+import io.kinetra.trace.WallClock;
 import io.kinetra.verify.history.ActorEvents;
-import io.kinetra.verify.trace.ActorSelector;
-import io.kinetra.verify.trace.EventFields;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.Trace;
-import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.verify.trace.TraceReader;
-import io.kinetra.verify.trace.WallClock;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.EnumSet;

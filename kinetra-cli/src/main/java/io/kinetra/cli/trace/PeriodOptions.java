@@ -1,6 +1,6 @@
 package io.kinetra.cli.trace;
 
-import io.kinetra.verify.trace.Period;
+import io.kinetra.trace.Period;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -1,11 +1,11 @@
 package io.kinetra.cli.trace;
 
 import io.kinetra.config.BadInputException;
+import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.history.TraceIndex;
 import io.kinetra.verify.report.ReportText;
-import io.kinetra.verify.trace.ActorSelector;
-import io.kinetra.verify.trace.TraceEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,9 +3,9 @@ package io.kinetra.cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.node.NodeConfig;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.ScenarioReader;
-import io.kinetra.verify.scenario.ScenarioWriter;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.scenario.ScenarioWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

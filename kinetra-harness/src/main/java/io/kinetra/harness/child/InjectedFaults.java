@@ -1,12 +1,12 @@
 package io.kinetra.harness.child;
 
-import io.kinetra.verify.scenario.Fault;
-import io.kinetra.verify.scenario.FaultEffect;
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.NetworkFault;
-import io.kinetra.verify.scenario.NetworkSpec;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.Selection;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.NetworkFault;
+import io.kinetra.scenario.NetworkSpec;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.Selection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

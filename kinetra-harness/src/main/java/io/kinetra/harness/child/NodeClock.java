@@ -1,8 +1,8 @@
 package io.kinetra.harness.child;
 
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.TimelineEvent;
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.TimelineEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;

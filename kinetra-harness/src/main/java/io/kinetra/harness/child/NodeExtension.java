@@ -3,7 +3,7 @@ package io.kinetra.harness.child;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
-import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.trace.NodeAddresses;
 import java.io.IOException;
 import java.util.function.Consumer;
 

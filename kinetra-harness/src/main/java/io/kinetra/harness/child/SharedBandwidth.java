@@ -1,7 +1,7 @@
 package io.kinetra.harness.child;
 
-import io.kinetra.verify.scenario.BandwidthQueue;
-import io.kinetra.verify.scenario.ClusterSpec;
+import io.kinetra.scenario.BandwidthQueue;
+import io.kinetra.scenario.ClusterSpec;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

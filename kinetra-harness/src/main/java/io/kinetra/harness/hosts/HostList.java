@@ -3,7 +3,7 @@ package io.kinetra.harness.hosts;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.socket.HostPort;
-import io.kinetra.verify.scenario.ClusterSpec;
+import io.kinetra.scenario.ClusterSpec;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;

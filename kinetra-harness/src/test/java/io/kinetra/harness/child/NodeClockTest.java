@@ -3,9 +3,9 @@ package io.kinetra.harness.child;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.ScenarioReader;
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.ScenarioReader;
 import org.junit.jupiter.api.Test;
 
 class NodeClockTest {

@@ -13,7 +13,7 @@ import io.kinetra.node.recording.actor.RecordType;
 import io.kinetra.node.recording.actor.RecordedInput;
 import io.kinetra.node.recording.actor.RecordedOutput;
 import io.kinetra.replay.merge.Interval;
-import io.kinetra.verify.trace.ActorStep;
+import io.kinetra.trace.ActorStep;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.kinetra.replay.actor;
 
 import io.kinetra.node.recording.ProcessHeader;
 import io.kinetra.node.recording.actor.ActivationHeader;
-import io.kinetra.verify.trace.ActorName;
-import io.kinetra.verify.trace.ActorStep;
+import io.kinetra.trace.ActorName;
+import io.kinetra.trace.ActorStep;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.kinetra.replay.actor;
 
+import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.ActorStep;
+import io.kinetra.trace.EventFields;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.WallClock;
 import io.kinetra.verify.report.ReportText;
 import io.kinetra.verify.report.Verdict;
-import io.kinetra.verify.trace.ActorSelector;
-import io.kinetra.verify.trace.ActorStep;
-import io.kinetra.verify.trace.EventFields;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.WallClock;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

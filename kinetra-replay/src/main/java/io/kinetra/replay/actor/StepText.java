@@ -13,7 +13,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.node.recording.actor.Handles;
 import io.kinetra.node.recording.actor.RecordedInput;
 import io.kinetra.node.recording.actor.RecordedOutput;
-import io.kinetra.verify.trace.Records;
+import io.kinetra.trace.Records;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.kinetra.replay.infer;
 
-import io.kinetra.verify.scenario.Fault;
-import io.kinetra.verify.scenario.FaultEffect;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
 
 /** Creates faults whose numbers are rounded for a person to read and edit. */
 final class Faults {

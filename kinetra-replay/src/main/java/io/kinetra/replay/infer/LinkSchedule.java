@@ -1,10 +1,10 @@
 package io.kinetra.replay.infer;
 
-import io.kinetra.verify.scenario.ClusterSpec;
-import io.kinetra.verify.scenario.Fault;
-import io.kinetra.verify.scenario.FaultEffect;
-import io.kinetra.verify.scenario.NetworkFault;
-import io.kinetra.verify.scenario.Selection;
+import io.kinetra.scenario.ClusterSpec;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.NetworkFault;
+import io.kinetra.scenario.Selection;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;

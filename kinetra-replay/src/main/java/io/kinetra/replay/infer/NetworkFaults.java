@@ -1,6 +1,6 @@
 package io.kinetra.replay.infer;
 
-import io.kinetra.verify.scenario.Fault;
+import io.kinetra.scenario.Fault;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

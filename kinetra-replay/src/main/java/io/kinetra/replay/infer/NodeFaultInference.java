@@ -1,7 +1,7 @@
 package io.kinetra.replay.infer;
 
-import io.kinetra.verify.scenario.Fault;
-import io.kinetra.verify.scenario.Selection;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.Selection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -4,7 +4,7 @@ import io.kinetra.replay.merge.ClusterHistory;
 import io.kinetra.replay.merge.DatagramLog;
 import io.kinetra.replay.merge.ProcessHistory;
 import io.kinetra.replay.source.Parallel;
-import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;

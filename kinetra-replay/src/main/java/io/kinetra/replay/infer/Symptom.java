@@ -1,8 +1,8 @@
 package io.kinetra.replay.infer;
 
-import io.kinetra.verify.scenario.Fault;
-import io.kinetra.verify.scenario.FaultEffect;
-import io.kinetra.verify.scenario.Selection;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.Selection;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

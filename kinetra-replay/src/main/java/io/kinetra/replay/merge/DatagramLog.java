@@ -2,7 +2,7 @@ package io.kinetra.replay.merge;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.node.recording.RecordedDatagram;
-import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;

@@ -1,7 +1,7 @@
 package io.kinetra.replay.merge;
 
 import io.kinetra.replay.source.Parallel;
-import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.kinetra.replay.merge;
 
 import io.kinetra.replay.source.RecordedProcess;
-import io.kinetra.verify.scenario.DiskState;
+import io.kinetra.scenario.DiskState;
 import java.util.List;
 
 /**

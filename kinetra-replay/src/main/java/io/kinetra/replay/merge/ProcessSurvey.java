@@ -19,7 +19,7 @@ import io.kinetra.node.recording.RecordedEventSink;
 import io.kinetra.replay.source.EntryStream;
 import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.Warnings;
-import io.kinetra.verify.trace.NodeAddresses;
+import io.kinetra.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashSet;

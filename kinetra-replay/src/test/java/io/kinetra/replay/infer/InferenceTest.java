@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.verify.scenario.DatagramFate;
-import io.kinetra.verify.scenario.Fault;
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.NetworkConditions;
-import io.kinetra.verify.scenario.ScenarioReader;
+import io.kinetra.scenario.DatagramFate;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.NetworkConditions;
+import io.kinetra.scenario.ScenarioReader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;

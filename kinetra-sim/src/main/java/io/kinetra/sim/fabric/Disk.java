@@ -1,7 +1,7 @@
 package io.kinetra.sim.fabric;
 
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.verify.scenario.DiskState;
+import io.kinetra.scenario.DiskState;
 
 /** A node's data directory: its latest hint, and one earlier hint chosen uniformly. */
 final class Disk {

@@ -1,8 +1,8 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.scenario.BandwidthQueue;
 import io.kinetra.sim.engine.Partition;
-import io.kinetra.verify.scenario.BandwidthQueue;
-import io.kinetra.verify.trace.TraceWriter;
+import io.kinetra.trace.TraceWriter;
 
 /** One machine's network queues and cores, and what it shares with other machines. */
 record Machine(

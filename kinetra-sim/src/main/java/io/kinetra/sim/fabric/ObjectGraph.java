@@ -19,7 +19,7 @@ final class ObjectGraph {
   private static final long CACHED_NANOS = 1_500_000;
 
   private static final List<String> TRAVERSED_PACKAGES =
-      List.of("io.kinetra.core.", "io.kinetra.verify.workload.");
+      List.of("io.kinetra.core.", "io.kinetra.workload.");
 
   /** The reference fields of the project's own classes; other objects are leaves. */
   private static final ClassValue<List<Field>> FIELDS =

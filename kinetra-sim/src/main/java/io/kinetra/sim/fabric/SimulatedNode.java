@@ -6,9 +6,9 @@ import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.verify.scenario.DiskState;
-import io.kinetra.verify.scenario.TimelineEvent;
-import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.scenario.DiskState;
+import io.kinetra.scenario.TimelineEvent;
+import io.kinetra.trace.ProcessEvent;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,7 +15,7 @@ import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.verify.trace.NodeTrace;
+import io.kinetra.trace.NodeTrace;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

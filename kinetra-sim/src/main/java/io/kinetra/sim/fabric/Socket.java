@@ -4,12 +4,12 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Transport;
-import io.kinetra.verify.scenario.BandwidthQueue;
-import io.kinetra.verify.scenario.DatagramFate;
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.NetworkConditions;
-import io.kinetra.verify.scenario.NetworkSpec;
-import io.kinetra.verify.trace.DropReason;
+import io.kinetra.scenario.BandwidthQueue;
+import io.kinetra.scenario.DatagramFate;
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.NetworkConditions;
+import io.kinetra.scenario.NetworkSpec;
+import io.kinetra.trace.DropReason;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

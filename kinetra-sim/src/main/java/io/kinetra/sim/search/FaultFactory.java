@@ -3,11 +3,11 @@ package io.kinetra.sim.search;
 import static io.kinetra.sim.search.Draws.MILLISECOND;
 import static io.kinetra.sim.search.Draws.SECOND;
 
-import io.kinetra.verify.scenario.ClusterSpec;
-import io.kinetra.verify.scenario.DiskState;
-import io.kinetra.verify.scenario.Fault;
-import io.kinetra.verify.scenario.FaultEffect;
-import io.kinetra.verify.scenario.Selection;
+import io.kinetra.scenario.ClusterSpec;
+import io.kinetra.scenario.DiskState;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.Selection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;

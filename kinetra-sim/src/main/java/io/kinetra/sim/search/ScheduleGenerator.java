@@ -3,10 +3,10 @@ package io.kinetra.sim.search;
 import static io.kinetra.sim.search.Draws.MILLISECOND;
 import static io.kinetra.sim.search.Draws.SECOND;
 
-import io.kinetra.verify.scenario.Fault;
-import io.kinetra.verify.scenario.FaultEffect;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.Selection;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.Selection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

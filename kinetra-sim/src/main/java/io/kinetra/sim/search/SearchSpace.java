@@ -1,6 +1,6 @@
 package io.kinetra.sim.search;
 
-import io.kinetra.verify.scenario.Scenario;
+import io.kinetra.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package io.kinetra.sim.search;
 
 import io.kinetra.api.Application;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.Scenario;
 import io.kinetra.verify.report.Verdict;
-import io.kinetra.verify.scenario.Fault;
-import io.kinetra.verify.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 

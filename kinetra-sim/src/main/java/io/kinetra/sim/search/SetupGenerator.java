@@ -6,12 +6,12 @@ import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.link.LinkConfig;
-import io.kinetra.verify.scenario.ClusterSpec;
-import io.kinetra.verify.scenario.Expectation;
-import io.kinetra.verify.scenario.MatchSpec;
-import io.kinetra.verify.scenario.NetworkSpec;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.WorkloadSpec;
+import io.kinetra.scenario.ClusterSpec;
+import io.kinetra.scenario.Expectation;
+import io.kinetra.scenario.MatchSpec;
+import io.kinetra.scenario.NetworkSpec;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.WorkloadSpec;
 import java.util.EnumSet;
 import java.util.List;
 

@@ -1,14 +1,14 @@
 package io.kinetra.sim.search;
 
 import io.kinetra.api.Application;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.ScenarioWriter;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.sim.ViewObserver;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.ScenarioWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;

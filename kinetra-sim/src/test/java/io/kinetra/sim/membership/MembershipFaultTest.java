@@ -3,10 +3,10 @@ package io.kinetra.sim.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.CoreConfigKeys;
+import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.report.Report;
-import io.kinetra.verify.scenario.ScenarioReader;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,9 +1,9 @@
 package io.kinetra.sim.search;
 
+import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.scenario.ScenarioReader;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;

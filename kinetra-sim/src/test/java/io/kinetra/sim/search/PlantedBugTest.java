@@ -2,9 +2,9 @@ package io.kinetra.sim.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.verify.report.Verdict;
-import io.kinetra.verify.scenario.Scenario;
-import io.kinetra.verify.scenario.ScenarioReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.verify.trace.Records;
+import io.kinetra.trace.Records;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,16 +1,16 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.scenario.FaultTimeline;
-import io.kinetra.verify.scenario.ScenarioReader;
-import io.kinetra.verify.scenario.ScenarioWriter;
-import io.kinetra.verify.scenario.TimelineEvent;
-import io.kinetra.verify.trace.CheckSettings;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.RunManifest;
-import io.kinetra.verify.trace.Trace;
-import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.verify.trace.TraceWriter;
+import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.scenario.ScenarioWriter;
+import io.kinetra.scenario.TimelineEvent;
+import io.kinetra.trace.CheckSettings;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.RunManifest;
+import io.kinetra.trace.Trace;
+import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.TraceWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

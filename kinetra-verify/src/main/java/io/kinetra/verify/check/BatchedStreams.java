@@ -1,6 +1,6 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.TraceWriter;
+import io.kinetra.trace.TraceWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;

@@ -1,9 +1,9 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.scenario.Expectation;
+import io.kinetra.trace.NodeAddresses;
 import io.kinetra.verify.check.CallCounts.Column;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.scenario.Expectation;
-import io.kinetra.verify.trace.NodeAddresses;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.NodeAddresses;
-import io.kinetra.verify.trace.RunManifest;
+import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.RunManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.StateChange;
+import io.kinetra.trace.StateChange;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,7 +1,7 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.Records;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
 import java.util.Comparator;
 
 /** An input of the cluster stage, which sees the events of all nodes in time order. */

@@ -1,11 +1,11 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.MemberCause;
-import io.kinetra.verify.trace.FaultRecorder;
-import io.kinetra.verify.trace.Impairment;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RunManifest;
+import io.kinetra.trace.FaultRecorder;
+import io.kinetra.trace.Impairment;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RunManifest;
 import java.util.BitSet;
 import java.util.List;
 

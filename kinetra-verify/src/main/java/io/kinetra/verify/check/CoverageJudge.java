@@ -1,6 +1,6 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.scenario.Expectation;
+import io.kinetra.scenario.Expectation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -1,9 +1,9 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RequestResult;
-import io.kinetra.verify.trace.Sequences;
-import io.kinetra.verify.trace.WorkloadNames;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RequestResult;
+import io.kinetra.trace.Sequences;
+import io.kinetra.trace.WorkloadNames;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**

@@ -1,7 +1,7 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RequestResult;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RequestResult;
 import java.util.Arrays;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.verify.trace.RequestResult;
+import io.kinetra.trace.RequestResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
 

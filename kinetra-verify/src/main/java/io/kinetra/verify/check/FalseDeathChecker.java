@@ -2,7 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
-import io.kinetra.verify.trace.Records;
+import io.kinetra.trace.Records;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.NodeAddresses;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RunManifest;
-import io.kinetra.verify.trace.Trace;
-import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.verify.trace.TraceWriter;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RunManifest;
+import io.kinetra.trace.Trace;
+import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.TraceWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;

@@ -1,9 +1,9 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.Impairment;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RunManifest;
+import io.kinetra.trace.Impairment;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RunManifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

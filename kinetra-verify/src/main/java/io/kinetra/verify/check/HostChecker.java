@@ -1,8 +1,8 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.Sequences;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.Sequences;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.RunManifest;
+import io.kinetra.trace.RunManifest;
 
 /**
  * The bounds of the promises, and the allowances for a transport's measurement error.

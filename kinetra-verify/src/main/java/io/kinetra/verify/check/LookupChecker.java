@@ -1,8 +1,8 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RequestResult;
-import io.kinetra.verify.trace.WorkloadNames;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RequestResult;
+import io.kinetra.trace.WorkloadNames;
 import java.util.BitSet;
 
 /**

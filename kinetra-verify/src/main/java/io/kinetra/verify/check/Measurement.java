@@ -1,6 +1,6 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.RunPhase;
+import io.kinetra.trace.RunPhase;
 
 /** The measured interval and the first fault, which are known before a batch's stages run. */
 final class Measurement {

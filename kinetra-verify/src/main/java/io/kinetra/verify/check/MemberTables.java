@@ -1,6 +1,6 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.Records;
+import io.kinetra.trace.Records;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 

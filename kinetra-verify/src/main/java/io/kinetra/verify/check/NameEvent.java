@@ -3,10 +3,10 @@ package io.kinetra.verify.check;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RequestResult;
-import io.kinetra.verify.trace.StateChange;
-import io.kinetra.verify.trace.WorkloadNames;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RequestResult;
+import io.kinetra.trace.StateChange;
+import io.kinetra.trace.WorkloadNames;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.verify.trace.RequestResult;
+import io.kinetra.trace.RequestResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.Impairment;
-import io.kinetra.verify.trace.RunManifest;
+import io.kinetra.trace.Impairment;
+import io.kinetra.trace.RunManifest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,20 +1,20 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.trace.DropReason;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.LoadSample;
+import io.kinetra.trace.LocalViolation;
+import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RequestResult;
+import io.kinetra.trace.StateChange;
+import io.kinetra.trace.StoredHeader;
+import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.TraceWriter;
+import io.kinetra.trace.WorkloadNames;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.trace.DropReason;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.LoadSample;
-import io.kinetra.verify.trace.LocalViolation;
-import io.kinetra.verify.trace.NodeAddresses;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RequestResult;
-import io.kinetra.verify.trace.StateChange;
-import io.kinetra.verify.trace.StoredHeader;
-import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.verify.trace.TraceWriter;
-import io.kinetra.verify.trace.WorkloadNames;
 import org.jspecify.annotations.Nullable;
 
 /**

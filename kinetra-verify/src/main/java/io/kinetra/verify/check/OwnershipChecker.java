@@ -1,7 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.verify.trace.Records;
+import io.kinetra.trace.Records;
 import java.util.ArrayList;
 import java.util.List;
 

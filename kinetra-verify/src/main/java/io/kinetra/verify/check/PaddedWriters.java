@@ -1,7 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.verify.trace.TraceWriter;
+import io.kinetra.trace.TraceWriter;
 
 /**
  * Writers that end in a cache line of padding. The garbage collector places the writers of all

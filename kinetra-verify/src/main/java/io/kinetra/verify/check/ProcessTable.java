@@ -1,6 +1,6 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.trace.ProcessEvent;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 

@@ -1,7 +1,7 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.trace.WorkloadNames;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.trace.WorkloadNames;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.trace.LoadSample;
+import io.kinetra.trace.NodeRanges;
+import io.kinetra.trace.RunManifest;
 import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.Overlap;
 import io.kinetra.verify.report.PlacementFigures;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.trace.LoadSample;
-import io.kinetra.verify.trace.NodeRanges;
-import io.kinetra.verify.trace.RunManifest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
-import io.kinetra.verify.trace.Records;
+import io.kinetra.trace.Records;
 
 /**
  * Counts the requests that one process refuses because it is itself joining or leaving. They are

@@ -1,6 +1,6 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.Sequences;
+import io.kinetra.trace.Sequences;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 

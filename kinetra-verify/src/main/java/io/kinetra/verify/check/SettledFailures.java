@@ -2,8 +2,8 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
+import io.kinetra.trace.WorkloadNames;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.trace.WorkloadNames;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

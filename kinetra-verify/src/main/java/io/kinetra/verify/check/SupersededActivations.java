@@ -1,7 +1,7 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.NodeAddresses;
-import io.kinetra.verify.trace.Sequences;
+import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.Sequences;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,13 +1,13 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.trace.BlockFileWriter;
+import io.kinetra.trace.RunDirectory;
+import io.kinetra.trace.RunManifest;
+import io.kinetra.trace.TraceDigest;
+import io.kinetra.trace.TraceWriter;
 import io.kinetra.verify.history.IndexBuilder;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.trace.BlockFileWriter;
-import io.kinetra.verify.trace.RunDirectory;
-import io.kinetra.verify.trace.RunManifest;
-import io.kinetra.verify.trace.TraceDigest;
-import io.kinetra.verify.trace.TraceWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

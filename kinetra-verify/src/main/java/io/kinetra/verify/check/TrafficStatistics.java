@@ -2,11 +2,11 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.transport.Channel;
+import io.kinetra.trace.LoadSample;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RequestResult;
 import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.Report;
-import io.kinetra.verify.trace.LoadSample;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RequestResult;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;

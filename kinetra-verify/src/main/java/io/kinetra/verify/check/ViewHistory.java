@@ -1,8 +1,8 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.NodeAddresses;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RunManifest;
+import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RunManifest;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

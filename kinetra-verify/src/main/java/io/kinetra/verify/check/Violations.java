@@ -1,8 +1,8 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.trace.Records;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.TraceEvent;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;

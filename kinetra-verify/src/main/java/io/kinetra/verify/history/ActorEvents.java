@@ -1,13 +1,13 @@
 package io.kinetra.verify.history;
 
 import io.kinetra.core.transport.Channel;
-import io.kinetra.verify.trace.ActorName;
-import io.kinetra.verify.trace.ActorSelector;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.LocalViolation;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.StateChange;
-import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.trace.ActorName;
+import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.LocalViolation;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.StateChange;
+import io.kinetra.trace.TraceEvent;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashSet;

@@ -1,7 +1,7 @@
 package io.kinetra.verify.history;
 
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.WorkloadNames;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.WorkloadNames;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /** Numbers the lists of an index: the overview, two for each node, and the buckets of names. */

@@ -1,14 +1,14 @@
 package io.kinetra.verify.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.kinetra.verify.trace.ActorSelector;
-import io.kinetra.verify.trace.BlockScan;
-import io.kinetra.verify.trace.FileRanges;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.Trace;
-import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.verify.trace.TraceReader;
-import io.kinetra.verify.trace.WorkloadNames;
+import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.BlockScan;
+import io.kinetra.trace.FileRanges;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.Trace;
+import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.TraceReader;
+import io.kinetra.trace.WorkloadNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package io.kinetra.verify.report;
 
 import io.kinetra.core.event.MoveCause;
-import io.kinetra.verify.trace.PlacementCounters;
-import io.kinetra.verify.trace.Records;
+import io.kinetra.trace.PlacementCounters;
+import io.kinetra.trace.Records;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;

@@ -1,8 +1,8 @@
 package io.kinetra.verify.report;
 
 import io.kinetra.config.BadInputException;
-import io.kinetra.verify.trace.LoadSample;
-import io.kinetra.verify.trace.TraceDigest;
+import io.kinetra.trace.LoadSample;
+import io.kinetra.trace.TraceDigest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;

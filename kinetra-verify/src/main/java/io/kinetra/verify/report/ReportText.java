@@ -1,6 +1,6 @@
 package io.kinetra.verify.report;
 
-import io.kinetra.verify.trace.RunManifest;
+import io.kinetra.trace.RunManifest;
 import java.util.HexFormat;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.trace.Impairment;
+import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.Verdict;
-import io.kinetra.verify.trace.Impairment;
-import io.kinetra.verify.trace.ProcessEvent;
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.model.View;
+import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.Report;
-import io.kinetra.verify.trace.ProcessEvent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

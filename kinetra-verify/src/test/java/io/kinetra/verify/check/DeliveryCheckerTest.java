@@ -6,8 +6,8 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.Report;
-import io.kinetra.verify.trace.ProcessEvent;
 import org.junit.jupiter.api.Test;
 
 class DeliveryCheckerTest {

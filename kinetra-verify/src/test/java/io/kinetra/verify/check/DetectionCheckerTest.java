@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Violation;
-import io.kinetra.verify.trace.ProcessEvent;
 import org.junit.jupiter.api.Test;
 
 class DetectionCheckerTest {

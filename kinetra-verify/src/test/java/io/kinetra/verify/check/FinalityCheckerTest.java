@@ -3,7 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
-import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.trace.ProcessEvent;
 import org.junit.jupiter.api.Test;
 
 class FinalityCheckerTest {

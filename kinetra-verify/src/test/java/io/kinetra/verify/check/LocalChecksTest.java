@@ -1,8 +1,8 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.trace.NameSample;
-import io.kinetra.verify.workload.Instruments;
-import io.kinetra.verify.workload.LocalChecks;
+import io.kinetra.trace.NameSample;
+import io.kinetra.workload.Instruments;
+import io.kinetra.workload.LocalChecks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

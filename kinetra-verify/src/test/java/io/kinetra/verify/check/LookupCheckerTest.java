@@ -3,7 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.event.ActorEvent;
-import io.kinetra.verify.trace.ProcessEvent;
+import io.kinetra.trace.ProcessEvent;
 import org.junit.jupiter.api.Test;
 
 class LookupCheckerTest {

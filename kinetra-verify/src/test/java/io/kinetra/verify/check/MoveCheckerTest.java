@@ -7,11 +7,11 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
-import io.kinetra.verify.scenario.TimelineEvent;
-import io.kinetra.verify.trace.FaultRecorder;
-import io.kinetra.verify.trace.NodeAddresses;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.StateChange;
+import io.kinetra.scenario.TimelineEvent;
+import io.kinetra.trace.FaultRecorder;
+import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.StateChange;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -1,11 +1,11 @@
 package io.kinetra.viewer.explain;
 
 import io.kinetra.api.StopReason;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.WorkloadNames;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.verify.trace.WorkloadNames;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

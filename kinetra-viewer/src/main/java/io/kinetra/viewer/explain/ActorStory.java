@@ -1,15 +1,15 @@
 package io.kinetra.viewer.explain;
 
+import io.kinetra.trace.ActorCaller;
+import io.kinetra.trace.ActorMove;
+import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.ActorStep;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RequestResult;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.ActorEvents;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.ActorCaller;
-import io.kinetra.verify.trace.ActorMove;
-import io.kinetra.verify.trace.ActorSelector;
-import io.kinetra.verify.trace.ActorStep;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RequestResult;
-import io.kinetra.verify.trace.TraceEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;

@@ -1,10 +1,10 @@
 package io.kinetra.viewer.explain;
 
+import io.kinetra.trace.ActorCaller;
+import io.kinetra.trace.ActorException;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.ActorCaller;
-import io.kinetra.verify.trace.ActorException;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.TraceEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

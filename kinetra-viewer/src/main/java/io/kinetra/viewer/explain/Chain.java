@@ -1,8 +1,8 @@
 package io.kinetra.viewer.explain;
 
+import io.kinetra.trace.Records;
+import io.kinetra.trace.WallClock;
 import io.kinetra.verify.report.ReportText;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.WallClock;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;

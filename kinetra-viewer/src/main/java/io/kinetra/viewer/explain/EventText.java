@@ -1,16 +1,16 @@
 package io.kinetra.viewer.explain;
 
-import io.kinetra.verify.trace.ActorCaller;
-import io.kinetra.verify.trace.ActorException;
-import io.kinetra.verify.trace.ActorMove;
-import io.kinetra.verify.trace.ActorStep;
-import io.kinetra.verify.trace.EventFields;
-import io.kinetra.verify.trace.Impairment;
-import io.kinetra.verify.trace.NodeRanges;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RunPhase;
-import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.trace.ActorCaller;
+import io.kinetra.trace.ActorException;
+import io.kinetra.trace.ActorMove;
+import io.kinetra.trace.ActorStep;
+import io.kinetra.trace.EventFields;
+import io.kinetra.trace.Impairment;
+import io.kinetra.trace.NodeRanges;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RunPhase;
+import io.kinetra.trace.TraceEvent;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

@@ -1,10 +1,10 @@
 package io.kinetra.viewer.explain;
 
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.TraceEvent;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package io.kinetra.viewer.explain;
 
 import io.kinetra.core.transport.Channel;
+import io.kinetra.trace.DatagramEvent;
+import io.kinetra.trace.EventFields;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.TraceReader;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.DatagramEvent;
-import io.kinetra.verify.trace.EventFields;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.verify.trace.TraceReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

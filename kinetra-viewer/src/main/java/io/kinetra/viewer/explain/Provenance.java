@@ -1,11 +1,11 @@
 package io.kinetra.viewer.explain;
 
+import io.kinetra.trace.DatagramEvent;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RunManifest;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.DatagramEvent;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RunManifest;
-import io.kinetra.verify.trace.TraceEvent;
 
 /** Tells the events that a node recorded from those that a replay concluded from the recordings. */
 public final class Provenance {

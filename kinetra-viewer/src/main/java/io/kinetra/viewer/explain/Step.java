@@ -1,6 +1,6 @@
 package io.kinetra.viewer.explain;
 
-import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.trace.TraceEvent;
 import java.util.Comparator;
 
 /**

@@ -1,11 +1,11 @@
 package io.kinetra.viewer.server;
 
+import io.kinetra.trace.ActorCaller;
+import io.kinetra.trace.ActorStep;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.ActorCaller;
-import io.kinetra.verify.trace.ActorStep;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.viewer.explain.ActorExplainer;
 import io.kinetra.viewer.explain.ActorHistory;
 import io.kinetra.viewer.explain.ActorStory;

@@ -1,8 +1,8 @@
 package io.kinetra.viewer.server;
 
+import io.kinetra.trace.EventFields;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.EventFields;
-import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.viewer.explain.EventText;
 import io.kinetra.viewer.explain.Provenance;
 import java.util.List;

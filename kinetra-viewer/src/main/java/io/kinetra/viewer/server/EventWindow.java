@@ -1,6 +1,6 @@
 package io.kinetra.viewer.server;
 
-import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.trace.TraceEvent;
 import java.util.Collections;
 import java.util.List;
 

@@ -1,13 +1,13 @@
 package io.kinetra.viewer.server;
 
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.trace.ActorName;
+import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.WorkloadNames;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.ActorName;
-import io.kinetra.verify.trace.ActorSelector;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.verify.trace.WorkloadNames;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

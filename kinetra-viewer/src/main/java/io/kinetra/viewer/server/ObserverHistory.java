@@ -1,10 +1,10 @@
 package io.kinetra.viewer.server;
 
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.NodeAddresses;
-import io.kinetra.verify.trace.ProcessEvent;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.viewer.explain.HostHistory;
 import io.kinetra.viewer.explain.Interval;
 import java.util.ArrayList;

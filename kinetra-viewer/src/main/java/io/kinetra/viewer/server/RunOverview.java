@@ -1,13 +1,13 @@
 package io.kinetra.viewer.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RunManifest;
+import io.kinetra.trace.TraceEvent;
+import io.kinetra.trace.WallClock;
 import io.kinetra.verify.history.Activity;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.RunManifest;
-import io.kinetra.verify.trace.TraceEvent;
-import io.kinetra.verify.trace.WallClock;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

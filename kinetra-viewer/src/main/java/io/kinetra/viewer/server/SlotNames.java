@@ -1,8 +1,8 @@
 package io.kinetra.viewer.server;
 
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.TraceEvent;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.TraceEvent;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

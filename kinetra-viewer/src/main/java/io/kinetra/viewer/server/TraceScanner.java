@@ -1,10 +1,10 @@
 package io.kinetra.viewer.server;
 
+import io.kinetra.trace.BlockScan;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.BlockScan;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.Records;
-import io.kinetra.verify.trace.TraceEvent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.kinetra.viewer.server;
 
 import io.kinetra.config.BadInputException;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.TraceIndex;
-import io.kinetra.verify.trace.EventType;
-import io.kinetra.verify.trace.TraceEvent;
 import io.kinetra.viewer.explain.ActorHistory;
 import io.kinetra.viewer.explain.ActorStory;
 import io.kinetra.viewer.explain.Chain;

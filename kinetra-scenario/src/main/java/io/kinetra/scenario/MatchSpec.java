@@ -1,0 +1,28 @@
+package io.kinetra.scenario;
+
+/**
+ * The matches of a workload. On each tick a match tells each of its sessions an update, and the
+ * session tells the match an input.
+ *
+ * @param size the number of sessions of one match
+ * @param tickRate ticks per second
+ * @param fastShare the share of matches that tick {@link #FAST_FACTOR} times as often
+ */
+public record MatchSpec(int size, double tickRate, Mode placement, double fastShare) {
+  public static final int FAST_FACTOR = 10;
+
+  /** How a match and its sessions come together. */
+  public enum Mode {
+    /** Each session asks to be near its match. */
+    EXPLICIT,
+    /** The runtime is told nothing. */
+    AUTOMATIC,
+    /** No actor moves, except in a drain. */
+    NONE
+  }
+
+  /** Returns the number of actors of one match, including itself. */
+  public int getActorCount() {
+    return size + 1;
+  }
+}

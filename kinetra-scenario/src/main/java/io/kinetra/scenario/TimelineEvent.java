@@ -1,0 +1,48 @@
+package io.kinetra.scenario;
+
+/**
+ * One step that a driver performs. A driver ignores a step that does not apply, such as the pause
+ * of a process that has already finished leaving. {@code isExternal} is that of the step's fault.
+ */
+public sealed interface TimelineEvent {
+  long timeNanos();
+
+  /** A step on one node. */
+  sealed interface OnNode extends TimelineEvent {
+    int node();
+  }
+
+  /** The trace's {@code fault} event. A fault ends with its last resume or restart. */
+  record Marker(long timeNanos, int faultIndex, boolean isStart) implements TimelineEvent {}
+
+  /** Overlapping pauses are merged, so pauses and resumes alternate unless the node crashes. */
+  record Pause(long timeNanos, int node, boolean isExternal) implements OnNode {}
+
+  record Resume(long timeNanos, int node, boolean isExternal) implements OnNode {}
+
+  /** Kills the process, which may be paused or leaving. */
+  record Crash(long timeNanos, int node, boolean isExternal) implements OnNode {}
+
+  /** Begins a graceful stop. */
+  record Leave(long timeNanos, int node, boolean isExternal) implements OnNode {}
+
+  /** Starts a new process; if the old one is still leaving, as soon as it has stopped. */
+  record Restart(long timeNanos, int node, DiskState disk, boolean isExternal) implements OnNode {}
+
+  /** See {@link FaultEffect.Recover}; only the first selected node may found a cluster. */
+  record Recover(long timeNanos, int node, long tokenFloor, boolean isFirst) implements OnNode {}
+
+  /** Sets the product of the active {@code slow} factors, which outlasts a restart. */
+  record SetCpuFactor(long timeNanos, int node, double factor) implements OnNode {}
+
+  /** Sets the sum of the active drifts, which outlasts a restart. */
+  record SetClockDrift(long timeNanos, int node, int driftPpm) implements OnNode {}
+
+  /** A step of {@link FaultEffect.Wire}. */
+  record SetWireVersion(long timeNanos, int node, int version, boolean isActivation)
+      implements OnNode {}
+
+  /** Adds {@code stepNanos} to the wall clock, which outlasts a restart. */
+  record StepWallClock(long timeNanos, int node, long stepNanos, boolean isExternal)
+      implements OnNode {}
+}

@@ -1,0 +1,182 @@
+package io.kinetra.scenario;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The load of a scenario.
+ *
+ * @param actorCount the number of names that are live at once
+ * @param lifetimeNanos the mean lifetime of a name, or 0 for no churn
+ * @param requestRate requests per second per node, or {@link #MAX_RATE}
+ * @param lookupRate lookups per second per node
+ * @param zipfExponent the skew of the choice of names; 0 is uniform
+ * @param fanOut the number of actor-to-actor messages that each request causes
+ * @param localShare the share of names that start on the registering node, not on their primary
+ * @param rampNanos the time over which all rates rise from 0
+ * @param durableShare the share of names whose actors save a checkpoint after each message
+ * @param tracedShare the share of names that have an event for each message, or {@link #AUTOMATIC}
+ * @param match the matches that the names form, or null
+ */
+public record WorkloadSpec(
+    int actorCount,
+    long lifetimeNanos,
+    double requestRate,
+    double lookupRate,
+    double zipfExponent,
+    int payloadBytes,
+    int fanOut,
+    double localShare,
+    long rampNanos,
+    double durableShare,
+    double tracedShare,
+    @Nullable MatchSpec match) {
+  /** The request rate that saturates the cluster. */
+  public static final double MAX_RATE = Double.POSITIVE_INFINITY;
+
+  /** The traced share that leaves the choice to the transport. */
+  public static final double AUTOMATIC = -1;
+
+  /** No actors and no traffic. */
+  public static final WorkloadSpec NONE =
+      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null);
+
+  /** Creates a load without a ramp or checkpoints. */
+  public WorkloadSpec(
+      int actorCount,
+      long lifetimeNanos,
+      double requestRate,
+      double lookupRate,
+      double zipfExponent,
+      int payloadBytes,
+      int fanOut,
+      double localShare) {
+    this(
+        actorCount,
+        lifetimeNanos,
+        requestRate,
+        lookupRate,
+        zipfExponent,
+        payloadBytes,
+        fanOut,
+        localShare,
+        0,
+        0,
+        AUTOMATIC,
+        null);
+  }
+
+  public Ramp getRamp() {
+    return new Ramp(rampNanos);
+  }
+
+  public Builder toBuilder() {
+    return new Builder(this);
+  }
+
+  /** A mutable copy of a specification. */
+  public static final class Builder {
+    private int actorCount;
+    private long lifetimeNanos;
+    private double requestRate;
+    private double lookupRate;
+    private double zipfExponent;
+    private int payloadBytes;
+    private int fanOut;
+    private double localShare;
+    private long rampNanos;
+    private double durableShare;
+    private double tracedShare;
+    private @Nullable MatchSpec match;
+
+    private Builder(WorkloadSpec spec) {
+      actorCount = spec.actorCount;
+      lifetimeNanos = spec.lifetimeNanos;
+      requestRate = spec.requestRate;
+      lookupRate = spec.lookupRate;
+      zipfExponent = spec.zipfExponent;
+      payloadBytes = spec.payloadBytes;
+      fanOut = spec.fanOut;
+      localShare = spec.localShare;
+      rampNanos = spec.rampNanos;
+      durableShare = spec.durableShare;
+      tracedShare = spec.tracedShare;
+      match = spec.match;
+    }
+
+    public Builder setActorCount(int value) {
+      actorCount = value;
+      return this;
+    }
+
+    public Builder setLifetimeNanos(long value) {
+      lifetimeNanos = value;
+      return this;
+    }
+
+    public Builder setRequestRate(double value) {
+      requestRate = value;
+      return this;
+    }
+
+    public Builder setLookupRate(double value) {
+      lookupRate = value;
+      return this;
+    }
+
+    public Builder setZipfExponent(double value) {
+      zipfExponent = value;
+      return this;
+    }
+
+    public Builder setPayloadBytes(int value) {
+      payloadBytes = value;
+      return this;
+    }
+
+    public Builder setFanOut(int value) {
+      fanOut = value;
+      return this;
+    }
+
+    public Builder setLocalShare(double value) {
+      localShare = value;
+      return this;
+    }
+
+    public Builder setRampNanos(long value) {
+      rampNanos = value;
+      return this;
+    }
+
+    public Builder setDurableShare(double value) {
+      durableShare = value;
+      return this;
+    }
+
+    public Builder setTracedShare(double value) {
+      tracedShare = value;
+      return this;
+    }
+
+    public Builder setMatch(@Nullable MatchSpec value) {
+      match = value;
+      return this;
+    }
+
+    public WorkloadSpec build() {
+      return new WorkloadSpec(
+          actorCount,
+          lifetimeNanos,
+          requestRate,
+          lookupRate,
+          zipfExponent,
+          payloadBytes,
+          fanOut,
+          localShare,
+          rampNanos,
+          durableShare,
+          tracedShare,
+          match);
+    }
+  }
+}

@@ -1,9 +1,0 @@
-package io.kinetra.verify.scenario;
-
-/** The data directory that a restarted process finds. */
-public enum DiskState {
-  INTACT,
-  EMPTY,
-  /** A copy from earlier in the run. */
-  STALE
-}

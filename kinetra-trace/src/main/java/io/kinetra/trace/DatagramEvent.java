@@ -1,0 +1,9 @@
+package io.kinetra.trace;
+
+/** What happened to a datagram. */
+public enum DatagramEvent {
+  SENT,
+  DELIVERED,
+  DROPPED,
+  REJECTED
+}

@@ -1,0 +1,376 @@
+package io.kinetra.trace;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.MoveCause;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.Member;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.core.transport.Channel;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the events of one loop of one process to a stream. All times that it takes are on the
+ * node's clock. The workload reports requests here too, on the data loop's instance.
+ */
+public final class NodeTrace implements EventSink {
+  private static final int MAX_NOTE_LENGTH = 1_000;
+
+  private final TraceWriter writer;
+  private final int node;
+  private final Channel channel;
+  private final NodeAddresses addresses;
+  private final LongUnaryOperator toRunTime;
+  private NameSample sample = NameSample.ALL;
+  private EventSink placementListener = EventSink.NONE;
+
+  /**
+   * Creates the adapter.
+   *
+   * @param toRunTime converts a reading of this process's clock to run time
+   */
+  public NodeTrace(
+      TraceWriter writer,
+      int node,
+      Channel channel,
+      NodeAddresses addresses,
+      LongUnaryOperator toRunTime) {
+    this.writer = writer;
+    this.node = node;
+    this.channel = channel;
+    this.addresses = addresses;
+    this.toRunTime = toRunTime;
+  }
+
+  /** Passes the moves and the load of this loop to {@code listener} too. */
+  public void setPlacementListener(EventSink listener) {
+    placementListener = listener;
+  }
+
+  /** Leaves out the route changes of the names outside {@code newSample}. */
+  public void setSample(NameSample newSample) {
+    sample = newSample;
+  }
+
+  public int getNode() {
+    return node;
+  }
+
+  /**
+   * Records a handler invocation.
+   *
+   * @param sequence the sender's number for the message; see {@link Sequences}
+   * @param counter the number of messages that the activation has handled, this one included
+   */
+  public void recordHandled(
+      long nowNanos, int sender, long sequence, long fencingToken, long counter) {
+    WireWriter body = begin(EventType.HANDLED, nowNanos);
+    body.writeVarLong(sender).writeVarLong(sequence).writeLong(fencingToken).writeVarLong(counter);
+    writer.commit();
+  }
+
+  /**
+   * Records the end of a request.
+   *
+   * @param scheduledNanos when the open-loop schedule had it due
+   * @param startNanos when it was passed to {@code ask}
+   * @param counter the counter in the reply; ignored unless {@code outcome} is {@code Ok}
+   */
+  public void recordRequest(
+      long nowNanos,
+      long sequence,
+      long nameId,
+      long scheduledNanos,
+      long startNanos,
+      Outcome<?> outcome,
+      long counter) {
+    WireWriter body = beginRequest(nowNanos, sequence, nameId, scheduledNanos, startNanos);
+    if (outcome instanceof Outcome.Ok<?> ok) {
+      body.writeByte(RequestResult.OK.ordinal()).writeVarLong(addresses.findIndex(ok.host()) + 1L);
+      body.writeLong(ok.fencingToken()).writeVarLong(counter);
+    } else {
+      writeFailure(body, outcome);
+    }
+    writer.commit();
+  }
+
+  /** Records a one-way message with the result of {@code tell}. It consumes a sequence too. */
+  public void recordTell(long nowNanos, long sequence, long nameId, boolean isAccepted) {
+    WireWriter body = beginRequest(nowNanos, sequence, nameId, nowNanos, nowNanos);
+    body.writeByte(RequestResult.SENT.ordinal()).writeBoolean(isAccepted);
+    writer.commit();
+  }
+
+  /** Records the end of a lookup, which consumes no sequence. */
+  public void recordLookup(long nowNanos, long nameId, long startNanos, Outcome<Owner> outcome) {
+    WireWriter body = begin(EventType.LOOKUP, nowNanos);
+    body.writeVarLong(nameId + 1);
+    body.writeSignedVarLong(writer.getLastNanos() - toRunTime.applyAsLong(startNanos));
+    if (outcome instanceof Outcome.Ok<Owner> ok) {
+      Owner owner = ok.value();
+      body.writeByte(RequestResult.OK.ordinal());
+      body.writeVarLong(addresses.findIndex(owner.host()) + 1L).writeLong(owner.fencingToken());
+      body.writeVarLong(owner.generation()).writeVarLong(owner.refutation());
+    } else {
+      writeFailure(body, outcome);
+    }
+    writer.commit();
+  }
+
+  /** Records the end of a step that began at {@code startNanos}. */
+  public void recordState(
+      long nowNanos, StateChange.Step step, long fencingToken, long version, long startNanos) {
+    WireWriter body = begin(EventType.STATE, nowNanos).writeByte(step.ordinal());
+    body.writeLong(fencingToken).writeVarLong(version);
+    body.writeSignedVarLong(writer.getLastNanos() - toRunTime.applyAsLong(startNanos));
+    writer.commit();
+  }
+
+  public void recordLoad(long nowNanos, LoadSample sample) {
+    sample.write(begin(EventType.LOAD, nowNanos));
+    writer.commit();
+  }
+
+  public void recordViolation(long nowNanos, LocalViolation violation) {
+    violation.write(begin(EventType.VIOLATION, nowNanos));
+    writer.commit();
+  }
+
+  @Override
+  public void onMember(
+      long nowNanos,
+      NodeAddress member,
+      int generation,
+      int refutation,
+      MemberStatus status,
+      MemberCause cause,
+      NodeAddress reporter) {
+    WireWriter body = begin(EventType.MEMBER, nowNanos);
+    writeAddress(body, member).writeVarLong(generation).writeVarLong(refutation);
+    writeAddress(body.writeByte(status.ordinal()).writeByte(cause.ordinal()), reporter);
+    writer.commit();
+  }
+
+  @Override
+  public void onView(long nowNanos, View previous, View view) {
+    IntArrayList addedSlots = listDifferentSlots(previous, view);
+    recordView(
+        nowNanos,
+        new Records.ViewChange(
+            view.getId(),
+            view.getNumber(),
+            view.getMemberCount(),
+            previous.getMemberCount() == 0,
+            previous.getId(),
+            listMembers(view, addedSlots),
+            listMembers(previous, listDifferentSlots(view, previous)),
+            addedSlots));
+  }
+
+  /** Records an installed view. */
+  public void recordView(long nowNanos, Records.ViewChange view) {
+    WireWriter body = begin(EventType.VIEW, nowNanos);
+    body.writeLong(view.id()).writeVarLong(view.number()).writeVarLong(view.memberCount());
+    body.writeBoolean(view.isFirst()).writeLong(view.previousId());
+    for (IntArrayList members : List.of(view.added(), view.removed())) {
+      for (int i = 0; i < members.size(); i += 2) {
+        body.writeVarLong(members.getInt(i + 1)).writeVarLong(members.getInt(i) + 1L);
+      }
+      body.writeByte(0);
+    }
+    for (int i = 0; i < view.addedSlots().size(); i++) {
+      body.writeVarLong(view.addedSlots().getInt(i));
+    }
+    writer.commit();
+  }
+
+  @Override
+  public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
+    WireWriter body = begin(EventType.LEASE, nowNanos).writeVarLong(viewNumber);
+    body.writeSignedVarLong(toRunTime.applyAsLong(expiryNanos) - writer.getLastNanos());
+    writer.commit();
+  }
+
+  @Override
+  public void onActor(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {
+    WireWriter body = begin(EventType.ACTOR, nowNanos);
+    writeName(body, key).writeLong(fencingToken).writeVarLong(generation);
+    body.writeByte(event.ordinal()).writeByte(stopReason == null ? 0 : stopReason.ordinal() + 1);
+    if (!kindName.equals(WorkloadNames.KIND_NAME)) {
+      body.writeString(kindName);
+    }
+    writer.commit();
+  }
+
+  /** Records that the events of an activation begin here, although it started earlier. */
+  public void recordRunningActor(
+      long nowNanos, String kindName, ActorKey key, long fencingToken, int generation) {
+    WireWriter body =
+        writeName(begin(EventType.ACTOR, nowNanos), key)
+            .writeLong(fencingToken)
+            .writeVarLong(generation);
+    body.writeByte(ActorEvent.STARTED.ordinal())
+        .writeByte(0)
+        .writeString(kindName)
+        .writeBoolean(true);
+    writer.commit();
+  }
+
+  @Override
+  public void onMove(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      Member target,
+      MoveCause cause,
+      long pauseNanos) {
+    placementListener.onMove(nowNanos, kindName, key, fencingToken, target, cause, pauseNanos);
+    int targetNode = addresses.findIndex(target.address());
+    recordMove(
+        nowNanos,
+        new ActorMove(
+            new ActorName(kindName, key.getName()),
+            fencingToken,
+            targetNode,
+            cause,
+            pauseNanos,
+            ""));
+  }
+
+  @Override
+  public void onMoveFailure(
+      long nowNanos, String kindName, ActorKey key, long fencingToken, String reason) {
+    recordMove(
+        nowNanos,
+        new ActorMove(
+            new ActorName(kindName, key.getName()),
+            fencingToken,
+            NodeAddresses.NO_NODE,
+            null,
+            0,
+            reason));
+  }
+
+  @Override
+  public void onLoad(long nowNanos, long handlerNanos, long handledCount) {
+    placementListener.onLoad(nowNanos, handlerNanos, handledCount);
+  }
+
+  @Override
+  public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
+    if (sample.contains(key)) {
+      writeAddress(writeName(begin(EventType.ROUTE, nowNanos), key), host);
+      writer.commit();
+    }
+  }
+
+  @Override
+  public void onProbe(long nowNanos, NodeAddress member, long roundTripNanos) {
+    writeAddress(begin(EventType.PROBE, nowNanos), member).writeVarLong(roundTripNanos);
+    writer.commit();
+  }
+
+  @Override
+  public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
+    // An exception's message can differ between JDKs, so only its class enters the trace.
+    String text = subject + " threw " + failure.getClass().getName();
+    writer.recordNote(
+        toRunTime.applyAsLong(nowNanos),
+        node,
+        text.substring(0, Math.min(text.length(), MAX_NOTE_LENGTH)));
+  }
+
+  @Override
+  public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
+    boolean hasReachedLoop =
+        reason != RejectReason.UNAUTHENTICATED && reason != RejectReason.REPLAYED;
+    if (!hasReachedLoop || !writer.tryRejectDelivery(node, reason)) {
+      int from = addresses.findIndex(source);
+      writer.recordRejected(
+          toRunTime.applyAsLong(nowNanos), reason, channel, from, node, new byte[0], 0, 0);
+    }
+  }
+
+  private void recordMove(long nowNanos, ActorMove move) {
+    move.write(begin(EventType.MOVE, nowNanos));
+    writer.commit();
+  }
+
+  private WireWriter begin(EventType type, long nowNanos) {
+    return writer.begin(type, toRunTime.applyAsLong(nowNanos), node);
+  }
+
+  private WireWriter beginRequest(
+      long nowNanos, long sequence, long nameId, long scheduledNanos, long startNanos) {
+    WireWriter body = begin(EventType.REQUEST, nowNanos).writeVarLong(sequence);
+    body.writeVarLong(nameId + 1);
+    body.writeSignedVarLong(writer.getLastNanos() - toRunTime.applyAsLong(startNanos));
+    return body.writeSignedVarLong(startNanos - scheduledNanos);
+  }
+
+  private static void writeFailure(WireWriter body, Outcome<?> outcome) {
+    if (outcome instanceof Outcome.Refused<?> refused) {
+      body.writeByte(RequestResult.REFUSED.ordinal()).writeByte(refused.reason().ordinal());
+    } else {
+      body.writeByte(RequestResult.UNKNOWN.ordinal());
+    }
+  }
+
+  private WireWriter writeAddress(WireWriter body, NodeAddress address) {
+    return body.writeVarLong(addresses.findIndex(address) + 1L);
+  }
+
+  /** Writes a workload name as its id plus 1, and any other as 0, the key's hash and the text. */
+  private static WireWriter writeName(WireWriter body, ActorKey key) {
+    String name = key.getName();
+    long nameId =
+        key.getKindId() == ActorKey.computeKindId(WorkloadNames.KIND_NAME)
+            ? WorkloadNames.parse(name)
+            : WorkloadNames.NO_ID;
+    body.writeVarLong(nameId + 1);
+    return nameId == WorkloadNames.NO_ID ? body.writeLong(key.getHash()).writeString(name) : body;
+  }
+
+  /** Returns the slot of each member that only {@code included} has. */
+  private static IntArrayList listDifferentSlots(View excluded, View included) {
+    IntArrayList slots = new IntArrayList();
+    for (int slot = 0; slot < included.getSlotCount(); slot++) {
+      int generation = included.getGeneration(slot);
+      if (generation != 0
+          && (generation != excluded.getGeneration(slot)
+              || !included.getAddress(slot).equals(excluded.getAddress(slot)))) {
+        slots.add(slot);
+      }
+    }
+    return slots;
+  }
+
+  /** Returns the node and the generation in each of {@code slots}, in turn. */
+  private IntArrayList listMembers(View view, IntArrayList slots) {
+    IntArrayList members = new IntArrayList(2 * slots.size());
+    for (int i = 0; i < slots.size(); i++) {
+      members.add(addresses.findIndex(view.getAddress(slots.getInt(i))));
+      members.add(view.getGeneration(slots.getInt(i)));
+    }
+    return members;
+  }
+}

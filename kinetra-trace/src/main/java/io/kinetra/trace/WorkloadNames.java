@@ -1,0 +1,39 @@
+package io.kinetra.trace;
+
+/** The names of workload actors, which traces store as numbers. */
+public final class WorkloadNames {
+  public static final String KIND_NAME = "session";
+
+  /** The result of {@link #parse} for a name that no id produces. */
+  public static final long NO_ID = -1;
+
+  private static final String PREFIX = "session-";
+  private static final int MAX_DIGIT_COUNT = 18;
+
+  private WorkloadNames() {}
+
+  /** Returns the name of {@code nameId}, which must be at least 0 and below 10^18. */
+  public static String format(long nameId) {
+    return PREFIX + nameId;
+  }
+
+  /** Reverses {@link #format}, or returns {@link #NO_ID}. */
+  public static long parse(String name) {
+    int digitCount = name.length() - PREFIX.length();
+    if (!name.startsWith(PREFIX) || digitCount < 1 || digitCount > MAX_DIGIT_COUNT) {
+      return NO_ID;
+    }
+    if (digitCount > 1 && name.charAt(PREFIX.length()) == '0') {
+      return NO_ID;
+    }
+    long nameId = 0;
+    for (int i = PREFIX.length(); i < name.length(); i++) {
+      int digit = name.charAt(i) - '0';
+      if (digit < 0 || digit > 9) {
+        return NO_ID;
+      }
+      nameId = nameId * 10 + digit;
+    }
+    return nameId;
+  }
+}

@@ -1,9 +1,0 @@
-package io.kinetra.verify.trace;
-
-/** What happened to a datagram. */
-public enum DatagramEvent {
-  SENT,
-  DELIVERED,
-  DROPPED,
-  REJECTED
-}

@@ -1,0 +1,68 @@
+package io.kinetra.workload;
+
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.trace.LocalViolation;
+import io.kinetra.trace.NodeTrace;
+import io.kinetra.trace.WorkloadNames;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checks that a handler or a caller makes of every message, traced or not, with what its own
+ * process knows. They take constant memory and at most one cache miss.
+ */
+public final class LocalChecks {
+  /** The pairs of a sender and an activation whose latest message is remembered; 256 KiB. */
+  private static final int PAIR_COUNT = 1 << 14;
+
+  private static final int MAX_REPORT_COUNT = 100;
+
+  private final NodeTrace trace;
+
+  /** The hash of a pair and its latest sequence in turn. A new pair replaces the old one. */
+  private long @Nullable [] latestSequences;
+
+  private int reportCount;
+
+  LocalChecks(NodeTrace trace) {
+    this.trace = trace;
+  }
+
+  /** Reports a message whose {@code sequence} is not above that of the sender's previous one. */
+  public void checkOrder(
+      long nowNanos, long nameId, long fencingToken, long sender, long sequence) {
+    if (latestSequences == null) {
+      latestSequences = new long[2 * PAIR_COUNT];
+    }
+    long pair =
+        SeededRandom.mix(SeededRandom.mix(SeededRandom.mix(fencingToken) + nameId) + sender);
+    int index = 2 * ((int) pair & (PAIR_COUNT - 1));
+    long previous = latestSequences[index + 1];
+    if (latestSequences[index] == pair && sequence <= previous) {
+      report(
+          nowNanos,
+          "S3",
+          nameId,
+          "handled sequence=" + sequence + " of sender=" + sender + " after sequence=" + previous);
+    }
+    latestSequences[index] = pair;
+    latestSequences[index + 1] = sequence;
+  }
+
+  /** Records a violation, unless this process has recorded 100 already. */
+  public void report(long nowNanos, String invariant, long nameId, String problem) {
+    if (reportCount < MAX_REPORT_COUNT) {
+      reportCount++;
+      trace.recordViolation(
+          nowNanos,
+          new LocalViolation(
+              invariant,
+              nameId,
+              "node="
+                  + trace.getNode()
+                  + " name="
+                  + WorkloadNames.format(nameId)
+                  + ": "
+                  + problem));
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package io.kinetra.workload;
+
+import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.Reply;
+import io.kinetra.api.StartReason;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.trace.NodeTrace;
+import io.kinetra.trace.Sequences;
+import io.kinetra.trace.StateChange;
+import io.kinetra.trace.WorkloadNames;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies and counts its messages, and releases its name when the name's lifetime has ended. */
+final class SessionActor implements Actor<WorkloadMessage, SessionReply> {
+  private final Sessions sessions;
+  private long nameId = WorkloadNames.NO_ID;
+  private long fencingToken;
+  private long counter;
+  private @Nullable CheckpointWriter checkpoints;
+  private @Nullable MatchRole role;
+
+  /** The messages that earlier activations handled before they migrated. */
+  private long inheritedCount;
+
+  SessionActor(Sessions sessions) {
+    this.sessions = sessions;
+  }
+
+  @Override
+  public void onStart(ActorContext<WorkloadMessage, SessionReply> context, StartReason reason) {
+    long restoredNameId = nameId;
+    nameId = WorkloadNames.parse(context.getSelf().getName());
+    role = role == null ? createRole() : role;
+    fencingToken = context.getFencingToken();
+    NodeTrace trace = sessions.getInstruments().trace();
+    if (reason == StartReason.MIGRATED) {
+      long nowNanos = context.getNanoTime();
+      trace.recordState(
+          nowNanos, StateChange.Step.INHERITED, fencingToken, inheritedCount, nowNanos);
+      if (restoredNameId != nameId) {
+        report(nowNanos, "S6", "migrated with the state of nameId=" + restoredNameId);
+      }
+    }
+    if (reason != StartReason.MIGRATED) {
+      sessions.getMeter().countNewActor(context.getNanoTime());
+    }
+    if (role != null) {
+      role.start(context);
+    }
+    if (sessions.isDurable(nameId)) {
+      checkpoints = new CheckpointWriter(context, trace);
+      checkpoints.restore();
+    }
+    sessions.scheduleRelease(context, nameId);
+  }
+
+  @Override
+  public void onMessage(
+      ActorContext<WorkloadMessage, SessionReply> context,
+      WorkloadMessage message,
+      Reply<SessionReply> reply) {
+    long nowNanos = context.getNanoTime();
+    verify(nowNanos, message, context.getFencingToken());
+    sessions.getMeter().countMessage(nowNanos, message.sender());
+    if (message instanceof TickMessage tick) {
+      sessions.countHandled(nowNanos);
+      Objects.requireNonNull(role).handle(context, tick);
+    } else {
+      handleRequest(context, (SessionMessage) message, reply);
+    }
+  }
+
+  private void handleRequest(
+      ActorContext<WorkloadMessage, SessionReply> context,
+      SessionMessage message,
+      Reply<SessionReply> reply) {
+    long nowNanos = context.getNanoTime();
+    verifyOrder(nowNanos, message);
+    counter++;
+    if (message.isTraced()) {
+      sessions
+          .getInstruments()
+          .trace()
+          .recordHandled(nowNanos, message.sender(), message.sequence(), fencingToken, counter);
+    } else {
+      sessions.countHandled(nowNanos);
+    }
+    if (checkpoints != null) {
+      checkpoints.save();
+    }
+    for (int i = 0; i < message.fanOut(); i++) {
+      sessions.sendOneWay(context);
+    }
+    reply.send(
+        new SessionReply(
+            counter, SessionReply.computeDigest(message.sequence(), nameId, fencingToken)));
+  }
+
+  @Override
+  public byte[] saveState() {
+    WireWriter writer =
+        new WireWriter(4 * Long.BYTES).writeLong(nameId).writeLong(inheritedCount + counter);
+    if (role != null) {
+      role.save(writer);
+    }
+    return writer.toByteArray();
+  }
+
+  @Override
+  public void restoreState(byte[] state) {
+    WireReader reader = new WireReader().wrap(state);
+    nameId = reader.readLong();
+    inheritedCount = reader.readLong();
+    role = createRole();
+    if (role != null) {
+      role.restore(reader);
+    }
+  }
+
+  private @Nullable MatchRole createRole() {
+    Matches matches = sessions.getMatches();
+    return matches == null ? null : matches.createRole(nameId);
+  }
+
+  private void verify(long nowNanos, WorkloadMessage message, long presentToken) {
+    if (message.nameId() != nameId) {
+      report(nowNanos, "S3", "received a message for nameId=" + message.nameId());
+    }
+    if (!sessions.isIntact(message)) {
+      report(nowNanos, "S3", "received a damaged message from node=" + message.sender());
+    }
+    if (presentToken != fencingToken || presentToken <= 0) {
+      report(
+          nowNanos,
+          "S1",
+          "started with fencing_token=" + fencingToken + " and has " + presentToken);
+    }
+  }
+
+  private void verifyOrder(long nowNanos, SessionMessage message) {
+    Instruments instruments = sessions.getInstruments();
+    if (!message.isTraced() || !instruments.isTraceCheckedWhole()) {
+      // The processes of one node are separate senders.
+      long sender =
+          Sequences.getFirst(Sequences.getStartIndex(message.sequence())) + message.sender();
+      instruments.checks().checkOrder(nowNanos, nameId, fencingToken, sender, message.sequence());
+    }
+  }
+
+  private void report(long nowNanos, String invariant, String problem) {
+    sessions.getInstruments().checks().report(nowNanos, invariant, nameId, problem);
+  }
+}

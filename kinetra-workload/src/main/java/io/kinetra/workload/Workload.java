@@ -1,0 +1,169 @@
+package io.kinetra.workload;
+
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Application;
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.WorkloadSpec;
+import io.kinetra.trace.LoadSample;
+import io.kinetra.trace.WorkloadNames;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The load that one process generates, and the session actors that it hosts. Instances share no
+ * mutable state. Apart from {@link #configure}, every method must be called on the data loop.
+ */
+public final class Workload implements Application {
+  private static final long STREAM_LABEL = 0x6C6F6164L;
+
+  private static final long SCHEDULE_DELAY_NANOS = 100_000_000;
+
+  private enum Stream {
+    REQUESTS,
+    LOOKUPS,
+    FAN_OUT,
+    SUPERVISION
+  }
+
+  private final Scenario scenario;
+  private final int node;
+  private final boolean isFirstProcess;
+  private final long processSeed;
+  private final LoadTally tally;
+  private final Sessions sessions;
+  private final NameRegistrar registrar;
+  private @Nullable ArrivalProcess requests;
+  private @Nullable ArrivalProcess lookups;
+
+  /**
+   * Creates the workload of one process.
+   *
+   * @param processIndex the number of earlier processes of this node
+   */
+  public Workload(Scenario scenario, int node, int processIndex, Instruments instruments) {
+    this(scenario, node, processIndex, instruments, SlotSampler.of(scenario.workload()));
+  }
+
+  /** Creates a workload that shares the scenario's {@code sampler} with others in the same JVM. */
+  public Workload(
+      Scenario scenario, int node, int processIndex, Instruments instruments, SlotSampler sampler) {
+    this.tally = instruments.tally();
+    this.scenario = scenario;
+    this.node = node;
+    this.isFirstProcess = processIndex == 0;
+    this.processSeed =
+        SeededRandom.deriveSeed(
+            SeededRandom.deriveSeed(scenario.seed(), STREAM_LABEL),
+            (long) processIndex << 32 | node);
+    this.sessions =
+        new Sessions(
+            scenario, node, processIndex, instruments, sampler, createRandom(Stream.FAN_OUT));
+    instruments.trace().setPlacementListener(sessions.getMeter());
+    this.registrar =
+        new NameRegistrar(
+            sessions, node, scenario.cluster().nodeCount(), scenario.workload().localShare());
+  }
+
+  @Override
+  public void configure(ApplicationBuilder builder) {
+    builder.addKind(sessions.getKind());
+  }
+
+  /** Registers this node's share of the initial names, then runs {@code onDone}. */
+  public void registerNames(ActorSystem system, Runnable onDone) {
+    registrar.registerInitialNames(system, onDone);
+  }
+
+  /**
+   * Generates load from scenario time 0, or from now if that is later, until the duration ends.
+   *
+   * @param originNanos the reading of this node's clock at scenario time 0
+   */
+  public void start(ActorSystem system, long originNanos) {
+    WorkloadSpec spec = scenario.workload();
+    long endNanos = originNanos + scenario.durationNanos();
+    tally.start(system, originNanos);
+    sessions.start(originNanos);
+    sessions.getMeter().start(system, originNanos);
+    startMatches(system, originNanos);
+    registrar.startChurn(system, originNanos, scenario.durationNanos());
+    SeededRandom requestRandom = createRandom(Stream.REQUESTS);
+    if (spec.requestRate() == WorkloadSpec.MAX_RATE) {
+      new SaturatingLoad(system, sessions, requestRandom, endNanos)
+          .start(originNanos, spec.payloadBytes(), spec.rampNanos());
+    } else if (spec.requestRate() > 0) {
+      requests =
+          new ArrivalProcess(
+              system,
+              requestRandom,
+              spec.requestRate(),
+              scenario,
+              originNanos,
+              scheduledNanos -> sessions.sendRequest(system, requestRandom, scheduledNanos, null));
+      requests.setSkipCounter(tally.getCounter(LoadSample.SKIPPED));
+      requests.start();
+    }
+    if (spec.lookupRate() > 0) {
+      SeededRandom lookupRandom = createRandom(Stream.LOOKUPS);
+      lookups =
+          new ArrivalProcess(
+              system,
+              lookupRandom,
+              spec.lookupRate(),
+              scenario,
+              originNanos,
+              scheduledNanos -> sessions.sendLookup(system, lookupRandom));
+      lookups.start();
+    }
+  }
+
+  /**
+   * Names the targets of the next requests, if they are due at {@code timeNanos}, for prefetching.
+   */
+  public void predictRequests(long timeNanos, Consumer<ActorKey> consumer) {
+    Consumer<SeededRandom> draw =
+        random -> consumer.accept(sessions.drawRef(random, timeNanos).key());
+    if (requests != null) {
+      requests.predictArrivals(timeNanos, draw);
+    }
+    if (lookups != null) {
+      lookups.predictArrivals(timeNanos, draw);
+    }
+  }
+
+  /** Returns the name that is the {@code rank}-th most popular, from 0, at a scenario time. */
+  public static String getPopularName(Scenario scenario, int rank, long timeNanos) {
+    return WorkloadNames.format(NameSchedule.of(scenario).getNameId(rank, timeNanos));
+  }
+
+  /** Returns whether every request and lookup has ended and is in the trace. */
+  public boolean isDrained() {
+    return sessions.getPendingCount() == 0 && !tally.hasUnwrittenCounts();
+  }
+
+  /** Writes the last counts to the trace. Another thread may call it once the node has stopped. */
+  public void flush(long nowNanos) {
+    tally.flush(nowNanos);
+  }
+
+  private void startMatches(ActorSystem system, long originNanos) {
+    Matches matches = sessions.getMatches();
+    if (matches != null) {
+      int nodeCount = scenario.cluster().nodeCount();
+      new MatchSupervisor(system, matches, createRandom(Stream.SUPERVISION)).start(node, nodeCount);
+      if (isFirstProcess) {
+        // The checkers ignore what is counted before the load has begun.
+        system.schedule(
+            Math.max(0, originNanos - system.getNanoTime()) + SCHEDULE_DELAY_NANOS,
+            () -> matches.countScheduledInputs(nodeCount));
+      }
+    }
+  }
+
+  private SeededRandom createRandom(Stream stream) {
+    return new SeededRandom(SeededRandom.deriveSeed(processSeed, stream.ordinal()));
+  }
+}
