@@ -4,18 +4,27 @@ import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.control.recovery.StoredState;
+import io.kinetra.core.model.MemberRecord;
+import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.ViewHistory;
 import io.kinetra.node.storage.DataDirectory;
+import io.kinetra.node.storage.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The directories of two nodes of a cluster that release 0.1.0 ran and stopped. */
+/** The directories of clusters that release 0.1.0 (format 1) and build 5c0f94f (format 2) ran. */
 class ReleasedDataDirectoryTest {
   private static final Path FIXTURES = Path.of("src/test/resources/release-0.1.0");
   private static final long CLUSTER_ID = 0xb683e09fa4bab20fL;
+  private static final Path FORMAT_2_FIXTURES = Path.of("src/test/resources/data-directories-2");
+  private static final long FORMAT_2_CLUSTER_ID = -129_575_544_037_870_647L;
 
   @TempDir Path directory;
 
@@ -54,5 +63,49 @@ class ReleasedDataDirectoryTest {
         .singleElement()
         .matches(member -> member.memberId() == state.memberId());
     assertThat(directory.resolve("version")).hasContent("2");
+  }
+
+  @Test
+  void readsEveryFieldOfFormat2() throws IOException {
+    StoredState state = DataDirectory.readState(FORMAT_2_FIXTURES.resolve("node-1"));
+    ViewHistory history =
+        new ViewHistory(new ViewHistory.FencedView(View.EMPTY, 0), state.lastSteps());
+    List<ViewDelta> deltas =
+        IntStream.range(1, 10)
+            .mapToObj(number -> history.findDelta(history.findRef(number)))
+            .toList();
+
+    assertThat(List.of(state.clusterId(), state.memberId(), state.lockId()))
+        .containsExactly(
+            FORMAT_2_CLUSTER_ID, -3_995_169_271_184_764_965L, -2_594_323_099_352_403_372L);
+    assertThat(List.of(state.highestViewNumber(), state.viewNumber(), state.joinId()))
+        .containsExactly(10, 10, 1_154_088_577);
+    assertThat(state.members())
+        .extracting(member -> member.address().toString())
+        .containsExactly(
+            "127.0.0.1:14866", "127.0.0.1:14869", "127.0.0.1:14872", "127.0.0.1:14875");
+    assertThat(state.members()).extracting(MemberRecord::memberId).contains(state.memberId());
+    assertThat(deltas).flatExtracting(ViewDelta::evictedSlots).containsExactly(1, 4, 2, 3);
+    assertThat(deltas)
+        .flatExtracting(ViewDelta::admissions)
+        .extracting(admission -> admission.slot())
+        .containsExactly(1, 4, 2, 3);
+    assertThat(deltas).flatExtracting(ViewDelta::leftSlots).containsExactly(1);
+  }
+
+  @Test
+  void recoversTheClusterOfFormat2WithoutACommand() throws Exception {
+    FileTrees.copy(FORMAT_2_FIXTURES, directory.resolve("copy"));
+    try (EmbeddedCluster cluster = new EmbeddedCluster(4, builder -> {})) {
+      List<KinetraNode> nodes = new ArrayList<>();
+      for (int index = 0; index < 4; index++) {
+        Path dataDirectory = directory.resolve("copy/node-" + index);
+        nodes.add(cluster.startNode(index, builder -> builder.dataDirectory(dataDirectory)));
+      }
+      waitUntil(() -> nodes.stream().allMatch(KinetraNode::isReady));
+    }
+    StoredState state = DataDirectory.readState(directory.resolve("copy/node-1"));
+    assertThat(state.clusterId()).isEqualTo(FORMAT_2_CLUSTER_ID);
+    assertThat(state.highestViewNumber()).isGreaterThan(10);
   }
 }

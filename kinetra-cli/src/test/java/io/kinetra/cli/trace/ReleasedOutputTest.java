@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kinetra.cli.trace.Commands.Result;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.storage.FileTrees;
+import io.kinetra.replay.actor.ActorReplay;
+import io.kinetra.replay.actor.ActorReport;
 import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.trace.Period;
 import io.kinetra.verify.check.RunChecker;
+import io.kinetra.verify.report.Verdict;
 import io.kinetra.viewer.server.ViewerServer;
 import java.io.IOException;
 import java.net.URI;
@@ -20,6 +25,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -29,8 +36,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens the output of a simulated run and of a socket run that release 0.1.0 wrote, with wire
- * version 1. The archives are never regenerated, and the expected values are that release's.
+ * Opens the output of simulated runs and socket runs that release 0.1.0 (wire version 1) and build
+ * 5c0f94f (wire version 2, with {@link ShopApplication}) wrote. The archives are never regenerated,
+ * and the expected values are those builds' own.
  */
 class ReleasedOutputTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -59,7 +67,9 @@ class ReleasedOutputTest {
   @ParameterizedTest
   @CsvSource({
     "simulated, d4405d9931a4b91a8b9c17c93d9a91c2808a5e75c4bc62c4aba6522f95734c2c",
-    "sockets, 249f22e5db1edbe73437e674dae2496942b823c70ef52eb455aef3cc13891407"
+    "sockets, 249f22e5db1edbe73437e674dae2496942b823c70ef52eb455aef3cc13891407",
+    "wire-2-simulated, 964064ff6421d365f70a18ef82aa6986b41a28f09eac9989112bf5fce5a87ba8",
+    "wire-2-sockets, 2d54c9d3633f98aae5a920d3d7aeab741eb297b69bfebebcd16c16a08a6b2107"
   })
   void exportsWhatTheReleaseExported(String name, String expectedSha256) throws Exception {
     String lines =
@@ -72,7 +82,9 @@ class ReleasedOutputTest {
   @ParameterizedTest
   @CsvSource({
     "simulated, 634eeae541260f9bdc7245b02ae604c24ab09128545fcb852f8287b0ba274ce0, 293, 0, 3",
-    "sockets, ff9d9909913ee00843f82fa0526b775ac3f7e229c099828b3d95f5d8e01e6908, 595, 16, 4"
+    "sockets, ff9d9909913ee00843f82fa0526b775ac3f7e229c099828b3d95f5d8e01e6908, 595, 16, 4",
+    "wire-2-simulated, 32e15469fbd4c94982aa47c440a00995c2bf6082ba1434bf152435b9bff32340, 223, 0, 2",
+    "wire-2-sockets, ae4f584f27d694b36af528a9bf39a512cbee11af9fefa90b3442c278aba5745f, 515, 0, 4"
   })
   void reportsWhatTheReleaseReported(
       String name, String digest, int replyCount, int overlapCount, int evictionCount)
@@ -87,7 +99,7 @@ class ReleasedOutputTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"simulated, run.yaml", "sockets, scenario.yaml"})
+  @CsvSource({"simulated, run.yaml", "sockets, scenario.yaml", "wire-2-sockets, scenario.yaml"})
   void explainsAndServesTheRunAndReadsItsScenario(String name, String scenarioName)
       throws IOException {
     Path run = extractRun(name);
@@ -116,6 +128,70 @@ class ReleasedOutputTest {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
           .as("%s", file)
           .isEqualTo("rw-------");
+    }
+  }
+
+  @Test
+  void readsEveryFieldOfAStoredReport() throws IOException {
+    Path run = extractRun("wire-2-sockets");
+    ObjectNode stored =
+        (ObjectNode) MAPPER.readTree(run.resolve("report.json").toFile()).get("report");
+
+    JsonNode merged = MAPPER.readTree(execute("check", "--reports", run, "--json").out());
+
+    // A merge derives its digest from those of the reports, and does not print the raw counters.
+    assertContainsFields(merged, stored.without(List.of("trace_digest", "load")), "");
+  }
+
+  @Test
+  void readsEveryEventAndDatagramOfRecordingsOfFormat3() throws IOException {
+    Path output = directory.resolve("replay");
+    Result replay =
+        execute("replay", extractRun("wire-2-sockets").resolve("recordings"), "--output", output);
+
+    assertThat(replay.status()).as("%s", replay).isZero();
+    assertExplainedAndServed(output);
+    Map<String, Integer> counts = new TreeMap<>();
+    for (String line : execute("trace", "export", output).out().lines().toList()) {
+      JsonNode event = MAPPER.readTree(line);
+      counts.merge(event.get("type").asText(), 1, Integer::sum);
+      if (event.path("event").asText().equals("sent")) {
+        event
+            .get("messages")
+            .forEach(message -> counts.merge(message.get("type").asText(), 1, Integer::sum));
+      }
+    }
+    assertThat(counts.toString())
+        .contains(
+            "accept=32, accepted=29, ack=656, actor=125,",
+            "datagram=10084, decision=47, discovery_reply=88, discovery_request=133,",
+            "gossip=179, indirect_ack=5, join_request=42, lease=312, member=116,",
+            "notice=1, path_probe=283, path_probe_ack=227,",
+            "ping=838, poll=228, poll_request=185, prepare=32, probe_request=220, process=10,",
+            "promise=29, relayed=279, renewal=572, renewal_ack=549, route=134, snapshot_page=8,",
+            "snapshot_request=8, stall_report=30, state_report=4, state_request=4,",
+            "view=45, view_notice=277, view_request=2, view_settled=39, welcome=16")
+        .doesNotContain("malformed");
+  }
+
+  @Test
+  void reExecutesRecordedActors() throws IOException {
+    ActorReport report =
+        new ActorReplay(List.of(new ShopApplication()), null)
+            .run(List.of(extractRun("wire-2-sockets").resolve("recordings")), Period.WHOLE);
+
+    assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
+    assertThat(report.countReplayedInputs()).isEqualTo(938);
+  }
+
+  private static void assertContainsFields(JsonNode actual, JsonNode expected, String path) {
+    if (expected.isObject()) {
+      for (Map.Entry<String, JsonNode> field : expected.properties()) {
+        assertContainsFields(
+            actual.path(field.getKey()), field.getValue(), path + "/" + field.getKey());
+      }
+    } else {
+      assertThat(actual).as(path).isEqualTo(expected);
     }
   }
 
