@@ -23,3 +23,12 @@ expires after 10 s. An old build with the newest disk first won the election of 
 
 A version that differed only in its number would pass with any gate missing. Version 3 moves the cluster id to the end of the header, and a process
 without `wire.max_version: 3` drops it on the control channel. A member that sent it too early would be evicted, which the checkers report.
+
+## Version 4
+
+Release 0.2.0 changes link, routing, registry and control messages at once. Speaking both versions would have kept every replaced mechanism
+in the core, so this upgrade restarts the cluster. Traces of the test version 3 exist, so the new versions are 4 and 5. Scenarios and
+configuration files that say 2 or 3 mean "the present build" and "the next one", and are read as 4 and 5.
+
+Stored datagrams of versions 2 and 3 are described by a table of 100 lines in the trace module. A copy of the message classes would have been
+3,000 lines. The table's output was compared with the released describer's on every golden message and on 534,000 datagrams of three simulated runs.

@@ -258,7 +258,7 @@ export class DurabilityRun {
       data_directory: this.#getDisk(node),
       app: APPLICATION_JAR,
       "gateway.bind": this.#getAddress(node, 2),
-      ...(this.#hasNextWireVersion && { "config.wire.max_version": 3 }),
+      ...(this.#hasNextWireVersion && { "config.wire.max_version": 5 }),
     };
     const variables = { KINETRA_STORE_URL: this.#postgres.url, CHECK_VERSION: `${this.#version}` };
     this.#processes.startNode(`node-${node}`, settings, variables);

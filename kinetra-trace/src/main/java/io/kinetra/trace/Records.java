@@ -355,7 +355,7 @@ public final class Records {
     /** Returns the fields of each message; it requires {@link #hasPayload}. */
     public List<Map<String, Object>> describeMessages() {
       byte[] buffer = payload.getBuffer();
-      return StoredHeader.isLegacy(payload)
+      return LegacyDatagrams.isLegacy(payload)
           ? LegacyDatagrams.describeMessages(
               channel, new WireReader().wrap(buffer, payload.getPosition(), size))
           : DatagramDescriber.describe(channel, buffer, payload.getPosition(), size).messages();

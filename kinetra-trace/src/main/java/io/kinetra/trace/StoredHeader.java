@@ -12,10 +12,10 @@ public final class StoredHeader {
 
   /** Reads a header; returns false, with the fields unchanged, if the wire version is unknown. */
   boolean tryRead(WireReader reader) {
-    if (isLegacy(reader)) {
-      reader.skip(LegacyDatagrams.INCARNATION_OFFSET);
-      generation = reader.readVarInt();
-      refutation = reader.readVarInt();
+    if (LegacyDatagrams.isLegacy(reader)) {
+      LegacyDatagrams.Header header = LegacyDatagrams.readHeader(reader);
+      generation = header.generation();
+      refutation = header.refutation();
       return true;
     } else if (current.tryRead(reader)) {
       generation = current.getGeneration();
@@ -23,11 +23,6 @@ public final class StoredHeader {
       return true;
     }
     return false;
-  }
-
-  /** Returns whether the datagram at {@code reader}, which is not empty, has wire version 1. */
-  static boolean isLegacy(WireReader reader) {
-    return reader.getBuffer()[reader.getPosition()] == LegacyDatagrams.WIRE_VERSION;
   }
 
   public int getGeneration() {

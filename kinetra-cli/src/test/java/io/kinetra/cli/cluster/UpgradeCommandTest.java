@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Rolls real nodes to wire version 3, back, and forward again, while a client counts on each name.
+ * Rolls real nodes to wire version 5, back, and forward again, while a client counts on each name.
  */
 @Timeout(180)
 class UpgradeCommandTest {
@@ -93,29 +93,29 @@ class UpgradeCommandTest {
     try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> builder.addKind(COUNTER))) {
       List<KinetraNode> nodes = new ArrayList<>(cluster.startAll(builder -> builder));
       String target = "--seeds=" + cluster.getAddress(0);
-      roll(cluster, nodes, 3, 0);
+      roll(cluster, nodes, 5, 0);
       KinetraNode client = nodes.get(0);
       AtomicBoolean isStopped = new AtomicBoolean();
       CompletableFuture<Integer> load =
           CompletableFuture.supplyAsync(() -> countUntilStopped(client, isStopped));
       try {
-        roll(cluster, nodes, 3, 1, 2);
-        roll(cluster, nodes, 2, 2, 1);
+        roll(cluster, nodes, 5, 1, 2);
+        roll(cluster, nodes, 4, 2, 1);
         assertThat(runCommand(ExitStatus.FAILURE, "cluster", "upgrade", target))
-            .contains(cluster.getAddress(1), cluster.getAddress(2), "wire version 3");
-        roll(cluster, nodes, 3, 1, 2);
+            .contains(cluster.getAddress(1), cluster.getAddress(2), "wire version 5");
+        roll(cluster, nodes, 5, 1, 2);
         assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "status", target))
-            .contains("2-3", "Active wire version: 2");
+            .contains("4-5", "Active wire version: 4");
         assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "upgrade", target))
-            .contains("Wire version 3 is active");
-        roll(cluster, nodes, 3, 1);
+            .contains("Wire version 5 is active");
+        roll(cluster, nodes, 5, 1);
       } finally {
         isStopped.set(true);
       }
       assertThat(load.join()).isGreaterThan(10);
 
       nodes.get(2).drain().join();
-      KinetraNode oldBuild = cluster.startNode(2, builder -> useBuild(builder, 2));
+      KinetraNode oldBuild = cluster.startNode(2, builder -> useBuild(builder, 4));
       waitUntil(() -> oldBuild.getStatus().blocker().contains("wire version"));
     }
   }

@@ -51,6 +51,11 @@ public record ConfigKey<T>(
     return ofChoice(name, defaultValue, choices, description);
   }
 
+  /** Returns this key with {@code mapper} applied to each parsed value. */
+  public <R> ConfigKey<R> mapValue(Function<T, R> mapper) {
+    return new ConfigKey<>(name, defaultText, description, parser.andThen(mapper));
+  }
+
   private static <T> ConfigKey<T> ofChoice(
       String name, T defaultValue, List<T> choices, String description) {
     Function<T, String> format = choice -> String.valueOf(choice).toLowerCase(Locale.ROOT);

@@ -62,16 +62,18 @@ public record ControlConfig(
               + " node stops being a member.");
 
   /**
-   * Version 3 gains nothing, so it is off. Turn it on to rehearse an upgrade of the wire version;
-   * journal/wire-versions.md has the design.
+   * The test version gains nothing, so it is off. Turn it on to rehearse an upgrade of the wire
+   * version; journal/wire-versions.md has the design. Stored scenarios call the two versions 2 and
+   * 3.
    */
   public static final ConfigKey<Integer> MAX_WIRE_VERSION =
       ConfigKey.ofInt(
-          "wire.max_version",
-          DatagramHeader.WIRE_VERSION,
-          DatagramHeader.WIRE_VERSION,
-          DatagramHeader.TEST_WIRE_VERSION,
-          "The newest wire version that the node supports. Version 3 exists only to test upgrades.");
+              "wire.max_version",
+              DatagramHeader.WIRE_VERSION,
+              2,
+              DatagramHeader.TEST_WIRE_VERSION,
+              "The newest wire version that the node supports. Version 5 exists only to test upgrades; 2 and 3 mean 4 and 5.")
+          .mapValue(version -> DatagramHeader.WIRE_VERSION + version % 2);
 
   public static final List<ConfigKey<?>> KEYS =
       List.of(

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemberProfile {
   /** The oldest wire version that this build supports. */
-  public static final int OLDEST_WIRE_VERSION = 2;
+  public static final int OLDEST_WIRE_VERSION = 4;
 
   /** The role of a node that runs actors. A node without it advertises no kinds. */
   public static final String HOST_ROLE = "host";

@@ -17,7 +17,7 @@ public final class DatagramHeader {
   public static final int WIRE_VERSION = MemberProfile.OLDEST_WIRE_VERSION;
 
   /** Exercises upgrades. It differs only in that the cluster id comes last. */
-  public static final int TEST_WIRE_VERSION = 3;
+  public static final int TEST_WIRE_VERSION = WIRE_VERSION + 1;
 
   public static final int MAX_LENGTH = 1 + Long.BYTES + 5 + 5;
 

@@ -142,7 +142,14 @@ class ViewTest {
     ViewHistory history = new ViewHistory(new FencedView(FOUNDER, 0), new byte[0]);
     for (int number = 2; number < 600; number++) {
       ViewDelta delta =
-          new ViewDelta(number, IntList.of(), IntList.of(), IntList.of(), List.of(), List.of(), 2);
+          new ViewDelta(
+              number,
+              IntList.of(),
+              IntList.of(),
+              IntList.of(),
+              List.of(),
+              List.of(),
+              MemberProfile.OLDEST_WIRE_VERSION);
       history.append(delta, new FencedView(delta.applyTo(history.getView()), 0));
     }
     assertThat(history.contains(FOUNDER.getRef())).isFalse();
@@ -152,7 +159,15 @@ class ViewTest {
   @Test
   void encodesTheEvictionOfAllButOneOfTheLargestView() {
     IntList slots = IntArrayList.toList(IntStream.range(1, View.MAX_SLOT_COUNT));
-    ViewDelta delta = new ViewDelta(2, slots, IntList.of(), IntList.of(), List.of(), List.of(), 2);
+    ViewDelta delta =
+        new ViewDelta(
+            2,
+            slots,
+            IntList.of(),
+            IntList.of(),
+            List.of(),
+            List.of(),
+            MemberProfile.OLDEST_WIRE_VERSION);
     View view =
         ViewDelta.read(new WireReader().wrap(delta.encode()))
             .applyTo(createView(View.MAX_SLOT_COUNT));
@@ -167,9 +182,24 @@ class ViewTest {
     IntList none = IntList.of();
     for (ViewDelta delta :
         List.of(
-            new ViewDelta(1, none, none, none, List.of(), List.of(), 2),
-            new ViewDelta(2, IntList.of(0), none, none, List.of(), List.of(), 2),
-            new ViewDelta(2, none, IntList.of(1), none, List.of(), List.of(), 2),
+            new ViewDelta(
+                1, none, none, none, List.of(), List.of(), MemberProfile.OLDEST_WIRE_VERSION),
+            new ViewDelta(
+                2,
+                IntList.of(0),
+                none,
+                none,
+                List.of(),
+                List.of(),
+                MemberProfile.OLDEST_WIRE_VERSION),
+            new ViewDelta(
+                2,
+                none,
+                IntList.of(1),
+                none,
+                List.of(),
+                List.of(),
+                MemberProfile.OLDEST_WIRE_VERSION),
             new ViewDelta(
                 2,
                 none,
@@ -177,7 +207,7 @@ class ViewTest {
                 none,
                 List.of(new Admission(0, NodeAddress.ofIpv4(0, 5), 0, 0, 0, 0)),
                 List.of(),
-                2),
+                MemberProfile.OLDEST_WIRE_VERSION),
             new ViewDelta(
                 2,
                 none,
@@ -185,7 +215,7 @@ class ViewTest {
                 none,
                 List.of(new Admission(1, NodeAddress.NONE, 0, 0, 0, 0)),
                 List.of(),
-                2),
+                MemberProfile.OLDEST_WIRE_VERSION),
             new ViewDelta(
                 2,
                 none,
@@ -193,7 +223,7 @@ class ViewTest {
                 none,
                 List.of(new Admission(1, NodeAddress.ofIpv4(0, 1_000), 0, 0, 0, 0)),
                 List.of(),
-                2),
+                MemberProfile.OLDEST_WIRE_VERSION),
             new ViewDelta(
                 2,
                 none,
@@ -201,7 +231,7 @@ class ViewTest {
                 none,
                 List.of(new Admission(View.MAX_SLOT_COUNT, NodeAddress.ofIpv4(0, 5), 0, 0, 0, 0)),
                 List.of(),
-                2))) {
+                MemberProfile.OLDEST_WIRE_VERSION))) {
       assertThatThrownBy(() -> delta.applyTo(FOUNDER), "%s", delta)
           .isInstanceOf(MalformedMessageException.class);
     }

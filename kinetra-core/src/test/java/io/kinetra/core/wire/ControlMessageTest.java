@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Pins wire version 2. A change of these bytes needs a new version. */
+/** Pins wire version 4. A change of these bytes needs a new version. */
 class ControlMessageTest {
   private static final long UNIT = Timestamps.UNIT_NANOS;
   private static final ViewRef VIEW = new ViewRef(7, 0x11);
@@ -117,7 +117,7 @@ class ControlMessageTest {
             new JoinMessages.JoinRequest(
                 ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, 8 * UNIT, profile, false),
             "4e e8b9848080c00201630100000002000000000000000300000004000000"
-                + "050000000607080602020000000000"),
+                + "050000000607080604040000000000"),
         new Golden(new JoinMessages.Welcome(VIEW, 1, 2, 3, 4), "4f VIEW 01000000020304"),
         new Golden(new JoinMessages.SnapshotRequest(VIEW, 1), "50 VIEW 01"),
         new Golden(
@@ -139,7 +139,7 @@ class ControlMessageTest {
             new RecoveryMessages.StateReport(
                 1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, profile),
             "55 0100000000000000016301000000000000000200000000000000030202"
-                + "02010100000000000000e8b9848080c00202030401000100050000000600000006020200000000"),
+                + "02010100000000000000e8b9848080c00202030401000100050000000600000006040400000000"),
         new Golden(new ViewRequest(9, 2), "56 0902"));
   }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Pins wire version 2. A change of these bytes needs a new version. */
+/** Pins wire version 4. A change of these bytes needs a new version. */
 class DataMessageTest {
   private static final ActorKey KEY = ActorKey.of("k", "ab");
   private static final byte[] PAYLOAD = {0x55, 0x66};

@@ -1,5 +1,7 @@
 package io.kinetra.sim.search;
 
+import static io.kinetra.core.transport.DatagramHeader.TEST_WIRE_VERSION;
+import static io.kinetra.core.transport.DatagramHeader.WIRE_VERSION;
 import static io.kinetra.sim.search.Draws.MILLISECOND;
 import static io.kinetra.sim.search.Draws.SECOND;
 
@@ -64,28 +66,32 @@ final class FaultFactory {
   }
 
   /**
-   * Returns a deploy of wire version 3 on some nodes, its rollback, its deploy on all, and its
-   * activation.
+   * Returns a deploy of the test wire version on some nodes, its rollback, its deploy on all, and
+   * its activation.
    */
   List<Fault> createWireUpgrade(long atNanos) {
     List<Fault> faults = new ArrayList<>();
     Selection canaries = select(drawNodes());
     long timeNanos = atNanos;
-    for (int version : new int[] {3, 2}) {
+    for (int version : new int[] {TEST_WIRE_VERSION, WIRE_VERSION}) {
       faults.add(
           new Fault(timeNanos, Fault.UNBOUNDED, 0, new FaultEffect.Wire(canaries, version, false)));
       faults.add(createRestart(timeNanos, canaries));
       timeNanos += draws.drawMillis(1_000, 5_000);
     }
     faults.add(
-        new Fault(timeNanos, Fault.UNBOUNDED, 0, new FaultEffect.Wire(Selection.ALL, 3, false)));
+        new Fault(
+            timeNanos,
+            Fault.UNBOUNDED,
+            0,
+            new FaultEffect.Wire(Selection.ALL, TEST_WIRE_VERSION, false)));
     // The command is repeated from the start, and must take effect only after the last restart.
     faults.add(
         new Fault(
             timeNanos,
             12 * SECOND,
             SECOND,
-            new FaultEffect.Wire(new Selection.Random(1), 3, true)));
+            new FaultEffect.Wire(new Selection.Random(1), TEST_WIRE_VERSION, true)));
     List<Integer> order = draws.drawPermutation(cluster.nodeCount());
     int batchSize = (order.size() + 3) / 4;
     for (int first = 0; first < order.size(); first += batchSize) {

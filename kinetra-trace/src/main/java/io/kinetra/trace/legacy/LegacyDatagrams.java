@@ -10,27 +10,43 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Decodes a datagram of wire version 1 into the fields that its build exported. */
+/** Decodes a datagram of wire version 1, 2 or 3 into the fields that its build exported. */
 public final class LegacyDatagrams {
-  /** The first byte of such a datagram. */
-  public static final int WIRE_VERSION = 1;
+  /** Version 3 was the test version of version 2, and has the cluster id at the header's end. */
+  private static final int LAST_WIRE_VERSION = 3;
 
-  /** The version (uint8) and the cluster id (int64), which the sender's incarnation follows. */
-  public static final int INCARNATION_OFFSET = 1 + Long.BYTES;
+  /** The wire version of a datagram, and its sender's incarnation. */
+  public record Header(int version, int generation, int refutation) {}
 
   private LegacyDatagrams() {}
+
+  /**
+   * Returns whether the datagram at {@code reader}, which is not empty, has one of these versions.
+   */
+  public static boolean isLegacy(WireReader reader) {
+    int version = reader.getBuffer()[reader.getPosition()];
+    return version >= 1 && version <= LAST_WIRE_VERSION;
+  }
+
+  public static Header readHeader(WireReader reader) {
+    int version = reader.readUnsignedByte();
+    reader.skip(version == LAST_WIRE_VERSION ? 0 : Long.BYTES);
+    Header header = new Header(version, reader.readVarInt(), reader.readVarInt());
+    reader.skip(version == LAST_WIRE_VERSION ? Long.BYTES : 0);
+    return header;
+  }
 
   /** Describes any bytes; an undecodable remainder becomes a message of type {@code malformed}. */
   public static List<Map<String, Object>> describeMessages(Channel channel, WireReader reader) {
     List<Map<String, Object>> messages = new ArrayList<>();
     try {
-      reader.skip(INCARNATION_OFFSET);
-      reader.readVarInt();
-      reader.readVarInt();
-      if (channel == Channel.CONTROL) {
+      int version = readHeader(reader).version();
+      if (channel != Channel.CONTROL) {
+        LinkFraming.describeLink(version, reader, messages);
+      } else if (version == 1) {
         messages.add(ControlMessages.describeMessage(reader));
       } else {
-        DataMessages.describeLink(reader, messages);
+        messages.add(Version2Messages.describeControlMessage(reader));
       }
     } catch (MalformedMessageException e) {
       addMessage(messages, "malformed").put("reason", String.valueOf(e.getMessage()));

@@ -1,5 +1,5 @@
 /**
- * Describes stored datagrams of wire version 1, which no node speaks any more. It uses no message
- * class of the core, so changes of the protocol cannot alter how an old trace reads.
+ * Describes stored datagrams of wire versions 1 to 3, which no node speaks any more. It uses no
+ * message class of the core, so changes of the protocol cannot alter how an old trace reads.
  */
 package io.kinetra.trace.legacy;

@@ -12,10 +12,10 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Rolling a cluster between a build with wire version 2 and one that also has version 3. */
+/** Rolling a cluster between a build with wire version 4 and one that also has version 5. */
 class WireUpgradeTest {
   private static final Config OLD_BUILD = Config.DEFAULT;
-  private static final Config NEW_BUILD = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "3");
+  private static final Config NEW_BUILD = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "5");
 
   private final ControlCluster cluster = ControlCluster.startFormed(1, 5);
 
@@ -42,7 +42,7 @@ class WireUpgradeTest {
 
   private void upgrade() {
     roll(NEW_BUILD, 0, 1, 2, 3, 4);
-    cluster.get(2).submit(new ControlCommand.RaiseWireVersion(3));
+    cluster.get(2).submit(new ControlCommand.RaiseWireVersion(5));
     cluster.runFor(2 * SECOND);
   }
 
@@ -51,18 +51,18 @@ class WireUpgradeTest {
     Set<Integer> versions = collectSentVersions();
     roll(NEW_BUILD, 0, 1, 2, 3, 4);
     roll(OLD_BUILD, 4, 3, 2, 1, 0);
-    assertThat(versions).containsExactly(2);
+    assertThat(versions).containsExactly(4);
   }
 
   @Test
   void dropsTheCommandWhileOneMemberLacksTheVersion() {
     Set<Integer> versions = collectSentVersions();
     roll(NEW_BUILD, 0, 1, 2, 3);
-    cluster.get(0).submit(new ControlCommand.RaiseWireVersion(3));
+    cluster.get(0).submit(new ControlCommand.RaiseWireVersion(5));
     cluster.runFor(15 * SECOND);
     roll(NEW_BUILD, 4);
     cluster.runFor(15 * SECOND);
-    assertThat(versions).containsExactly(2);
+    assertThat(versions).containsExactly(4);
   }
 
   @Test
@@ -70,7 +70,7 @@ class WireUpgradeTest {
     upgrade();
     Set<Integer> versions = collectSentVersions();
     cluster.runFor(10 * SECOND);
-    assertThat(versions).contains(3);
+    assertThat(versions).contains(5);
     assertThat(cluster.monitor.countEvictingViews()).isZero();
 
     cluster.config = OLD_BUILD;
@@ -93,7 +93,7 @@ class WireUpgradeTest {
     cluster.waitUntilConverged(10 * SECOND, index -> index > 0);
 
     assertThat(IntStream.range(1, 5))
-        .allMatch(index -> cluster.get(index).getState().view().getWireVersion() == 3);
+        .allMatch(index -> cluster.get(index).getState().view().getWireVersion() == 5);
     assertThat(cluster.get(0).getState().isMember()).isFalse();
   }
 }

@@ -8,10 +8,10 @@ import io.kinetra.core.config.Config;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
-/** Pins the bytes of wire version 2 below the messages. */
+/** Pins the bytes of wire version 4 below the messages. */
 class LinkFormatTest {
-  /** Version 2, cluster 77, generation 1, refutation 0, receiver's generation 1, a stream. */
-  private static final String ENVELOPE = "02" + "4d00000000000000" + "01" + "00" + "01" + "00";
+  /** Version 4, cluster 77, generation 1, refutation 0, receiver's generation 1, a stream. */
+  private static final String ENVELOPE = "04" + "4d00000000000000" + "01" + "00" + "01" + "00";
 
   @Test
   void pinsADirectMessage() {
