@@ -52,4 +52,17 @@ public interface ActorContext<M, R> extends ActorSystem {
    * cancelled.
    */
   Cancellable holdMigration();
+
+  /**
+   * Runs {@code task} now, with the promise that a successor's {@link Actor#onStart} starts its
+   * timers and watches again. Any other timer or watch from outside {@code onStart} keeps placement
+   * from moving this actor until it ends.
+   */
+  void runAsStart(Runnable task);
+
+  /**
+   * Makes {@code message} a {@link DeadLetter}. It is for a library that has accepted a one-way
+   * message from this actor and cannot send it, and works during a suspension too.
+   */
+  <T> void dropMessage(ActorRef<T, ?> target, T message, Refusal reason, String detail);
 }

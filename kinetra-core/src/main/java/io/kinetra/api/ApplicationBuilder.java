@@ -1,6 +1,7 @@
 package io.kinetra.api;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Collects the parts of an {@link Application}. */
@@ -38,4 +39,12 @@ public interface ApplicationBuilder {
 
   /** Runs {@code task} on the data loop when the node holds its first lease. */
   ApplicationBuilder addStartTask(Consumer<ActorSystem> task);
+
+  /**
+   * Passes {@code handler} each one-way message that this node drops, whether as its sender, as its
+   * host or on its way. It runs on the data loop, outside any actor.
+   */
+  default ApplicationBuilder addDeadLetterHandler(BiConsumer<ActorSystem, DeadLetter> handler) {
+    return this;
+  }
 }

@@ -15,7 +15,15 @@ public interface Reply<R> {
     throw new UnsupportedOperationException("this reply cannot fail; cause=" + cause);
   }
 
-  /** Ends the request as {@link Outcome.Refused}, which promises that it has had no effect. */
+  /** Returns whether a caller waits for the answer, which it does not for a one-way message. */
+  default boolean isRequest() {
+    return true;
+  }
+
+  /**
+   * Ends the request as {@link Outcome.Refused}, which promises that it has had no effect. A
+   * one-way message becomes a {@link DeadLetter}.
+   */
   default void refuse(Refusal reason, String detail) {
     fail(detail);
   }

@@ -205,6 +205,7 @@ public final class DataLoop implements Loop {
         directory.getEntryCount(),
         actors.getPendingEffectCount(),
         router.getStatus(),
+        router.getDeadLetters().getCounts(),
         links.getStatus(),
         executors);
   }

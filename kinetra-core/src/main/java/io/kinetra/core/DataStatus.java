@@ -2,7 +2,9 @@ package io.kinetra.core;
 
 import io.kinetra.core.data.hosting.ExecutorStatus;
 import io.kinetra.core.data.link.LinkStatus;
+import io.kinetra.core.data.routing.DeadLetterCount;
 import io.kinetra.core.data.routing.RoutingStatus;
+import java.util.List;
 
 /**
  * The counters of a data loop.
@@ -17,5 +19,6 @@ public record DataStatus(
     int directoryEntryCount,
     int pendingEffectCount,
     RoutingStatus routing,
+    List<DeadLetterCount> deadLetters,
     LinkStatus links,
     ExecutorStatus executors) {}

@@ -46,6 +46,11 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
       }
 
       @Override
+      public boolean isRequest() {
+        return reply.isRequest();
+      }
+
+      @Override
       public void fail(String cause) {
         gate.addOutput(() -> reply.fail(cause), reply, cause.length());
       }
@@ -137,6 +142,17 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   @Override
   public final void placeNear(ActorRef<?, ?> anchor) {
     context.placeNear(anchor);
+  }
+
+  @Override
+  public final void runAsStart(Runnable task) {
+    context.runAsStart(task);
+  }
+
+  @Override
+  public final <T> void dropMessage(
+      ActorRef<T, ?> target, T message, Refusal reason, String detail) {
+    context.dropMessage(target, message, reason, detail);
   }
 
   @Override

@@ -61,7 +61,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       persistWakeUp();
     }
     startIdleTimer();
-    runCallback(() -> actor.onStart(this, reason));
+    runAsStart(() -> runCallback(() -> actor.onStart(this, reason)));
   }
 
   /**
@@ -257,10 +257,9 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     long dueMillis = state.reminders.getEarliestMillis();
     if (dueMillis != Long.MAX_VALUE && !isStopping) {
       long delayMillis = Math.max(0, dueMillis - getWallTime().toEpochMilli());
-      reminderTimer =
-          context.schedule(
-              TimeUnit.MILLISECONDS.toNanos(Math.min(delayMillis, MAX_REMINDER_DELAY_MILLIS)),
-              this::fireReminder);
+      long delayNanos =
+          TimeUnit.MILLISECONDS.toNanos(Math.min(delayMillis, MAX_REMINDER_DELAY_MILLIS));
+      runAsStart(() -> reminderTimer = context.schedule(delayNanos, this::fireReminder));
     }
   }
 
@@ -284,8 +283,8 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     if (remainingNanos <= 0 && !isAwaitingOutcome() && !isReminderNear()) {
       runCallback(this::stop);
     } else {
-      context.schedule(
-          remainingNanos > 0 ? remainingNanos : IDLE_RECHECK_NANOS, () -> checkIdle(timeoutNanos));
+      long delayNanos = remainingNanos > 0 ? remainingNanos : IDLE_RECHECK_NANOS;
+      runAsStart(() -> context.schedule(delayNanos, () -> checkIdle(timeoutNanos)));
     }
   }
 }

@@ -43,6 +43,11 @@ record LoggedActor<M, R>(Actor<M, R> actor, ActorKind<M, R> kind, int node, Call
           }
 
           @Override
+          public boolean isRequest() {
+            return reply.isRequest();
+          }
+
+          @Override
           public void fail(String cause) {
             log.add(node, context.getSelf() + " failed a request: " + cause);
             reply.fail(cause);

@@ -6,9 +6,11 @@ import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.AsyncEffectHandler;
 import io.kinetra.api.BatchEffectHandler;
+import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Adds an application's kinds and effects with wrappers that write to a {@link CallLog}. */
@@ -58,6 +60,13 @@ record LoggedApplication(Application application, int node, CallLog log) impleme
           @Override
           public ApplicationBuilder setVersion(String version) {
             target.setVersion(version);
+            return this;
+          }
+
+          @Override
+          public ApplicationBuilder addDeadLetterHandler(
+              BiConsumer<ActorSystem, DeadLetter> handler) {
+            target.addDeadLetterHandler(handler);
             return this;
           }
 

@@ -41,7 +41,8 @@ final class Match implements MatchRole {
   public void start(ActorContext<WorkloadMessage, SessionReply> context) {
     matches.runWhenStarted(
         () ->
-            context.schedule(
+            scheduleTicks(
+                context,
                 0,
                 new Runnable() {
                   @Override
@@ -86,7 +87,12 @@ final class Match implements MatchRole {
       dueNanos = ticks.getDueNanos(++nextTick);
     }
     if (dueNanos < endNanos) {
-      context.schedule(dueNanos - timeNanos, timerTask);
+      scheduleTicks(context, dueNanos - timeNanos, timerTask);
     }
+  }
+
+  /** A successor continues from {@link #nextTick}, so this timer need not prevent a move. */
+  private static void scheduleTicks(ActorContext<?, ?> context, long delayNanos, Runnable task) {
+    context.runAsStart(() -> context.schedule(delayNanos, task));
   }
 }

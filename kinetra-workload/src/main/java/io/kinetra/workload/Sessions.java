@@ -209,10 +209,11 @@ final class Sessions {
     if (releaseNanos >= durationNanos) {
       return;
     }
-    runWhenStarted(
+    Runnable scheduleStop =
         () ->
             context.schedule(
-                Math.max(0, originNanos + releaseNanos - context.getNanoTime()), context::stop));
+                Math.max(0, originNanos + releaseNanos - context.getNanoTime()), context::stop);
+    runWhenStarted(() -> context.runAsStart(scheduleStop));
   }
 
   /** Runs {@code task} as soon as the node's time at scenario time 0 is known. */

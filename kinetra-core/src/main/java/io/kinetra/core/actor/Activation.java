@@ -6,6 +6,8 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorLocal;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Cancellable;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
@@ -39,6 +41,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     @Nullable HandOver handOver;
     int holdCount;
     int messageHoldCount;
+    int unmovableSubscriptionCount;
 
     /** The requests whose handler returned without a reply, and when the last of them expires. */
     int openReplyCount;
@@ -182,6 +185,26 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   }
 
   @Override
+  public <T> void dropMessage(ActorRef<T, ?> target, T message, Refusal reason, String detail) {
+    byte[] payload = Codecs.toBytes(target.kind().messageCodec(), message);
+    emit(
+        new Output.Drop(
+            target.key(), payload, new Outcome.Refused<>(reason, truncateCause(detail))));
+  }
+
+  @Override
+  public void runAsStart(Runnable task) {
+    checkThread();
+    Scope outerScope = executor.startingScope;
+    executor.startingScope = this;
+    try {
+      task.run();
+    } finally {
+      executor.startingScope = outerScope;
+    }
+  }
+
+  @Override
   public <T extends ActorLocal> T getLocal(Class<T> type, Supplier<T> factory) {
     for (ActorLocal local : getExtras().locals) {
       if (type.isInstance(local)) {
@@ -211,6 +234,15 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   @Override
   void addPendingCalls(int delta) {
     pendingCallCount += delta;
+  }
+
+  @Override
+  void addUnmovableSubscriptions(int delta) {
+    getExtras().unmovableSubscriptionCount += delta;
+  }
+
+  boolean hasUnmovableSubscription() {
+    return extras != null && extras.unmovableSubscriptionCount > 0;
   }
 
   boolean isAwaitingOutcome() {
@@ -337,7 +369,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (start.state != null) {
       created.restoreState(start.state);
     }
-    created.onStart(this, start.reason);
+    runAsStart(() -> created.onStart(this, start.reason));
     if (!isStopRequested) {
       emit(new Output.Started());
     }

@@ -19,6 +19,9 @@ public final class ActorExecutor {
   /** The text of the last exception from a codec. */
   String codecFailure = "";
 
+  /** The activation whose start callback is running. */
+  @Nullable Scope startingScope;
+
   /** When the running handler began. */
   long nowNanos;
 

@@ -8,6 +8,7 @@ import io.kinetra.api.AsyncEffectHandler;
 import io.kinetra.api.BatchEffectHandler;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
 import io.kinetra.api.Service;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +145,12 @@ public final class ApplicationCatalog {
     }
 
     @Override
+    public ApplicationBuilder addDeadLetterHandler(BiConsumer<ActorSystem, DeadLetter> handler) {
+      deadLetterHandlers.add(handler);
+      return this;
+    }
+
+    @Override
     public ApplicationBuilder addStartTask(Consumer<ActorSystem> task) {
       startTasks.add(task);
       return this;
@@ -153,6 +161,7 @@ public final class ApplicationCatalog {
   private final Map<String, Binding<?, ?>> bindings = new TreeMap<>();
   private final List<Consumer<ActorSystem>> startTasks = new ArrayList<>();
 
+  private final List<BiConsumer<ActorSystem, DeadLetter>> deadLetterHandlers = new ArrayList<>();
   private final List<String> versions = new ArrayList<>();
   private final List<Service> services = new ArrayList<>();
 
@@ -200,6 +209,10 @@ public final class ApplicationCatalog {
 
   public List<Consumer<ActorSystem>> getStartTasks() {
     return List.copyOf(startTasks);
+  }
+
+  public List<BiConsumer<ActorSystem, DeadLetter>> getDeadLetterHandlers() {
+    return List.copyOf(deadLetterHandlers);
   }
 
   public List<Service> getServices() {

@@ -39,11 +39,14 @@ public final class HandOver extends Input {
 
   /** Stops the actor or declines, if the time has come; returns whether the request is finished. */
   boolean poll(Activation<?, ?> activation) {
+    boolean isOptional = request.urgency() == HandOverRequest.Urgency.OPTIONAL;
+    boolean mustStay = isOptional && activation.hasUnmovableSubscription();
+    boolean awaitsOutcomes = isOptional || request.urgency() == HandOverRequest.Urgency.NORMAL;
     boolean isIdle =
-        !activation.isOwingReply()
-            && (request.urgency() != HandOverRequest.Urgency.NORMAL
-                || !activation.isAwaitingOutcome());
-    if (isFinished || !(isIdle || isOverdue)) {
+        !mustStay
+            && !activation.isOwingReply()
+            && !(awaitsOutcomes && activation.isAwaitingOutcome());
+    if (isFinished || !(isIdle || isOverdue || mustStay)) {
       return isFinished;
     }
     isFinished = true;

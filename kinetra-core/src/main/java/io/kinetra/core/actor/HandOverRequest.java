@@ -25,6 +25,8 @@ public record HandOverRequest(Mode mode, Urgency urgency, long maxWaitNanos) {
     /** No caller waits for its reply. */
     IGNORE_OUTCOMES,
     /** As above, but it stops after {@code maxWaitNanos} in any case. */
-    FORCED
+    FORCED,
+    /** Like {@code NORMAL}, and it has no timer or watch from outside its start callback. */
+    OPTIONAL
   }
 }

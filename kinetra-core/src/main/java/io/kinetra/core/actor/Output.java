@@ -3,6 +3,7 @@ package io.kinetra.core.actor;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ public sealed interface Output
         Output.Tell,
         Output.Answer,
         Output.Rejection,
+        Output.Drop,
         Output.Publish,
         Output.StartTimer,
         Output.Cancel,
@@ -36,6 +38,9 @@ public sealed interface Output
 
   /** Ends {@code request} as refused or unknown. */
   record Rejection(Input.Message request, Outcome<?> outcome) implements Output {}
+
+  /** Makes a one-way message to {@code key} a dead letter. */
+  record Drop(ActorKey key, byte[] payload, Outcome.Refused<?> refusal) implements Output {}
 
   /** An update for the activation's watchers. */
   record Publish(byte[] payload) implements Output {}

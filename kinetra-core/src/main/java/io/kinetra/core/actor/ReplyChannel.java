@@ -9,19 +9,21 @@ import org.jspecify.annotations.Nullable;
 final class ReplyChannel<R> implements Reply<R> {
   private final Activation<?, R> activation;
 
-  /** Null for a one-way message, and once the request has its answer. */
+  /** Null once the message has its answer. */
   private Input.@Nullable Message request;
 
+  private final boolean isRequest;
   private boolean isDeferred;
 
   ReplyChannel(Activation<?, R> activation, Input.Message message) {
     this.activation = activation;
-    request = message.isRequest() ? message : null;
+    request = message;
+    isRequest = message.isRequest();
   }
 
   /** Notes that the handler has returned, so that a move waits for a later reply. */
   void handleReturn() {
-    if (request != null) {
+    if (isRequest && request != null) {
       isDeferred = true;
       activation.addOpenReply(
           Math.max(
@@ -32,7 +34,7 @@ final class ReplyChannel<R> implements Reply<R> {
   @Override
   public void send(R value) {
     Input.Message open = request;
-    if (open == null || !activation.canSend()) {
+    if (!isRequest || open == null || !activation.canSend()) {
       return;
     }
     Refusal refusal = activation.encode(activation.getKind().replyCodec(), value);
@@ -52,11 +54,21 @@ final class ReplyChannel<R> implements Reply<R> {
 
   @Override
   public void refuse(Refusal reason, String detail) {
-    reject(new Outcome.Refused<>(reason, Scope.truncateCause(detail)));
+    Outcome.Refused<?> refusal = new Outcome.Refused<>(reason, Scope.truncateCause(detail));
+    if (!isRequest && request != null) {
+      complete(new Output.Drop(activation.getKey(), request.getPayload(), refusal));
+    } else {
+      reject(refusal);
+    }
+  }
+
+  @Override
+  public boolean isRequest() {
+    return isRequest;
   }
 
   private void reject(Outcome<?> outcome) {
-    if (request != null && activation.canSend()) {
+    if (isRequest && request != null && activation.canSend()) {
       complete(new Output.Rejection(request, outcome));
     }
   }

@@ -39,6 +39,9 @@ abstract class Scope implements ActorSystem {
   /** Counts the calls that have no outcome yet. */
   void addPendingCalls(int delta) {}
 
+  /** Counts the timers and watches that a move would end for good. */
+  void addUnmovableSubscriptions(int delta) {}
+
   @Override
   public final String getNodeAddress() {
     return executor.environment.nodeAddress();

@@ -48,6 +48,7 @@ public final class Timer extends Subscription {
       return;
     }
     if (periodNanos == 0) {
+      handleEnd();
       ((Runnable) callback).run();
       return;
     }

@@ -32,6 +32,7 @@ public final class Watch<R> extends Subscription implements Output {
       return;
     }
     if (owner == null) {
+      handleEnd();
       watcher.onTerminated();
     } else {
       watcher.onAttached(owner);

@@ -1,5 +1,6 @@
 package io.kinetra.core.event;
 
+import io.kinetra.api.DeadLetter;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.Member;
@@ -98,6 +99,13 @@ public final class CompositeEventSink implements EventSink {
       long nowNanos, String kindName, ActorKey key, long fencingToken, String reason) {
     for (EventSink sink : sinks) {
       sink.onMoveFailure(nowNanos, kindName, key, fencingToken, reason);
+    }
+  }
+
+  @Override
+  public void onDeadLetter(long nowNanos, DeadLetter letter) {
+    for (EventSink sink : sinks) {
+      sink.onDeadLetter(nowNanos, letter);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.event;
 
+import io.kinetra.api.DeadLetter;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.Member;
@@ -82,6 +83,9 @@ public interface EventSink {
   /** Reports that a move or a drain has lost an actor's state, or replies that callers await. */
   default void onMoveFailure(
       long nowNanos, String kindName, ActorKey key, long fencingToken, String reason) {}
+
+  /** Reports that this node drops an accepted one-way message. */
+  default void onDeadLetter(long nowNanos, DeadLetter letter) {}
 
   /** Reports that this node now sends messages for {@code key} to {@code host}. */
   default void onRoute(long nowNanos, ActorKey key, NodeAddress host) {}

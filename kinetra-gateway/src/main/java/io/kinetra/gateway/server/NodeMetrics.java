@@ -4,6 +4,7 @@ import io.kinetra.core.DataStatus;
 import io.kinetra.core.data.hosting.EffectStatus;
 import io.kinetra.core.data.hosting.KindStatus;
 import io.kinetra.core.data.link.LinkStatus;
+import io.kinetra.core.data.routing.DeadLetterCount;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.node.NodeStatus;
 import java.util.Locale;
@@ -74,6 +75,7 @@ final class NodeMetrics {
     DataStatus data = status.data();
     if (data != null) {
       collectData(data, samples);
+      data.deadLetters().forEach(count -> collectDeadLetters(count, samples));
       data.executors().kinds().forEach(kind -> collectKind(kind, samples));
       data.executors().effects().forEach(effect -> collectEffect(effect, samples));
     }
@@ -166,6 +168,17 @@ final class NodeMetrics {
         "Messages refused or dropped for load.",
         (double) kind.overloadedCount(),
         tags);
+  }
+
+  private static void collectDeadLetters(DeadLetterCount count, MetricSamples samples) {
+    samples.addCounter(
+        "kinetra_dead_letters",
+        "One-way messages that this node dropped.",
+        (double) count.count(),
+        "kind",
+        count.kindName(),
+        "reason",
+        formatLabel(count.reason()));
   }
 
   private static void collectEffect(EffectStatus effect, MetricSamples samples) {

@@ -64,7 +64,11 @@ class PlacementTest {
                 (skippedCount, latenessNanos) ->
                     peers.forEach(peer -> context.tell(peer, new Append(0))));
     ledger.startScripts.put(ref.getName(), script);
-    getValue(cluster.ask(0, ref, ledger.createScript(script)));
+    getValue(
+        cluster.ask(
+            0,
+            ref,
+            ledger.createScript(context -> context.runAsStart(() -> script.accept(context)))));
   }
 
   @Test

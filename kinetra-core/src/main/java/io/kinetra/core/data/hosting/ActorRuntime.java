@@ -1,6 +1,7 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
@@ -40,6 +41,7 @@ import io.kinetra.core.wire.WatchMessages;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +150,18 @@ public final class ActorRuntime {
             moves.policy,
             new TokenFloor(output));
     router.setLocalReceiver(deliveries);
+    addDeadLetterHandlers(catalog.getDeadLetterHandlers());
+  }
+
+  private void addDeadLetterHandlers(List<BiConsumer<ActorSystem, DeadLetter>> handlers) {
+    router
+        .getDeadLetters()
+        .setListener(
+            letter -> {
+              for (BiConsumer<ActorSystem, DeadLetter> handler : handlers) {
+                time.defer(() -> execute(system -> handler.accept(system, letter)));
+              }
+            });
   }
 
   private HostedKinds createKinds(ApplicationCatalog catalog, Callbacks callbacks) {

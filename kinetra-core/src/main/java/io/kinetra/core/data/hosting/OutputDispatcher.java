@@ -13,6 +13,7 @@ import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.TokenFloor;
+import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.data.routing.Request;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
@@ -110,12 +111,7 @@ final class OutputDispatcher {
   boolean release(@Nullable HostedActor source, Output output) {
     boolean canSend = source == null || source.isRunning();
     if (output instanceof Output.Tell tell) {
-      boolean isSent =
-          canSend
-              && router.sendOneWay(
-                  tell.target(), tell.payload(), noteOutput(source, tell.target()));
-      observe(source, tell.target());
-      return isSent;
+      return sendOneWay(source, tell, canSend);
     }
     if (output instanceof Output.Answer answer) {
       Delivery request = (Delivery) answer.request();
@@ -137,11 +133,29 @@ final class OutputDispatcher {
     return true;
   }
 
-  /** Ends {@code request} as refused or unknown, if its caller still waits. */
+  /** Ends {@code request} as refused or unknown, or drops a one-way message. */
   void reject(Delivery request, Outcome<?> outcome) {
-    if (request.hasCaller(cluster.getState())) {
+    if (!request.isRequest() || request.hasCaller(cluster.getState())) {
       responder.reject(request.callerSlot, request.envelope, outcome);
     }
+  }
+
+  private boolean sendOneWay(@Nullable HostedActor source, Output.Tell tell, boolean canSend) {
+    Refusal refusal =
+        canSend
+            ? router.sendOneWay(tell.target(), tell.payload(), noteOutput(source, tell.target()))
+            : Refusal.UNAVAILABLE;
+    observe(source, tell.target());
+    // The tell of a parallel kind has already returned true.
+    if (refusal != null && source != null && source.hostedKind.isParallel) {
+      router
+          .getDeadLetters()
+          .drop(
+              tell.target().key(),
+              tell.payload(),
+              canSend ? new Outcome.Refused<>(refusal) : DeadLetters.LEASE_LOST);
+    }
+    return refusal == null;
   }
 
   private void releaseRareOutput(@Nullable HostedActor source, Output output, boolean canSend) {
@@ -150,6 +164,8 @@ final class OutputDispatcher {
     } else if (output instanceof Watch<?> watch) {
       noteOutput(source, watch.getTarget());
       watches.start(source, watch, canSend);
+    } else if (output instanceof Output.Drop drop) {
+      router.getDeadLetters().drop(drop.key(), drop.payload(), drop.refusal());
     } else if (output instanceof Output.RaiseTokenFloor floor) {
       tokenFloor.raise(floor.token());
     } else if (output instanceof Output.Failure failure) {

@@ -28,9 +28,15 @@ public final class Responder {
   private final Int2LongOpenHashMap barrierIds = new Int2LongOpenHashMap(0);
   private final PendingRequests requests;
   private final Forwarder forwarder;
+  private final DeadLetters deadLetters;
 
   Responder(
-      ClusterContext cluster, DataSender sender, PendingRequests requests, Forwarder forwarder) {
+      ClusterContext cluster,
+      DataSender sender,
+      PendingRequests requests,
+      Forwarder forwarder,
+      DeadLetters deadLetters) {
+    this.deadLetters = deadLetters;
     this.forwarder = forwarder;
     this.requests = requests;
     this.cluster = cluster;
@@ -67,12 +73,13 @@ public final class Responder {
     reject(slot, envelope, new Outcome.Refused<>(refusal));
   }
 
-  /** Ends a request as refused or as failed; a one-way message gets no answer. */
+  /** Ends a request as refused or as failed; a refused one-way message is dropped. */
   public void reject(int slot, Envelope envelope, Outcome<?> outcome) {
     if (envelope.type() == DataMessageType.TELL) {
-      return;
-    }
-    if (outcome instanceof Outcome.Refused<?> refused) {
+      if (outcome instanceof Outcome.Refused<?> refused) {
+        deadLetters.drop(envelope.key(), envelope.payload(), refused);
+      }
+    } else if (outcome instanceof Outcome.Refused<?> refused) {
       sender.send(
           slot, new RoutingMessages.Refused(envelope.id(), refused.reason(), refused.detail()));
     } else {

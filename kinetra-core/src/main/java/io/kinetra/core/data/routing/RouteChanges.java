@@ -1,5 +1,6 @@
 package io.kinetra.core.data.routing;
 
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
@@ -54,13 +55,13 @@ final class RouteChanges {
   private final DataSender sender;
   private final RouteTable routes;
   private final PendingRequests requests;
+  private final DeadLetters deadLetters;
   private final ObjIntConsumer<Envelope> resendListener;
   private final long maxHeldBytes;
   private final Object2ObjectOpenHashMap<ActorKey, RouteChange> routeChanges =
       new Object2ObjectOpenHashMap<>();
   private long heldBytes;
   private long bounceCount;
-  private long droppedTellCount;
 
   /** Creates the table; {@code resendListener} receives each held message as it is sent. */
   RouteChanges(
@@ -69,6 +70,7 @@ final class RouteChanges {
       DataSender sender,
       RouteTable routes,
       PendingRequests requests,
+      DeadLetters deadLetters,
       long maxHeldBytes,
       ObjIntConsumer<Envelope> resendListener) {
     this.cluster = cluster;
@@ -76,6 +78,7 @@ final class RouteChanges {
     this.sender = sender;
     this.routes = routes;
     this.requests = requests;
+    this.deadLetters = deadLetters;
     this.maxHeldBytes = maxHeldBytes;
     this.resendListener = resendListener;
   }
@@ -86,10 +89,6 @@ final class RouteChanges {
 
   long getBounceCount() {
     return bounceCount;
-  }
-
-  long getDroppedTellCount() {
-    return droppedTellCount;
   }
 
   /**
@@ -267,7 +266,7 @@ final class RouteChanges {
       requests.add(request, retry.id());
       request.slot = slot;
     } else if (retry.attempt() > MAX_TELL_ATTEMPT_COUNT) {
-      droppedTellCount++;
+      refuse(message, Refusal.UNAVAILABLE);
       return;
     }
     sender.send(slot, retry);
@@ -288,7 +287,7 @@ final class RouteChanges {
     if (request != null) {
       requests.refuse(request, refusal);
     } else if (message.type() == DataMessageType.TELL) {
-      droppedTellCount++;
+      deadLetters.drop(message.key(), message.payload(), new Outcome.Refused<>(refusal));
     }
   }
 

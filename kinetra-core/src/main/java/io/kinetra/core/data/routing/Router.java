@@ -36,6 +36,7 @@ public final class Router {
   private final long defaultTimeoutNanos;
   private final Barriers barriers;
   private final Responder responder;
+  private final DeadLetters deadLetters;
   private final Forwarder forwarder;
   private final boolean isForwarding;
   private @Nullable LocalReceiver localReceiver;
@@ -52,7 +53,8 @@ public final class Router {
     requests = new PendingRequests(time);
     forwarder = new Forwarder(cluster, time, sender);
     isForwarding = config.get(DataConfig.IS_FORWARDING);
-    responder = new Responder(cluster, sender, requests, forwarder);
+    deadLetters = new DeadLetters(cluster, time, events);
+    responder = new Responder(cluster, sender, requests, forwarder, deadLetters);
     routeChanges =
         new RouteChanges(
             cluster,
@@ -60,10 +62,15 @@ public final class Router {
             sender,
             routes,
             requests,
+            deadLetters,
             config.get(DataConfig.MAX_HELD_SIZE),
             this::handleResend);
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     barriers = new Barriers(cluster, time, sender, routes, routeChanges, requests);
+  }
+
+  public DeadLetters getDeadLetters() {
+    return deadLetters;
   }
 
   public Responder getResponder() {
@@ -76,11 +83,11 @@ public final class Router {
   }
 
   /**
-   * Sends a one-way message from the actor {@code source} or the node; returns false if it is
-   * refused.
+   * Sends a one-way message from the actor {@code source} or the node; returns null, or why not.
    */
-  public boolean sendOneWay(ActorRef<?, ?> target, byte[] payload, @Nullable ActorKey source) {
-    return submit(DataMessageType.TELL, target, payload, source, null) == null;
+  public @Nullable Refusal sendOneWay(
+      ActorRef<?, ?> target, byte[] payload, @Nullable ActorKey source) {
+    return submit(DataMessageType.TELL, target, payload, source, null);
   }
 
   /** Sends {@code request}, which then gets exactly one outcome. */
@@ -215,6 +222,7 @@ public final class Router {
   public void handleView(ShardTable previous) {
     IntPredicate isRemoved = slot -> !cluster.getShards().hasSameMember(slot, previous);
     routes.handleView(previous);
+    deadLetters.handleView(previous);
     responder.handleView(previous);
     routeChanges.abandonFlushes(isRemoved);
     retryLookups(lookup -> isRemoved.test(lookup.slot));
@@ -250,8 +258,7 @@ public final class Router {
         requests.getRefusedCount(),
         requests.getUnknownCount(),
         routeChanges.getBounceCount(),
-        forwarder.getForwardCount(),
-        routeChanges.getDroppedTellCount());
+        forwarder.getForwardCount());
   }
 
   RouteTable getRoutes() {

@@ -1,14 +1,9 @@
 package io.kinetra.core.data.routing;
 
-/**
- * The counters of one node as a caller; all but the first are totals since the process started.
- *
- * @param droppedTellCount one-way messages that were accepted and later found undeliverable here
- */
+/** The counters of one node as a caller; all but the first are totals since the process started. */
 public record RoutingStatus(
     int pendingRequestCount,
     long refusedCount,
     long unknownCount,
     long bounceCount,
-    long forwardCount,
-    long droppedTellCount) {}
+    long forwardCount) {}

@@ -49,7 +49,7 @@ class RouterTest {
   }
 
   private void tell(int value) {
-    assertThat(router.sendOneWay(target, new byte[] {(byte) value}, null)).isTrue();
+    assertThat(router.sendOneWay(target, new byte[] {(byte) value}, null)).isNull();
   }
 
   private void ask() {
@@ -170,7 +170,9 @@ class RouterTest {
     fixture.runForMillis(3_000);
     List<DataMessage> late = fixture.takeMessages(PRIMARY);
     bounce(PRIMARY, (Envelope) late.get(0), HOST);
-    assertThat(router.getStatus().droppedTellCount()).isEqualTo(1);
+    assertThat(router.getDeadLetters().getCounts())
+        .extracting(DeadLetterCount::count)
+        .containsExactly(1L);
     assertThat(router.getRoutes().getFlags(target.key())).isEqualTo(Envelope.OVERTAKING);
 
     router.handleMessage(PRIMARY, new Synced(((Sync) late.get(1)).id()));

@@ -1,0 +1,83 @@
+package io.kinetra.core.data.routing;
+
+import io.kinetra.api.DeadLetter;
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The one place that drops an accepted one-way message. It counts and reports each. */
+public final class DeadLetters {
+  /** The refusal of a message whose node has lost its lease or its membership. */
+  public static final Outcome.Refused<?> LEASE_LOST =
+      new Outcome.Refused<>(Refusal.UNAVAILABLE, "the node lost its lease");
+
+  /** Kind ids come from the network, so all that no member runs share one name. */
+  private static final String UNKNOWN_KIND_NAME = "unknown";
+
+  private static final List<Refusal> REASONS = List.of(Refusal.values());
+
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final EventSink events;
+  private final Int2ObjectOpenHashMap<String> kindNames = new Int2ObjectOpenHashMap<>(0);
+  private final Map<String, long[]> countsByKind = new TreeMap<>();
+  private Consumer<DeadLetter> listener = letter -> {};
+
+  DeadLetters(ClusterContext cluster, LoopTime time, EventSink events) {
+    this.cluster = cluster;
+    this.time = time;
+    this.events = events;
+  }
+
+  /** Sets the receiver of each dead letter, which must not call the router. */
+  public void setListener(Consumer<DeadLetter> listener) {
+    this.listener = listener;
+  }
+
+  public void drop(ActorKey key, byte[] payload, Outcome.Refused<?> refusal) {
+    String kindName = kindNames.getOrDefault(key.getKindId(), UNKNOWN_KIND_NAME);
+    countsByKind
+        .computeIfAbsent(kindName, unused -> new long[REASONS.size()])[
+        REASONS.indexOf(refusal.reason())]++;
+    DeadLetter letter = new DeadLetter(kindName, key, payload, refusal.reason(), refusal.detail());
+    events.onDeadLetter(time.getNowNanos(), letter);
+    listener.accept(letter);
+  }
+
+  /** Returns the counts above zero, by kind and reason. */
+  public List<DeadLetterCount> getCounts() {
+    List<DeadLetterCount> result = new ArrayList<>();
+    countsByKind.forEach(
+        (kindName, counts) -> {
+          for (int index = 0; index < counts.length; index++) {
+            if (counts[index] > 0) {
+              result.add(new DeadLetterCount(kindName, REASONS.get(index), counts[index]));
+            }
+          }
+        });
+    return result;
+  }
+
+  /** Learns the kinds of new members. Their names stay known after they or this node have left. */
+  void handleView(ShardTable previous) {
+    View view = cluster.getView();
+    for (int slot = 0; slot < view.getSlotCount(); slot++) {
+      if (view.isOccupied(slot) && !cluster.getShards().hasSameMember(slot, previous)) {
+        for (String name : view.getProfile(slot).getKinds()) {
+          kindNames.put(ActorKey.computeKindId(name), name);
+        }
+      }
+    }
+  }
+}
