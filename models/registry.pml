@@ -5,7 +5,8 @@
  * It assumes what views.pml proves: views are agreed, and no lease of a view below `fencedView`
  * remains. Every other node is taken to be leased, which is the worst case. Each view evicts, admits
  * or restarts one node, or only moves the shard, and may give the shard to any member. Nodes install
- * views at their own pace. Links are FIFO, and end with either generation.
+ * views at their own pace. Links are FIFO, and end with either generation. A node reports a view at
+ * any time, with the primaries that have yet to acknowledge its PUBLISH; no other message counts.
  *
  * Checked: two activations never run at once; fencing tokens rise; and an activation resumes, or its
  * state starts a successor, only if no other has started since.
@@ -32,6 +33,15 @@
 #define ORIGIN_GENERATION(origin) ((origin) / 4 % 8)
 #define ORIGIN_VIEW(origin) ((origin) / 32)
 
+/* A completed view, and a bit for each pending primary, in one byte. */
+#define IS_PENDING(to) ((to) < NODE_COUNT && links[LINK(node, (to) % NODE_COUNT)]??[PUBLISH, _, _, _])
+#define REPORT (SELF.view + 8 * (IS_PENDING(0) + 2 * IS_PENDING(1) + 4 * IS_PENDING(2)))
+#ifdef MUTATE_IGNORE_PENDING
+#define COVERS_SELF(report) ((report) % 8 >= SELF.acquiredView)
+#else
+#define COVERS_SELF(report) ((report) % 8 >= SELF.acquiredView && ((report) & (8 << node)) == 0)
+#endif
+
 mtype = {
   NONE, CLAIMING, ACTIVE, OFFERED,
   PUBLISH, CLAIM, RELEASE, GRANT, DENY, HAND_OFF, WAS_FREE, MIGRATE, MIGRATED, TRANSFER
@@ -43,12 +53,12 @@ byte generation[(LAST_VIEW + 1) * NODE_COUNT];
 byte primary[LAST_VIEW + 1];
 byte lastEviction[LAST_VIEW + 1];
 byte fencedView;
-byte reportedView[(LAST_VIEW + 1) * NODE_COUNT];
+byte reports[(LAST_VIEW + 1) * NODE_COUNT];
 
 typedef Node {
   byte view; /* 0 while it is not a member */
   byte ownGeneration;
-  byte completedView;
+  byte report;
 
   /* The host's record of the name. */
   mtype state = NONE;
@@ -192,12 +202,12 @@ inline checkExclusive() {
 inline endGeneration() {
   nextGeneration[node] = SELF.ownGeneration + 1;
   clearDirectory();
-  SELF.view = 0; SELF.ownGeneration = 0; SELF.completedView = 0; SELF.claimView = 0
+  SELF.view = 0; SELF.ownGeneration = 0; SELF.report = 0; SELF.claimView = 0
 }
 
 inline enterView(entered, hasNewPrimary) {
   SELF.view = entered;
-  reportedView[AT(entered, node)] = SELF.completedView;
+  reports[AT(entered, node)] = SELF.report;
   if
   :: SELF.acquiredView != 0 && primary[entered] != node ->
      send(primary[entered], HAND_OFF, SELF.historyStartView, SELF.lastOwnerView);
@@ -245,7 +255,7 @@ active proctype Consensus() {
   for (node : 0 .. NODE_COUNT - 1) {
     d_step {
       generation[AT(1, node)] = 1; nextGeneration[node] = 1;
-      SELF.view = 1; SELF.ownGeneration = 1; SELF.completedView = 1; reportedView[AT(1, node)] = 1
+      SELF.view = 1; SELF.ownGeneration = 1; SELF.report = 1; reports[AT(1, node)] = 1
     }
   }
   atomic {
@@ -355,10 +365,9 @@ end:
 #endif
      }
 #endif
-  :: d_step { /* Complete the view once everything sent to its primary is acknowledged. */
-       IS_LEASED(node) && SELF.completedView < SELF.view &&
-         len(links[LINK(node, primary[SELF.view])]) == 0 ->
-       SELF.completedView = SELF.view; reportedView[AT(SELF.view, node)] = SELF.view
+  :: d_step {
+       IS_LEASED(node) && SELF.report != REPORT ->
+       SELF.report = REPORT; reports[AT(SELF.view, node)] = SELF.report
      }
   :: d_step { /* Learn that the acquisition has settled. */
        SELF.acquiredView != 0 && !SELF.isSettled ->
@@ -367,9 +376,9 @@ end:
 #ifndef MUTATE_NO_SETTLING
          for (i : 0 .. NODE_COUNT - 1) {
 #ifdef MUTATE_SETTLE_ACROSS_VIEWS
-           flag = flag && (generation[AT(next, i)] == 0 || nodes[i].completedView >= SELF.acquiredView)
+           flag = flag && (generation[AT(next, i)] == 0 || COVERS_SELF(nodes[i].report))
 #else
-           flag = flag && (generation[AT(next, i)] == 0 || reportedView[AT(next, i)] >= SELF.acquiredView)
+           flag = flag && (generation[AT(next, i)] == 0 || COVERS_SELF(reports[AT(next, i)]))
 #endif
          }
 #endif

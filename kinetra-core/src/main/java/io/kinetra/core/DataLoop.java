@@ -13,6 +13,7 @@ import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.SlowStart;
 import io.kinetra.core.data.ViewGate;
 import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.data.hosting.ActorRuntime;
@@ -57,6 +58,7 @@ public final class DataLoop implements Loop {
   private final ActorRuntime actors;
   private final InboundBatch inbound;
   private final ProgressReporter progress;
+  private final SlowStart slowStart;
 
   public DataLoop(
       NodeIdentity identity,
@@ -75,6 +77,7 @@ public final class DataLoop implements Loop {
     time = new LoopTime(nowNanos);
     cluster = new ClusterContext(time, links);
     DataSender sender = new DataSender(config, cluster, links);
+    slowStart = new SlowStart(cluster, time, output);
     viewGate = new ViewGate(cluster, dispatcher);
     transfers = new TransferQueue(config, cluster, time, sender, output);
     directory = new Directory(config, cluster, time, sender, transfers, output);
@@ -257,6 +260,7 @@ public final class DataLoop implements Loop {
       router.handleView(previous);
       actors.handleView(previous, hasLostShards);
       viewGate.handleView();
+      slowStart.scheduleSample();
     }
     directory.handleSettledView();
     actors.checkLease();

@@ -65,6 +65,11 @@ public final class ClusterContext {
     return links.isStalled(slot) || isMarkedDead(slot);
   }
 
+  /** Returns whether the member in {@code slot}, which may be this node, admits only some calls. */
+  public boolean isShedding(int slot) {
+    return links.isStalled(slot);
+  }
+
   /** Returns the {@code host:port} of the member in {@code slot}. */
   public String getHostName(int slot) {
     return getView().getHostName(slot);

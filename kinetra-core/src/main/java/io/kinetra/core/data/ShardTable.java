@@ -3,13 +3,16 @@ package io.kinetra.core.data;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The primary and backup of each shard, as a function of one view. Each shard has a fixed sequence
  * of candidate slots, and the first candidate that is a member, not draining and runs some kind is
  * its primary. With no vacant slot the members' shard counts differ by at most one, and a join or
- * removal moves only the shards of the member concerned.
+ * removal moves only the shards of the member concerned. A starting member is a candidate for none,
+ * a quarter or half of the shards, according to its {@link View#getShardStep}.
  */
 public final class ShardTable {
   public static final int SHARD_COUNT = 16_384;
@@ -22,20 +25,26 @@ public final class ShardTable {
 
   private final View view;
   private final short[] firstCandidates;
-  private final boolean[] eligibleSlots;
   private final short[] primaries;
-  private final int eligibleCount;
+
+  /** For each slot, its shard step, or 0 if it is not eligible. */
+  private final byte[] steps;
+
+  /** For each step, the number of slots that have reached it. */
+  private final int[] slotCounts = new int[View.LAST_SHARD_STEP + 1];
 
   private ShardTable(View view, short[] firstCandidates) {
     this.view = view;
     this.firstCandidates = firstCandidates;
-    eligibleSlots = new boolean[view.getSlotCount()];
-    int count =
-        markEligibleSlots(
-            slot -> !view.isDraining(slot) && !view.getProfile(slot).getKinds().isEmpty());
-    count = count > 0 ? count : markEligibleSlots(slot -> !view.isDraining(slot));
-    eligibleCount = count > 0 ? count : markEligibleSlots(slot -> true);
-    primaries = eligibleCount == eligibleSlots.length ? firstCandidates : computePrimaries();
+    steps = new byte[view.getSlotCount()];
+    IntPredicate isHost =
+        slot -> !view.isDraining(slot) && !view.getProfile(slot).getKinds().isEmpty();
+    assignSteps(isHost, view::getShardStep);
+    assignSteps(isHost, slot -> View.LAST_SHARD_STEP);
+    assignSteps(slot -> !view.isDraining(slot), slot -> View.LAST_SHARD_STEP);
+    assignSteps(slot -> true, slot -> View.LAST_SHARD_STEP);
+    primaries =
+        slotCounts[View.LAST_SHARD_STEP] == steps.length ? firstCandidates : computePrimaries();
   }
 
   /** Returns the table of {@code next}, which has at least one member. */
@@ -73,14 +82,21 @@ public final class ShardTable {
 
   /** Returns the next candidate, on another machine if one is found, or -1 if there is none. */
   public int findBackup(int shard) {
+    return findBackup(shard, 0);
+  }
+
+  /** Like {@link #findBackup(int)}, but skips {@code rank} candidates on other machines. */
+  public int findBackup(int shard, int rank) {
     int primary = primaries[shard];
+    int step = getRequiredStep(shard);
+    int skippedCount = 0;
     int fallback = -1;
     for (int attempt = 1;
-        eligibleCount > 1 && (attempt <= MAX_BACKUP_ATTEMPTS || fallback < 0);
+        slotCounts[step] > 1 && (attempt <= MAX_BACKUP_ATTEMPTS || fallback < 0);
         attempt++) {
       int slot = getCandidate(shard, attempt);
-      if (slot != primary && eligibleSlots[slot]) {
-        if (view.getMachineId(slot) != view.getMachineId(primary)) {
+      if (slot != primary && steps[slot] >= step) {
+        if (view.getMachineId(slot) != view.getMachineId(primary) && skippedCount++ == rank) {
           return slot;
         }
         fallback = fallback < 0 ? slot : fallback;
@@ -99,19 +115,30 @@ public final class ShardTable {
     return hasSameMember(primaries[shard], other) && primaries[shard] == other.primaries[shard];
   }
 
-  private int markEligibleSlots(IntPredicate filter) {
-    int count = 0;
-    for (int slot = 0; slot < eligibleSlots.length; slot++) {
-      eligibleSlots[slot] = view.isOccupied(slot) && filter.test(slot);
-      count += eligibleSlots[slot] ? 1 : 0;
+  /** Makes the members that pass {@code filter} eligible, unless every shard has a candidate. */
+  private void assignSteps(IntPredicate filter, IntUnaryOperator stepBySlot) {
+    if (slotCounts[View.LAST_SHARD_STEP] == 0) {
+      Arrays.fill(slotCounts, 0);
+      for (int slot = 0; slot < steps.length; slot++) {
+        steps[slot] =
+            (byte) (view.isOccupied(slot) && filter.test(slot) ? stepBySlot.applyAsInt(slot) : 0);
+        for (int step = 1; step <= steps[slot]; step++) {
+          slotCounts[step]++;
+        }
+      }
     }
-    return count;
+  }
+
+  /** Returns 1 for a quarter of the shards, 2 for another quarter, and 3 for the others. */
+  private static int getRequiredStep(int shard) {
+    return Math.min(View.LAST_SHARD_STEP, 1 + (int) (SeededRandom.mix(shard + 1L) >>> 62));
   }
 
   private short[] computePrimaries() {
     short[] result = firstCandidates.clone();
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      for (int attempt = 1; !eligibleSlots[result[shard]]; attempt++) {
+      int step = getRequiredStep(shard);
+      for (int attempt = 1; steps[result[shard]] < step; attempt++) {
         result[shard] = (short) getCandidate(shard, attempt);
       }
     }

@@ -15,7 +15,8 @@ import it.unimi.dsi.fastutil.ints.IntSets;
  * @param generation this node's generation, or 0 while it is not a member
  * @param leaseExpiryNanos the local time until which this generation may run actors; 0 if none
  * @param settledViewNumber the highest number n for which every member of one view w, where n &le;
- *     w &le; {@code view}, reported in w a {@link ControlCommand.CompleteView} of at least n
+ *     w &le; {@code view}, reported in w a {@link ViewCompletion} of at least n that did not list
+ *     this node as pending
  * @param fenceNanos the local time after which no lease remains of any generation that was evicted
  *     up to {@code view}, before this node's admission too; {@link #NO_FENCE} if none was evicted
  * @param evictionViewNumber the number of the view that evicted this process's previous generation,

@@ -56,10 +56,11 @@ public sealed interface ControlCommand {
   /** From the data loop: no actor runs here any more, so a view may remove it without a fence. */
   record Leave() implements ControlCommand {}
 
-  /**
-   * From the data loop: the registry entries of {@code viewNumber} have reached their primaries.
-   */
-  record CompleteView(int generation, int viewNumber) implements ControlCommand {}
+  /** From the data loop: how far its registry entries have reached their primaries. */
+  record CompleteView(int generation, ViewCompletion completion) implements ControlCommand {}
+
+  /** From the data loop of a starting member: it can take the shards of {@code shardStep}. */
+  record RequestShards(int generation, int shardStep) implements ControlCommand {}
 
   /** From the data loop: a link to {@code address} has stalled, so the peer should be probed. */
   record ProbePeer(NodeAddress address) implements ControlCommand {}

@@ -11,6 +11,11 @@ final class SlotTable {
   private static final int VACANT_FLAG = 2;
   private static final int LEFT_FLAG = 4;
 
+  /** Two bits of the flags count the shard steps that remain. */
+  private static final int STEP_SHIFT = 3;
+
+  private static final int STEP_MASK = 3 << STEP_SHIFT;
+
   private final NodeAddress[] addresses;
   private final byte[] flags;
   private final int[] generations;
@@ -107,6 +112,28 @@ final class SlotTable {
 
   void markDraining(int slot) {
     flags[slot] |= DRAINING_FLAG;
+  }
+
+  int getShardStep(int slot) {
+    return View.LAST_SHARD_STEP - ((flags[slot] & STEP_MASK) >> STEP_SHIFT);
+  }
+
+  void setShardStep(int slot, int step) {
+    flags[slot] =
+        (byte) ((flags[slot] & ~STEP_MASK) | ((View.LAST_SHARD_STEP - step) << STEP_SHIFT));
+  }
+
+  /** Gives all members their shards if the others would have to hold twice their own. */
+  void limitStartingMembers() {
+    int margin = 0;
+    for (int slot = 0; slot < size(); slot++) {
+      if (getGeneration(slot) != 0 && !isDraining(slot)) {
+        margin += hasFlag(slot, STEP_MASK) ? -1 : 1;
+      }
+    }
+    for (int slot = 0; slot < size() && margin <= 0; slot++) {
+      setShardStep(slot, View.LAST_SHARD_STEP);
+    }
   }
 
   void vacate(int slot, int viewNumber, boolean hasLeft) {

@@ -17,6 +17,9 @@ public final class View {
   /** The limit on view numbers, which form the upper bits of a fencing token. */
   public static final int MAX_NUMBER = (1 << 27) - 1;
 
+  /** The {@link #getShardStep} of a member that holds all its shards. */
+  public static final int LAST_SHARD_STEP = 3;
+
   /** The view of a node that has never been a member. */
   public static final View EMPTY = new View(0, 0, 0, List.of());
 
@@ -173,6 +176,16 @@ public final class View {
 
   public boolean isDraining(int slot) {
     return slots.isDraining(slot);
+  }
+
+  /** Returns how far the slow start of {@code slot} is: 0 without shards, up to the last step. */
+  public int getShardStep(int slot) {
+    return slots.getShardStep(slot);
+  }
+
+  /** Returns whether {@code slot} holds a member that has yet to take some of its shards. */
+  public boolean isStarting(int slot) {
+    return isOccupied(slot) && getShardStep(slot) < LAST_SHARD_STEP;
   }
 
   /** Returns the profile of the member that occupies {@code slot} or was the last to occupy it. */

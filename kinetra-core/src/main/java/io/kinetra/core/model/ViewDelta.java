@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.List;
  *     ended
  * @param newProfiles the profiles of admitted members that the parent does not contain
  * @param wireVersion the successor's active wire version, which never falls
+ * @param startingSlots admitted members that begin without shards
+ * @param promotedSlots starting members that advance by one shard step
  */
 public record ViewDelta(
     int number,
@@ -26,7 +29,35 @@ public record ViewDelta(
     IntList drainingSlots,
     List<Admission> admissions,
     List<MemberProfile> newProfiles,
-    int wireVersion) {
+    int wireVersion,
+    IntList startingSlots,
+    IntList promotedSlots) {
+  /**
+   * Set in the encoded profile count if the last two lists follow. Data directories hold deltas
+   * without them, and a view's id depends on the encoding.
+   */
+  private static final int SLOW_START_FLAG = 2 * View.MAX_SLOT_COUNT;
+
+  /** Creates a delta that neither begins nor advances a slow start. */
+  public ViewDelta(
+      int number,
+      IntList evictedSlots,
+      IntList leftSlots,
+      IntList drainingSlots,
+      List<Admission> admissions,
+      List<MemberProfile> newProfiles,
+      int wireVersion) {
+    this(
+        number,
+        evictedSlots,
+        leftSlots,
+        drainingSlots,
+        admissions,
+        newProfiles,
+        wireVersion,
+        new IntArrayList(),
+        new IntArrayList());
+  }
 
   /**
    * A process that becomes a member; {@code joinId} identifies its request.
@@ -72,8 +103,13 @@ public record ViewDelta(
     for (int count = ViewRef.readSlot(reader); count > 0; count--) {
       delta.admissions.add(Admission.read(reader));
     }
-    for (int count = ViewRef.readSlot(reader); count > 0; count--) {
+    int flaggedCount = reader.readVarInt();
+    for (int count = flaggedCount % SLOW_START_FLAG; count > 0; count--) {
       delta.newProfiles.add(MemberProfile.read(reader));
+    }
+    if (flaggedCount >= SLOW_START_FLAG) {
+      delta.startingSlots.addAll(SlotLists.read(reader));
+      delta.promotedSlots.addAll(SlotLists.read(reader));
     }
     return delta;
   }
@@ -85,8 +121,13 @@ public record ViewDelta(
     SlotLists.write(drainingSlots, writer);
     writer.writeByte(wireVersion).writeVarLong(admissions.size());
     admissions.forEach(admission -> admission.write(writer));
-    writer.writeVarLong(newProfiles.size());
+    boolean hasSlowStart = !startingSlots.isEmpty() || !promotedSlots.isEmpty();
+    writer.writeVarLong(newProfiles.size() | (hasSlowStart ? SLOW_START_FLAG : 0));
     newProfiles.forEach(profile -> profile.write(writer));
+    if (hasSlowStart) {
+      SlotLists.write(startingSlots, writer);
+      SlotLists.write(promotedSlots, writer);
+    }
     return writer;
   }
 
@@ -96,13 +137,25 @@ public record ViewDelta(
 
   /** Returns the number of changes. A delta without any only ends an unfinished round. */
   public int countChanges() {
-    return evictedSlots.size() + leftSlots.size() + drainingSlots.size() + admissions.size();
+    return evictedSlots.size()
+        + leftSlots.size()
+        + drainingSlots.size()
+        + admissions.size()
+        + promotedSlots.size();
   }
 
   /** Returns this delta with another number. */
   public ViewDelta withNumber(int newNumber) {
     return new ViewDelta(
-        newNumber, evictedSlots, leftSlots, drainingSlots, admissions, newProfiles, wireVersion);
+        newNumber,
+        evictedSlots,
+        leftSlots,
+        drainingSlots,
+        admissions,
+        newProfiles,
+        wireVersion,
+        startingSlots,
+        promotedSlots);
   }
 
   /**
@@ -163,6 +216,7 @@ public record ViewDelta(
       require(slots.getGeneration(admission.slot()) == 0, "admitted slot", admission.slot());
       slots.admit(admission, number);
     }
+    applySlowStart(parent, slots);
     View view =
         new View(
             deriveRef(parent.getRef()),
@@ -171,6 +225,20 @@ public record ViewDelta(
             wireVersion);
     require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());
     return view;
+  }
+
+  private void applySlowStart(View parent, SlotTable slots) {
+    for (int slot : promotedSlots) {
+      require(parent.isStarting(slot), "promoted slot", slot);
+      if (slots.getGeneration(slot) == parent.getGeneration(slot)) {
+        slots.setShardStep(slot, parent.getShardStep(slot) + 1);
+      }
+    }
+    for (int slot : startingSlots) {
+      require(slot < slots.size() && slots.getGeneration(slot) == number, "starting slot", slot);
+      slots.setShardStep(slot, 0);
+    }
+    slots.limitStartingMembers();
   }
 
   private static int requireOccupied(View parent, int slot) {

@@ -83,6 +83,7 @@ public final class JoinMessages {
    * @param sentNanos the sender's clock, which a notice echoes
    * @param floorViewNumber a number that the admitting view must exceed
    * @param profile the joiner's profile; empty in a request that only asks for a notice
+   * @param needsSlowStart whether the process runs kinds and has never been a member
    */
   public record JoinRequest(
       NodeAddress address,
@@ -96,6 +97,7 @@ public final class JoinMessages {
       int floorViewNumber,
       long sentNanos,
       MemberProfile profile,
+      boolean needsSlowStart,
       boolean isPadded)
       implements ControlMessage {
     static JoinRequest read(WireReader reader) {
@@ -111,6 +113,7 @@ public final class JoinMessages {
           ViewRef.readNumber(reader),
           Timestamps.read(reader),
           MemberProfile.read(reader),
+          reader.readBoolean(),
           Padding.read(reader));
     }
 
@@ -134,7 +137,7 @@ public final class JoinMessages {
       writer.writeVarLong(seenViewNumber);
       Timestamps.write(sentNanos, writer.writeVarLong(floorViewNumber));
       profile.write(writer);
-      Padding.write(isPadded, writer);
+      Padding.write(isPadded, writer.writeBoolean(needsSlowStart));
     }
   }
 

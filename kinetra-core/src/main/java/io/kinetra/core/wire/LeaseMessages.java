@@ -176,7 +176,10 @@ public final class LeaseMessages {
     }
   }
 
-  /** States that every member of {@code view} has completed {@code settledViewNumber}. */
+  /**
+   * States that every member of {@code view} has completed {@code settledViewNumber} for the
+   * receiver.
+   */
   public record ViewSettled(ViewRef view, int settledViewNumber) implements ViewMessage {
     static ViewSettled read(WireReader reader) {
       return new ViewSettled(ViewRef.read(reader), ViewRef.readNumber(reader));

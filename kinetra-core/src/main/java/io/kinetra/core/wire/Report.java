@@ -2,19 +2,27 @@ package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.SlotLists;
+import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewRef;
 import java.util.List;
 
 /**
  * What a member tells the proposer with every renewal, so that a new proposer needs no hand-over.
  *
- * @param completedViewNumber the highest view that its data loop has completed
+ * @param completion the highest view that its data loop has completed
+ * @param shardStep the shard step that it asks for, or 0
  * @param hasAccepted whether it has accepted a proposal, and so no longer vouches for its view
  * @param isImpaired whether it cannot serve, because of its paths or its data loop
  */
 public record Report(
-    int completedViewNumber, Intent intent, boolean hasAccepted, boolean isImpaired) {
-  public static final Report INITIAL = new Report(0, Intent.STAY, false, false);
+    ViewCompletion completion,
+    int shardStep,
+    Intent intent,
+    boolean hasAccepted,
+    boolean isImpaired) {
+  public static final Report INITIAL =
+      new Report(new ViewCompletion(0), 0, Intent.STAY, false, false);
 
   private static final List<Intent> INTENTS = List.of(Intent.values());
 
@@ -26,19 +34,21 @@ public record Report(
   }
 
   public Report withAccepted(boolean isAccepted) {
-    return new Report(completedViewNumber, intent, isAccepted, isImpaired);
+    return new Report(completion, shardStep, intent, isAccepted, isImpaired);
   }
 
   static Report read(WireReader reader) {
     return new Report(
-        ViewRef.readNumber(reader),
+        new ViewCompletion(ViewRef.readNumber(reader), SlotLists.read(reader)),
+        reader.readUnsignedByte(),
         reader.readChoice(INTENTS),
         reader.readBoolean(),
         reader.readBoolean());
   }
 
   void write(WireWriter writer) {
-    writer.writeVarLong(completedViewNumber).writeByte(INTENTS.indexOf(intent));
+    SlotLists.write(completion.pendingSlots(), writer.writeVarLong(completion.viewNumber()));
+    writer.writeByte(shardStep).writeByte(INTENTS.indexOf(intent));
     writer.writeBoolean(hasAccepted).writeBoolean(isImpaired);
   }
 }

@@ -3,9 +3,14 @@ package io.kinetra.core.data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.model.Member;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewDelta;
+import io.kinetra.core.model.ViewDelta.Admission;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +70,40 @@ class ShardTableTest {
                 .map(before::getPrimary)
                 .distinct())
         .containsExactly(40);
+  }
+
+  @Test
+  void givesAStartingMemberAQuarterThenHalfThenAllOfItsShards() {
+    IntList none = IntList.of();
+    List<MemberProfile> profiles =
+        List.of(MemberProfile.of(List.of("kind"), "", List.of(MemberProfile.HOST_ROLE)));
+    List<Admission> admissions =
+        IntStream.range(0, 4)
+            .mapToObj(slot -> new Admission(slot, NodeAddress.ofIpv4(0, slot + 1), slot, 1, 1, 1))
+            .toList();
+    View view =
+        new ViewDelta(1, none, none, none, admissions, profiles, 9, IntList.of(3), none)
+            .applyTo(View.EMPTY);
+
+    for (int expectedCount : new int[] {0, 1_024, 2_048}) {
+      ShardTable table = ShardTable.EMPTY.advanceTo(view);
+      assertThat(streamShards().filter(shard -> table.getPrimary(shard) == 3).count())
+          .isBetween(expectedCount * 9L / 10, expectedCount * 11L / 10);
+      view =
+          new ViewDelta(
+                  view.getNumber() + 1,
+                  none,
+                  none,
+                  none,
+                  List.of(),
+                  List.of(),
+                  9,
+                  none,
+                  IntList.of(3))
+              .applyTo(view);
+    }
+    ShardTable table = ShardTable.EMPTY.advanceTo(view);
+    assertThat(streamShards().filter(shard -> table.getPrimary(shard) == 3)).hasSize(4_096);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewRef;
 import io.kinetra.core.transport.Transport;
@@ -73,12 +74,13 @@ class ControlMessageTest {
   }
 
   private static List<Golden> listLeaseAndConsensusMessages() {
-    Report report = new Report(6, Report.Intent.LEAVE, true, false);
+    Report report =
+        new Report(new ViewCompletion(6, IntList.of(2, 7)), 1, Report.Intent.LEAVE, true, false);
     return List.of(
         new Golden(new Fragment(1, 2, 3, new byte[] {0x55}), "40 010000000000000002030155"),
         new Golden(
             new LeaseMessages.Renewal(VIEW, UNIT, 2 * UNIT, 3 * UNIT, true, report),
-            "41 VIEW 0102030106020100"),
+            "41 VIEW 010203010602020401020100"),
         new Golden(
             new LeaseMessages.RenewalAck(VIEW, UNIT, 2 * UNIT, 3 * UNIT, 4 * UNIT, 5),
             "42 VIEW 0102030405"),
@@ -115,9 +117,9 @@ class ControlMessageTest {
             "4d VIEW 0102e8b9848080c00201030405000000060700"),
         new Golden(
             new JoinMessages.JoinRequest(
-                ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, 8 * UNIT, profile, false),
+                ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, 8 * UNIT, profile, true, false),
             "4e e8b9848080c00201630100000002000000000000000300000004000000"
-                + "050000000607080604040000000000"),
+                + "05000000060708060404000000000100"),
         new Golden(new JoinMessages.Welcome(VIEW, 1, 2, 3, 4), "4f VIEW 01000000020304"),
         new Golden(new JoinMessages.SnapshotRequest(VIEW, 1), "50 VIEW 01"),
         new Golden(

@@ -6,6 +6,7 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewRef;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.wire.ControlMessage;
@@ -94,7 +95,8 @@ class BlockPackerTest {
     long sentNanos = receivedNanos + member * 12_345_678_901L - random.nextInt(200_000);
     long heldNanos = 494_000_000 + random.nextInt(400_000);
     long tallyNanos = receivedNanos / 100_000_000 * 100_000_000;
-    Report report = new Report(VIEW.number(), Report.Intent.STAY, false, false);
+    Report report =
+        new Report(new ViewCompletion(VIEW.number()), 0, Report.Intent.STAY, false, false);
     appendEntry(
         EntryType.DATAGRAM,
         elapsedNanos,

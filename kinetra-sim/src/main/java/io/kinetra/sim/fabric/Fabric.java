@@ -144,7 +144,7 @@ public final class Fabric {
 
   /**
    * Returns whether every process is leased in one settled view that holds exactly these processes,
-   * with no eviction's fence still ahead. Every name can then be served.
+   * with no slow start and no eviction's fence still ahead. Every name can then be served.
    */
   public boolean isConverged() {
     List<SimulatedProcess> processes = getProcesses();
@@ -157,6 +157,7 @@ public final class Fabric {
       if (!process.isLeased()
           || state.view().getId() != viewId
           || state.view().getMemberCount() != processes.size()
+          || state.view().isStarting(state.selfSlot())
           || state.settledViewNumber() != state.view().getNumber()
           || process.getClock().toRunNanos(state.fenceNanos()) > process.getNode().getNowNanos()) {
         return false;

@@ -100,8 +100,10 @@ class RollingRestartTest {
     try (SimulatedCluster cluster = ledger.createBuilder(seed, 6).start()) {
       cluster.leave(4).runFor(Duration.ofSeconds(2));
       List<ActorRef<Command, Long>> taken = ledger.createOn(cluster, 5, "taken-", 100);
-      cluster.pause(5).restart(4).runFor(Duration.ofSeconds(1));
-      assertThat(cluster.getProcess(4).getClusterState().isMember()).isTrue();
+      cluster.restart(4).runFor(Duration.ofMillis(2_300)).pause(5).runFor(Duration.ofSeconds(1));
+      ClusterState state = cluster.getProcess(4).getClusterState();
+      assertThat(state.view().getShardStep(state.selfSlot())).isEqualTo(1);
+      assertThat(state.settledViewNumber()).isLessThan(state.view().getNumber());
 
       List<Outcome<Owner>> freeOutcomes = new ArrayList<>();
       List<Outcome<Owner>> takenOutcomes = new ArrayList<>();

@@ -72,7 +72,7 @@ final class Issuer {
     contacts = new ContactTable(config, sender.getView());
     detector = new SilenceDetector(sender, contacts);
     polls = new Broadcast(sender.context.messenger());
-    settlement = new SettlementTracker(sender, lease);
+    settlement = new SettlementTracker(sender, lease, new int[0]);
     vouchedNanos = new long[sender.getView().getSlotCount()];
     lastRenewalNanos = nowNanos;
   }
@@ -82,7 +82,7 @@ final class Issuer {
     detector.enterView();
     polls.stop();
     withheldSlots.clear();
-    settlement = new SettlementTracker(sender, lease);
+    settlement = settlement.createSuccessor();
     vouchedNanos = new long[sender.getView().getSlotCount()];
     voucherCount = 0;
     vouchedByQuorumNanos = 0;
@@ -156,7 +156,7 @@ final class Issuer {
             nowNanos,
             leaseStartNanos,
             getQuorumNanos(),
-            lease.getSettledViewNumber()));
+            settlement.getSettledViewNumber(slot)));
   }
 
   /** Counts this member's own report, which is all that a quorum of one needs. */
@@ -167,7 +167,7 @@ final class Issuer {
 
   private void recordReport(int slot, Report report) {
     contacts.impairedSlots.set(slot, report.isImpaired());
-    settlement.recordCompletion(slot, report.completedViewNumber());
+    settlement.recordCompletion(slot, report.completion());
     hasUntalliedRenewals = true;
   }
 

@@ -1,64 +1,122 @@
 package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.Broadcast;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.wire.LeaseMessages.ViewSettled;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectList;
 import java.util.Arrays;
 
-/** Finds the highest view that all members of one view report as completed, and announces it. */
+/**
+ * Finds the highest view that all members of one view report as completed, and announces it to each
+ * member that no report lists as pending.
+ */
 final class SettlementTracker {
   private static final int NO_REPORT = -1;
 
   private final View view;
   private final int selfSlot;
+  private final LeaseSender sender;
   private final Lease lease;
   private final Broadcast announcement;
-  private final int[] completedViewNumbers;
+  private final ViewCompletion[] completions;
+
+  /** For each slot, the number of {@link #completions} that list it as pending. */
+  private final int[] pendingCounts;
+
+  private final int[] settledViewNumbers;
   private int minViewNumber = NO_REPORT;
   private int membersAtMinimumCount;
+  private boolean isAnnouncementDue;
 
-  SettlementTracker(LeaseSender sender, Lease lease) {
+  SettlementTracker(LeaseSender sender, Lease lease, int[] settledViewNumbers) {
+    this.sender = sender;
     this.lease = lease;
     view = sender.getView();
     selfSlot = sender.selfSlot;
     announcement = new Broadcast(sender.context.messenger());
-    completedViewNumbers = new int[view.getSlotCount()];
-    Arrays.fill(completedViewNumbers, NO_REPORT);
+    completions = new ViewCompletion[view.getSlotCount()];
+    Arrays.fill(completions, new ViewCompletion(NO_REPORT));
+    pendingCounts = new int[view.getSlotCount()];
+    this.settledViewNumbers = Arrays.copyOf(settledViewNumbers, view.getSlotCount());
     membersAtMinimumCount = view.getMemberCount();
   }
 
-  void recordCompletion(int slot, int viewNumber) {
-    int previous = completedViewNumbers[slot];
-    if (viewNumber <= previous || viewNumber > view.getNumber()) {
+  /** Returns the tracker for the next view, in which all members must report again. */
+  SettlementTracker createSuccessor() {
+    return new SettlementTracker(sender, lease, settledViewNumbers);
+  }
+
+  void recordCompletion(int slot, ViewCompletion completion) {
+    ViewCompletion previous = completions[slot];
+    if (!completion.isAfter(previous) || completion.viewNumber() > view.getNumber()) {
       return;
     }
-    completedViewNumbers[slot] = viewNumber;
-    if (previous == minViewNumber && --membersAtMinimumCount == 0) {
+    completions[slot] = completion;
+    addToPendingCounts(completion, 1);
+    addToPendingCounts(previous, -1);
+    if (previous.viewNumber() == minViewNumber
+        && completion.viewNumber() > minViewNumber
+        && --membersAtMinimumCount == 0) {
       recomputeMinimum();
-      if (minViewNumber > lease.getSettledViewNumber()) {
-        lease.recordSettledView(minViewNumber);
-        announcement.start(
-            new ViewSettled(view.getRef(), minViewNumber), Broadcast.listPeers(view, selfSlot), 1);
-      }
+      isAnnouncementDue = true;
     }
+    announceIfDue();
   }
 
   boolean hasReported(int slot) {
-    return completedViewNumbers[slot] != NO_REPORT;
+    return completions[slot].viewNumber() != NO_REPORT;
+  }
+
+  int getSettledViewNumber(int slot) {
+    return settledViewNumbers[slot];
   }
 
   void poll(long nowNanos) {
     announcement.poll(nowNanos);
+    announceIfDue();
   }
 
   long getNextDeadlineNanos() {
     return announcement.getNextDeadlineNanos();
   }
 
+  private void addToPendingCounts(ViewCompletion completion, int difference) {
+    for (int slot : completion.pendingSlots()) {
+      if (slot < pendingCounts.length) {
+        pendingCounts[slot] += difference;
+        isAnnouncementDue |= pendingCounts[slot] == 0;
+      }
+    }
+  }
+
+  private void announceIfDue() {
+    if (!isAnnouncementDue || announcement.getNextDeadlineNanos() != Durations.NEVER) {
+      return;
+    }
+    isAnnouncementDue = false;
+    ObjectList<NodeAddress> addresses = new ObjectArrayList<>();
+    for (int slot = 0; slot < view.getSlotCount(); slot++) {
+      if (pendingCounts[slot] == 0 && settledViewNumbers[slot] < minViewNumber) {
+        settledViewNumbers[slot] = minViewNumber;
+        if (sender.isPeer(slot)) {
+          addresses.add(view.getAddress(slot));
+        }
+      }
+    }
+    lease.recordSettledView(settledViewNumbers[selfSlot]);
+    if (!addresses.isEmpty()) {
+      announcement.start(new ViewSettled(view.getRef(), minViewNumber), addresses, 1);
+    }
+  }
+
   private void recomputeMinimum() {
     minViewNumber = Integer.MAX_VALUE;
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      int viewNumber = completedViewNumbers[slot];
+      int viewNumber = completions[slot].viewNumber();
       if (view.isOccupied(slot) && viewNumber <= minViewNumber) {
         membersAtMinimumCount = viewNumber < minViewNumber ? 1 : membersAtMinimumCount + 1;
         minViewNumber = viewNumber;

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -39,13 +40,15 @@ final class ChangeQueue {
   /** Two sides that share a store keep raising each other's floor. */
   private static final long FLOOR_INTERVAL_NANOS = Durations.SECOND;
 
-  private record PendingJoin(JoinRequest request, long receivedNanos) {}
+  private record PendingJoin(JoinRequest request, long receivedNanos, boolean isSlowStart) {}
 
   private final int selfSlot;
   private final Object2ObjectLinkedOpenHashMap<NodeAddress, PendingJoin> joins =
       new Object2ObjectLinkedOpenHashMap<>();
   private final IntSortedSet drainingSlots = new IntRBTreeSet();
   private final IntSortedSet leavingSlots = new IntRBTreeSet();
+  private final IntSortedSet promotedSlots = new IntRBTreeSet();
+  private long promotionDueNanos = Durations.NEVER;
   private View view;
   private long firstChangeNanos = Durations.NEVER;
   private long lastChangeNanos;
@@ -87,6 +90,8 @@ final class ChangeQueue {
     wireVersion = 0;
     drainingSlots.clear();
     leavingSlots.clear();
+    promotedSlots.clear();
+    promotionDueNanos = Durations.NEVER;
     joins
         .values()
         .removeIf(
@@ -99,12 +104,15 @@ final class ChangeQueue {
   }
 
   /** Queues an admissible request. */
-  void addJoin(long nowNanos, JoinRequest request) {
+  void addJoin(long nowNanos, JoinRequest request, boolean hasClusterFormed) {
     PendingJoin previous = joins.get(request.address());
     if (previous == null
         ? joins.size() < View.MAX_SLOT_COUNT
         : previous.request().seenViewNumber() <= request.seenViewNumber()) {
-      joins.put(request.address(), new PendingJoin(request, nowNanos));
+      boolean isColderThanMembers = hasClusterFormed || view.findLastSlot(request.address()) >= 0;
+      joins.put(
+          request.address(),
+          new PendingJoin(request, nowNanos, isColderThanMembers && request.needsSlowStart()));
       pendingByteCount += previous == null ? estimateLength(request) : 0;
       noteChange(nowNanos, previous == null);
     }
@@ -116,6 +124,14 @@ final class ChangeQueue {
       noteChange(nowNanos, leavingSlots.add(slot));
     } else if (intent != Intent.STAY && !view.isDraining(slot)) {
       noteChange(nowNanos, drainingSlots.add(slot));
+    }
+  }
+
+  /** Shard steps always wait for a whole batch, so that they cause one view a second at most. */
+  void addShardRequest(long nowNanos, int slot, int shardStep) {
+    if (view.isStarting(slot) && shardStep > view.getShardStep(slot)) {
+      promotedSlots.add(slot);
+      promotionDueNanos = Math.min(promotionDueNanos, nowNanos + MAX_BATCH_NANOS);
     }
   }
 
@@ -147,7 +163,7 @@ final class ChangeQueue {
     boolean isFull =
         joins.size() >= view.getMemberCount() || pendingByteCount >= MAX_ADMISSION_BYTE_COUNT;
     if (firstChangeNanos == Durations.NEVER || isFull) {
-      return firstChangeNanos;
+      return Math.min(firstChangeNanos, promotionDueNanos);
     }
     // A large batch of joiners is a healed split or a deploy, and each further view would move
     // shards
@@ -170,7 +186,8 @@ final class ChangeQueue {
       floorNumber = Math.max(floorNumber, request.floorViewNumber());
     }
     List<MemberProfile> profiles = new ArrayList<>(view.getProfiles());
-    List<Admission> admissions = assignSlots(requests, profiles);
+    IntSortedSet startingSlots = new IntRBTreeSet();
+    List<Admission> admissions = assignSlots(requests, profiles, startingSlots);
     return new ViewDelta(
         floorNumber + 1,
         new IntArrayList(evictedSlots),
@@ -178,7 +195,9 @@ final class ChangeQueue {
         new IntArrayList(drainingSlots),
         admissions,
         List.copyOf(profiles.subList(view.getProfiles().size(), profiles.size())),
-        getNextWireVersion());
+        getNextWireVersion(),
+        new IntArrayList(startingSlots),
+        new IntArrayList(promotedSlots));
   }
 
   private int getNextWireVersion() {
@@ -255,9 +274,10 @@ final class ChangeQueue {
 
   /**
    * Gives a returning address its previous slot, and a new address the lowest unclaimed one.
-   * Appends the missing profiles to {@code profiles}.
+   * Appends the missing profiles to {@code profiles}, and fills {@code startingSlots}.
    */
-  private List<Admission> assignSlots(List<JoinRequest> requests, List<MemberProfile> profiles) {
+  private List<Admission> assignSlots(
+      List<JoinRequest> requests, List<MemberProfile> profiles, IntSet startingSlots) {
     IntSet claimedSlots = new IntOpenHashSet();
     joins.keySet().forEach(address -> claimedSlots.add(view.findLastSlot(address)));
     List<Admission> admissions = new ArrayList<>();
@@ -271,6 +291,9 @@ final class ChangeQueue {
       if (slot < View.MAX_SLOT_COUNT) {
         if (!profiles.contains(request.profile())) {
           profiles.add(request.profile());
+        }
+        if (Objects.requireNonNull(joins.get(request.address())).isSlowStart()) {
+          startingSlots.add(slot);
         }
         int profileIndex = profiles.indexOf(request.profile());
         admissions.add(

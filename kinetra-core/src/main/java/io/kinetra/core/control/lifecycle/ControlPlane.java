@@ -61,15 +61,23 @@ public final class ControlPlane implements Loop {
       requester.raiseFloor(nowNanos, ViewNumbers.toViewFloor(raise.tokenFloor()));
     } else if (command instanceof ControlCommand.RaiseWireVersion raise) {
       requester.raiseWireVersion(nowNanos, raise.version());
-    } else if (command instanceof ControlCommand.ProbePeer probe && session != null) {
+    } else if (session != null) {
+      handleMemberCommand(nowNanos, command, session);
+    }
+  }
+
+  private void handleMemberCommand(long nowNanos, ControlCommand command, MemberSession session) {
+    if (command instanceof ControlCommand.ProbePeer probe) {
       int slot = session.getView().findSlot(probe.address());
       if (slot >= 0) {
         membership.probePeer(nowNanos, slot);
       }
     } else if (command instanceof ControlCommand.CompleteView completion
-        && session != null
         && completion.generation() == session.getGeneration()) {
-      session.setCompletedViewNumber(completion.viewNumber());
+      session.setCompletion(completion.completion());
+    } else if (command instanceof ControlCommand.RequestShards request
+        && request.generation() == session.getGeneration()) {
+      session.requestShards(request.shardStep());
     }
   }
 

@@ -343,6 +343,7 @@ final class Joiner implements JoinAttempt {
                 memory.getStore().getHighestViewNumber(),
                 nowNanos,
                 seenNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
+                !memory.hasBeenMember() && !identity.profile().getKinds().isEmpty(),
                 /* isPadded= */ seenNumber == 0));
   }
 

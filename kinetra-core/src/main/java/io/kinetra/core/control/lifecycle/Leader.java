@@ -96,13 +96,14 @@ final class Leader implements LeaseManager.ReportListener {
   @Override
   public void handleReport(long nowNanos, int slot, Report report) {
     changes.addIntent(nowNanos, slot, report.intent());
+    changes.addShardRequest(nowNanos, slot, report.shardStep());
     if (report.hasAccepted()) {
       stalledAcceptorNanos = Math.min(stalledAcceptorNanos, nowNanos);
     }
   }
 
-  void handleJoinRequest(long nowNanos, JoinRequest request) {
-    changes.addJoin(nowNanos, request);
+  void handleJoinRequest(long nowNanos, JoinRequest request, boolean hasClusterFormed) {
+    changes.addJoin(nowNanos, request, hasClusterFormed);
     // A view cannot settle without the report of a member that has restarted since.
     int slot = view.findSlot(request.address());
     canSettle &= slot < 0 || leases.hasReported(slot);

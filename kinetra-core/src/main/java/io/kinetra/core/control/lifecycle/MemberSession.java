@@ -14,6 +14,7 @@ import io.kinetra.core.control.lease.SilenceDetector;
 import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewHistory.FencedView;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * learner, leader.
  */
 final class MemberSession {
+  /** A cluster has formed once it has not grown for this long. */
+  private static final long FORMATION_NANOS = 5 * Durations.SECOND;
+
   private final ControlContext context;
   private final ClusterMemory memory;
   private final StatePublisher publisher;
@@ -55,7 +59,12 @@ final class MemberSession {
   private @Nullable Leader leader;
   private long lastRolePollNanos;
   private long leaderNanos;
-  private int completedViewNumber;
+  private ViewCompletion completion = Report.INITIAL.completion();
+  private int requestedShardStep;
+
+  /** Until when the cluster counts as forming: its members are then as cold as a joiner. */
+  private long formationEndNanos;
+
   private Intent intent = Intent.STAY;
   private boolean isImpaired;
   private boolean hasEnded;
@@ -73,6 +82,7 @@ final class MemberSession {
     this.publisher = publisher;
     this.history = history;
     lastRolePollNanos = nowNanos;
+    formationEndNanos = nowNanos + FORMATION_NANOS;
     selfSlot = getView().findSlot(context.selfAddress());
     acceptor = new Acceptor(getView(), memory.getStore());
     policy = context.config().getSplitPolicy();
@@ -106,8 +116,12 @@ final class MemberSession {
     intent = newIntent;
   }
 
-  void setCompletedViewNumber(int viewNumber) {
-    completedViewNumber = Math.max(completedViewNumber, viewNumber);
+  void setCompletion(ViewCompletion newCompletion) {
+    completion = newCompletion;
+  }
+
+  void requestShards(int shardStep) {
+    requestedShardStep = shardStep;
   }
 
   NoticeSender getNotices() {
@@ -200,7 +214,7 @@ final class MemberSession {
     }
     if (leader != null) {
       if (!backoff.delaysRequest(nowNanos, request)) {
-        leader.handleJoinRequest(nowNanos, request);
+        leader.handleJoinRequest(nowNanos, request, nowNanos >= formationEndNanos);
       }
       notices.sweepIfReturning(nowNanos, request.address());
     } else if (request.address().equals(getLeaderAddress())
@@ -341,7 +355,12 @@ final class MemberSession {
 
   private void updateReport() {
     leases.setReport(
-        new Report(completedViewNumber, intent, acceptor.getAcceptedValue() != null, isImpaired));
+        new Report(
+            completion,
+            requestedShardStep,
+            intent,
+            acceptor.getAcceptedValue() != null,
+            isImpaired));
   }
 
   private void lead(long nowNanos, Leader role) {
@@ -370,6 +389,9 @@ final class MemberSession {
         delta.evictedSlots().isEmpty()
             ? history.getFenceNanos()
             : Math.max(history.getFenceNanos(), leaseEndNanos);
+    if (nowNanos < formationEndNanos && view.getSlotCount() > previous.getSlotCount()) {
+      formationEndNanos = nowNanos + FORMATION_NANOS;
+    }
     recordRemovals(nowNanos, view);
     history.append(delta, new FencedView(view, fenceNanos));
     acceptor = new Acceptor(view, memory.getStore());

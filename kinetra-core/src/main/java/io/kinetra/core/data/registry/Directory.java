@@ -68,7 +68,7 @@ public final class Directory {
     this.sender = sender;
     tokens = new FencingTokens(cluster, new TokenFloor(output));
     shards = new OwnedShards(cluster, time);
-    history = new GrantHistory(config, cluster, time, sender, shards, transfers);
+    history = new GrantHistory(config, cluster, time, shards, transfers);
     hints = new HintStore(cluster, time, shards);
     takenNames = new TakenNames(cluster, time, sender, shards, transfers);
   }
@@ -180,27 +180,20 @@ public final class Directory {
       if (host >= 0) {
         return Resolution.redirectTo(host);
       }
-      View view = cluster.getView();
-      if (view.isOccupied(shard.formerPrimary) && view.isDraining(shard.formerPrimary)) {
+      if (cluster.getView().isOccupied(shard.formerPrimary)
+          && !cluster.isUnresponsive(shard.formerPrimary)) {
         return Resolution.redirectTo(shard.formerPrimary);
       }
       isWaitShort = nowNanos - shard.acquisition.startNanos <= MAX_SETTLE_WAIT_NANOS;
-      if (isWaitShort && takenNames.contains(shard) && isResponsive(shard.formerPrimary)) {
-        return Resolution.redirectTo(shard.formerPrimary);
-      }
     }
     return isWaitShort ? Resolution.redirectTo(cluster.getSelfSlot()) : Resolution.UNAVAILABLE;
-  }
-
-  private boolean isResponsive(int slot) {
-    return cluster.getView().isOccupied(slot) && !cluster.isUnresponsive(slot);
   }
 
   /** Returns whether the shard of {@code key} has moved away, and then keeps a hint. */
   private boolean tryGiveUp(ActorKey key, Entry entry) {
     boolean hasMoved = shards.find(ShardTable.getShard(key)) == null;
-    if (hasMoved && entry.slot() != cluster.getSelfSlot()) {
-      hints.addFormerEntry(key, entry);
+    if (hasMoved && entry.slot() != cluster.getSelfSlot() && entry.hasHostIn(cluster.getView())) {
+      hints.addMove(key, entry.slot());
     }
     return hasMoved;
   }

@@ -5,7 +5,6 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
@@ -33,7 +32,6 @@ final class GrantHistory {
 
   private final ClusterContext cluster;
   private final LoopTime time;
-  private final DataSender sender;
   private final OwnedShards shards;
   private final TransferQueue transfers;
   private final long windowNanos;
@@ -49,12 +47,10 @@ final class GrantHistory {
       Config config,
       ClusterContext cluster,
       LoopTime time,
-      DataSender sender,
       OwnedShards shards,
       TransferQueue transfers) {
     this.cluster = cluster;
     this.time = time;
-    this.sender = sender;
     this.shards = shards;
     this.transfers = transfers;
     windowNanos = config.get(DataConfig.RECLAIM_WINDOW);
@@ -193,7 +189,7 @@ final class GrantHistory {
               cluster.getShards().getPrimary(segment.shard()), slot -> new ArrayDeque<>())
           .add(segment);
     }
-    batches.values().forEach(batch -> transfers.add(() -> sendHandOff(batch)));
+    batches.values().forEach(batch -> transfers.add(() -> sendHandOff(batch), true));
   }
 
   /** Sends one message of {@code batch} to its first shard's primary, which forwards as needed. */
@@ -206,8 +202,8 @@ final class GrantHistory {
       segments.add(batch.element());
     }
     if (!batch.isEmpty()) {
-      transfers.add(() -> sendHandOff(batch));
+      transfers.add(() -> sendHandOff(batch), true);
     }
-    return sender.send(primary, new RegistryMessages.HandOff(segments));
+    return transfers.sendRequired(primary, new RegistryMessages.HandOff(segments));
   }
 }

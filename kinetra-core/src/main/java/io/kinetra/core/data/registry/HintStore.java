@@ -24,15 +24,9 @@ final class HintStore {
   private final OwnedShards shards;
   private final Object2ObjectOpenHashMap<ActorKey, Entry> hints = new Object2ObjectOpenHashMap<>();
 
-  /** The entries of lost shards, for callers that their new primaries redirect here. */
-  private final Object2ObjectOpenHashMap<ActorKey, Entry> formerEntries =
-      new Object2ObjectOpenHashMap<>(0);
-
-  /** The targets of the actors that have just left this node, oldest first. */
+  /** The hosts of the names whose actor or shard has just left this node, oldest first. */
   private final Object2ObjectLinkedOpenHashMap<ActorKey, Move> moves =
       new Object2ObjectLinkedOpenHashMap<>(0);
-
-  private int lastLossViewNumber;
 
   HintStore(ClusterContext cluster, LoopTime time, OwnedShards shards) {
     this.cluster = cluster;
@@ -48,14 +42,7 @@ final class HintStore {
       return move.slot();
     }
     Entry hint = hints.get(key);
-    hint = hint == null ? formerEntries.get(key) : hint;
     return hint == null || !hint.hasHostIn(cluster.getView()) ? -1 : hint.slot();
-  }
-
-  /** Keeps the entry of a shard that the current view has moved away, until that view settles. */
-  void addFormerEntry(ActorKey key, Entry entry) {
-    formerEntries.put(key, entry);
-    lastLossViewNumber = cluster.getView().getNumber();
   }
 
   void addMove(ActorKey key, int slot) {
@@ -84,11 +71,6 @@ final class HintStore {
   }
 
   void removeObsolete() {
-    if (!cluster.getState().isMember()
-        || cluster.getState().settledViewNumber() >= lastLossViewNumber) {
-      formerEntries.clear();
-      formerEntries.trim();
-    }
     if (!hints.isEmpty()) {
       hints
           .object2ObjectEntrySet()

@@ -38,7 +38,7 @@ final class OwnedShards {
     final int index;
     final Acquisition acquisition;
 
-    /** The previous primary's slot, or -1; a joiner learns it from that member. */
+    /** The previous primary's slot, or -1 if it is gone; a joiner learns it from that member. */
     int formerPrimary;
 
     /** The first view from which the grant history of this shard is complete. */
@@ -104,8 +104,10 @@ final class OwnedShards {
     boolean hasPrevious = previous.getView().getMemberCount() > 0;
     for (int index = 0; index < ShardTable.SHARD_COUNT; index++) {
       if (table.getPrimary(index) == selfSlot && !shards.containsKey(index)) {
+        int former = hasPrevious ? previous.getPrimary(index) : -1;
         shards.put(
-            index, new Shard(index, acquisition, hasPrevious ? previous.getPrimary(index) : -1));
+            index,
+            new Shard(index, acquisition, table.hasSameMember(former, previous) ? former : -1));
       }
     }
     return lost;

@@ -20,6 +20,10 @@ public final class Registrar<T extends Registration> {
   /** The claim itself, its answer and the hint for the backup. */
   private static final int MESSAGES_PER_CLAIM = 3;
 
+  /** Consecutive records of one shard share datagrams. */
+  private static final Comparator<Registration> SHARD_ORDER =
+      Comparator.comparingInt(registration -> ShardTable.getShard(registration.key));
+
   private final ClusterContext cluster;
   private final DataSender sender;
   private final TransferQueue transfers;
@@ -106,18 +110,24 @@ public final class Registrar<T extends Registration> {
       return;
     }
     hasRemoteState = false;
-    List<T> outdated = new ArrayList<>();
+    List<T> forPrimaries = new ArrayList<>();
+    List<T> forBackups = new ArrayList<>();
     for (T registration : registrations.values()) {
-      boolean wasQueued = registration.isPrimaryOutdated || registration.isBackupOutdated;
+      boolean wasPrimaryOutdated = registration.isPrimaryOutdated;
+      boolean wasBackupOutdated = registration.isBackupOutdated;
       markOutdated(registration, previous);
       hasRemoteState |= registration.isRemote || !registration.isRegistered;
-      if (!wasQueued && (registration.isPrimaryOutdated || registration.isBackupOutdated)) {
-        outdated.add(registration);
+      if (registration.isPrimaryOutdated && !wasPrimaryOutdated) {
+        forPrimaries.add(registration);
+      }
+      if (registration.isBackupOutdated && !wasBackupOutdated) {
+        forBackups.add(registration);
       }
     }
-    // Consecutive records of one shard share datagrams.
-    outdated.sort(Comparator.comparingInt(registration -> ShardTable.getShard(registration.key)));
-    outdated.forEach(registration -> transfers.add(() -> sendUpdates(registration)));
+    forPrimaries.sort(SHARD_ORDER);
+    forPrimaries.forEach(next -> transfers.add(() -> updatePrimary(next), next.isRegistered));
+    forBackups.sort(SHARD_ORDER);
+    forBackups.forEach(next -> transfers.add(() -> updateBackup(next), false));
   }
 
   /** Accepts a grant only for the outstanding claim, so never one from a former primary. */
@@ -196,25 +206,24 @@ public final class Registrar<T extends Registration> {
     }
   }
 
-  /** Sends what the current primary and backup lack; returns the approximate number of bytes. */
-  private int sendUpdates(Registration registration) {
-    int byteCount = 0;
-    if (registration.equals(registrations.get(registration.key))) {
-      int primary = cluster.getShards().getPrimary(ShardTable.getShard(registration.key));
-      if (registration.isPrimaryOutdated) {
-        int length =
-            registration.isRegistered
-                ? send(primary, new RegistryMessages.Publish(registration.key, registration.token))
-                : MESSAGES_PER_CLAIM * sendClaim(registration);
-        byteCount += primary == cluster.getSelfSlot() ? 0 : length;
-      }
-      if (registration.isBackupOutdated && registration.isRemote) {
-        byteCount += sendHint(registration);
-      }
-    }
+  /** Publishes or claims a record at its current primary; returns about how many bytes it costs. */
+  private int updatePrimary(Registration registration) {
     registration.isPrimaryOutdated = false;
+    if (!registration.equals(registrations.get(registration.key))) {
+      return 0;
+    }
+    int primary = cluster.getShards().getPrimary(ShardTable.getShard(registration.key));
+    int length =
+        registration.isRegistered
+            ? transfers.sendRequired(
+                primary, new RegistryMessages.Publish(registration.key, registration.token))
+            : MESSAGES_PER_CLAIM * sendClaim(registration);
+    return primary == cluster.getSelfSlot() ? 0 : length;
+  }
+
+  private int updateBackup(Registration registration) {
     registration.isBackupOutdated = false;
-    return byteCount;
+    return registration.isRegistered && registration.isRemote ? sendHint(registration) : 0;
   }
 
   private int sendClaim(Registration registration) {

@@ -61,11 +61,6 @@ final class TakenNames {
     return hashes != null && !hashes.contains(getShortHash(key));
   }
 
-  /** Returns whether the former primary of {@code shard} has handed it over. */
-  boolean contains(Shard shard) {
-    return hashesByShard.containsKey(shard.index);
-  }
-
   /** Queues the hashes for the new primaries of {@code lost}; {@code keys} have entries here. */
   void handOver(List<Shard> lost, Collection<ActorKey> keys) {
     Int2ObjectOpenHashMap<IntSet> outgoing = new Int2ObjectOpenHashMap<>();

@@ -7,17 +7,14 @@ import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.data.link.AckFence;
-import io.kinetra.core.data.link.LinkStatus;
-import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.DataMessage;
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Paces the registry traffic that follows a view change, and reports the view complete once all of
- * that traffic is acknowledged.
+ * Paces the registry traffic that follows a view change. The view waits only for the transfers that
+ * new primaries need before they grant names, so those leave first.
  */
 public final class TransferQueue {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
@@ -42,7 +39,8 @@ public final class TransferQueue {
   private final DataSender sender;
   private final DataOutput output;
   private final long clusterBytesPerSecond;
-  private final ArrayDeque<IntSupplier> queue = new ArrayDeque<>();
+  private final ArrayDeque<IntSupplier> required = new ArrayDeque<>();
+  private final ArrayDeque<IntSupplier> optional = new ArrayDeque<>();
 
   /** The time by which the bytes sent so far would have left at the paced rate. */
   private long busyUntilNanos;
@@ -50,9 +48,7 @@ public final class TransferQueue {
   /** An estimate of the members that share the rate: each moved shard has about one sender. */
   private int senderCount = 1;
 
-  private final TransferGovernor governor = new TransferGovernor();
-  private int fencedView;
-  private @Nullable AckFence fence;
+  private CompletionReporter completions;
 
   public TransferQueue(
       Config config, ClusterContext cluster, LoopTime time, DataSender sender, DataOutput output) {
@@ -61,23 +57,28 @@ public final class TransferQueue {
     this.sender = sender;
     this.output = output;
     clusterBytesPerSecond = config.get(DataConfig.TRANSFER_RATE);
+    completions = new CompletionReporter(cluster, sender.getLinks(), output);
   }
 
   /** Queues a transfer, which sends its messages and returns their size in bytes. */
-  void add(IntSupplier transfer) {
-    queue.add(transfer);
+  void add(IntSupplier transfer, boolean isRequiredByView) {
+    (isRequiredByView ? required : optional).add(transfer);
   }
 
   /** Queues a transfer that callers wait for ahead of all others. */
   void addFirst(IntSupplier transfer) {
-    queue.addFirst(transfer);
+    required.addFirst(transfer);
+  }
+
+  /** Sends a message without which the view does not settle for {@code primary}. */
+  int sendRequired(int primary, DataMessage message) {
+    completions.addPrimary(primary);
+    return sender.send(primary, message);
   }
 
   /** Sets the rate for the transfers of a new view; call it before they are added. */
   public void handleView(ShardTable previous) {
-    if (queue.isEmpty()) {
-      LinkStatus links = sender.getLinks().getStatus();
-      governor.reset(time.getNowNanos(), links.sentMessageCount(), countTimeouts(links));
+    if (isEmpty()) {
       busyUntilNanos = Math.max(busyUntilNanos, time.getNowNanos());
     }
     int movedCount = 0;
@@ -89,7 +90,7 @@ public final class TransferQueue {
     senderCount =
         isMassMove
             ? MASS_MOVE_WEIGHT * memberCount
-            : Math.min(memberCount, (queue.isEmpty() ? 1 : senderCount) + movedCount);
+            : Math.min(memberCount, (isEmpty() ? 1 : senderCount) + movedCount);
     if (isMassMove && previous.getView().getMemberCount() > 0) {
       staggerStart();
     }
@@ -106,8 +107,8 @@ public final class TransferQueue {
         Math.max(busyUntilNanos, time.getNowNanos() + Math.floorMod(hash, spreadNanos + 1));
   }
 
-  private static long countTimeouts(LinkStatus links) {
-    return links.retransmittedDatagramCount() + links.routedTimeoutCount();
+  private boolean isEmpty() {
+    return required.isEmpty() && optional.isEmpty();
   }
 
   private long getBytesPerSecond() {
@@ -115,49 +116,39 @@ public final class TransferQueue {
   }
 
   public void handleGenerationEnd() {
-    queue.clear();
-    fence = null;
-    fencedView = 0;
+    required.clear();
+    optional.clear();
+    completions = new CompletionReporter(cluster, sender.getLinks(), output);
   }
 
   /** Sends what the rate allows. */
   public void sendDue() {
-    if (queue.isEmpty() || !cluster.isLeased()) {
+    if (isEmpty() || !cluster.isLeased()) {
       return;
     }
     long nowNanos = time.getNowNanos();
     if (nowNanos < busyUntilNanos - BURST_NANOS) {
       return;
     }
-    LinkStatus links = sender.getLinks().getStatus();
-    governor.update(
-        nowNanos, nowNanos - busyUntilNanos, links.sentMessageCount(), countTimeouts(links));
-    long bytesPerSecond = (long) (governor.getFactor() * getBytesPerSecond());
     busyUntilNanos = Math.max(busyUntilNanos, nowNanos - MAX_CATCH_UP_NANOS);
     for (int i = 0;
-        i < MAX_TRANSFERS_PER_POLL && !queue.isEmpty() && busyUntilNanos < nowNanos + BURST_NANOS;
+        i < MAX_TRANSFERS_PER_POLL && !isEmpty() && busyUntilNanos < nowNanos + BURST_NANOS;
         i++) {
-      busyUntilNanos += queue.remove().getAsInt() * NANOS_PER_SECOND / bytesPerSecond;
+      IntSupplier transfer = (required.isEmpty() ? optional : required).remove();
+      busyUntilNanos += transfer.getAsInt() * NANOS_PER_SECOND / getBytesPerSecond();
     }
   }
 
-  /** Reports each view whose transfers have all been acknowledged. */
   public void reportCompletion() {
-    while (fence == null || fence.isComplete()) {
-      if (fence != null) {
-        fence = null;
-        output.sendCommand(
-            new ControlCommand.CompleteView(cluster.getState().generation(), fencedView));
-      }
-      if (!queue.isEmpty() || fencedView == cluster.getView().getNumber()) {
-        return;
-      }
-      fencedView = cluster.getView().getNumber();
-      fence = sender.getLinks().createFence();
+    if (required.isEmpty()) {
+      completions.fenceView(time.getNowNanos());
     }
+    completions.poll(time.getNowNanos());
   }
 
   public long getNextDeadlineNanos() {
-    return queue.isEmpty() || !cluster.isLeased() ? Long.MAX_VALUE : busyUntilNanos;
+    return Math.min(
+        completions.getNextDeadlineNanos(),
+        isEmpty() || !cluster.isLeased() ? Long.MAX_VALUE : busyUntilNanos);
   }
 }

@@ -5,6 +5,6 @@
  *
  * <p>When a shard's primary changes, every host publishes its entries of that shard to the new
  * primary and then reports the view complete. The new primary grants nothing in the shard until all
- * members have done so and the leases of evicted members have expired.
+ * members have done so for it, and the leases of evicted members have expired.
  */
 package io.kinetra.core.data.registry;

@@ -3,94 +3,91 @@ package io.kinetra.core.data.routing;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.model.View;
 import java.util.Arrays;
 
 /**
- * Chooses between a shard's primary and its backup for a name without a cached route.
- *
- * <p>A new process hosts no actor and has not compiled its code, whereas the backup of each of its
- * shards hosts those actors or has hints for them. So callers move to it one shard after another.
+ * Chooses the member for a name without a cached route. That is the shard's primary, unless it
+ * would delay or refuse calls to the names that run elsewhere.
  */
 final class DefaultRoutes {
-  private static final long TAKE_OVER_DELAY_NANOS = 1_000_000_000;
-  private static final long TAKE_OVER_NANOS_PER_SHARD = 4_000_000_000L / ShardTable.SHARD_COUNT;
+  /** How long a primary counts as having names that run elsewhere after the last sign of one. */
+  private static final long REMOTE_NAME_TIMEOUT_NANOS = 60_000_000_000L;
 
-  /** Scatters the take-overs of one member's shards, whose indexes are often consecutive. */
-  private static final int SHARD_STRIDE = 10_125;
-
-  /** A backup that joined less than this before its primary, as at a cold start, is no better. */
-  private static final long MIN_SENIORITY_NANOS = 1_500_000_000;
-
-  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+  /** The backups that are tried in turn. Each hosts names that failed over from those before it. */
+  private static final int MAX_BACKUP_COUNT = 3;
 
   private final ClusterContext cluster;
   private final LoopTime time;
 
-  /** For each slot, when this node saw a new process admitted to it, or {@link #LONG_AGO}. */
-  private long[] admissionNanos = new long[0];
+  /** The table of the previous view until the current one has settled, and then the empty one. */
+  private ShardTable formerShards = ShardTable.EMPTY;
 
-  /** The members of this node's first view may have joined just before this time. */
-  private long ownAdmissionNanos;
-
-  private long lastTakeOverEndNanos = LONG_AGO;
+  /** For each slot, until when its shards count as having names that run elsewhere. */
+  private long[] remoteNameExpiryNanos = new long[0];
 
   DefaultRoutes(ClusterContext cluster, LoopTime time) {
     this.cluster = cluster;
     this.time = time;
   }
 
-  /** Notes the joiners. One that replaces an evicted member may be a process with its actors. */
   void handleView(ShardTable previous) {
-    View before = previous.getView();
-    ownAdmissionNanos = before.getMemberCount() == 0 ? time.getNowNanos() : ownAdmissionNanos;
-    admissionNanos = Arrays.copyOf(admissionNanos, cluster.getView().getSlotCount());
-    for (int slot = 0; slot < admissionNanos.length; slot++) {
-      if (!cluster.getShards().hasSameMember(slot, previous)) {
-        boolean isNewProcess =
-            before.getMemberCount() > 0
-                && cluster.getView().isOccupied(slot)
-                && !before.isOccupied(slot)
-                && (slot >= before.getSlotCount() || before.getEvictedAddress(slot).isNone());
-        admissionNanos[slot] = isNewProcess ? time.getNowNanos() : LONG_AGO;
-        lastTakeOverEndNanos =
-            Math.max(lastTakeOverEndNanos, getTakeOverNanos(slot, ShardTable.SHARD_COUNT));
+    ShardTable shards = cluster.getShards();
+    formerShards = cluster.getState().isMember() ? previous : ShardTable.EMPTY;
+    remoteNameExpiryNanos = Arrays.copyOf(remoteNameExpiryNanos, cluster.getView().getSlotCount());
+    for (int shard = 0; shard < ShardTable.SHARD_COUNT && hasFormerShards(); shard++) {
+      int former = previous.getPrimary(shard);
+      if (former != shards.getPrimary(shard) && shards.hasSameMember(former, previous)) {
+        noteRemoteName(shards.getPrimary(shard));
       }
     }
   }
 
+  /** Notes that a name in a shard of {@code primary} runs on another member. */
+  void noteRemoteName(int primary) {
+    remoteNameExpiryNanos[primary] = time.getNowNanos() + REMOTE_NAME_TIMEOUT_NANOS;
+  }
+
   int selectSlot(int shard) {
     int primary = cluster.getShards().getPrimary(shard);
+    if (hasFormerShards()) {
+      int former = formerShards.getPrimary(shard);
+      if (cluster.getState().settledViewNumber() >= cluster.getView().getNumber()) {
+        formerShards = ShardTable.EMPTY;
+      } else if (former != primary && canKeepRoute(former)) {
+        return former; // The new primary may not have installed the view, and lacks the entries.
+      }
+    }
+    return isBehind(primary) ? selectBackup(shard, primary) : primary;
+  }
+
+  /** A name on a shedding primary pays for the detour, so there must be names that gain by it. */
+  private int selectBackup(int shard, int primary) {
     boolean isUnresponsive = cluster.isUnresponsive(primary);
-    boolean isTakingOver =
-        time.getNowNanos() < lastTakeOverEndNanos
-            && time.getNowNanos()
-                < getTakeOverNanos(primary, shard * SHARD_STRIDE % ShardTable.SHARD_COUNT);
-    if (!isUnresponsive && !isTakingOver && !isJoining(primary)) {
-      return primary;
+    if (time.getNowNanos() < remoteNameExpiryNanos[primary]
+        && !cluster.isShedding(cluster.getSelfSlot())) {
+      noteRemoteName(primary);
+      for (int rank = 0; rank < MAX_BACKUP_COUNT; rank++) {
+        int backup = cluster.getShards().findBackup(shard, rank);
+        if (backup >= 0 && !isBehind(backup)) {
+          return backup;
+        }
+      }
     }
-    int backup = cluster.getShards().findBackup(shard);
-    if (backup < 0 || cluster.isUnresponsive(backup)) {
-      return primary;
-    }
-    boolean isBackupBetter =
-        isUnresponsive
-            || (isJoining(primary) && !isJoining(backup))
-            || (isTakingOver
-                && admissionNanos[primary] - Math.max(admissionNanos[backup], ownAdmissionNanos)
-                    >= MIN_SENIORITY_NANOS);
-    return isBackupBetter ? backup : primary;
+    int backup = isUnresponsive ? cluster.getShards().findBackup(shard) : -1;
+    return backup < 0 || cluster.isUnresponsive(backup) ? primary : backup;
   }
 
-  private long getTakeOverNanos(int slot, int shardRank) {
-    return admissionNanos[slot] + TAKE_OVER_DELAY_NANOS + shardRank * TAKE_OVER_NANOS_PER_SHARD;
+  private boolean hasFormerShards() {
+    return !formerShards.equals(ShardTable.EMPTY);
   }
 
-  /** A joiner may not know of its admission until the view that admitted it has settled. */
-  private boolean isJoining(int slot) {
-    int settledViewNumber = cluster.getState().settledViewNumber();
-    return settledViewNumber < cluster.getView().getNumber()
-        && cluster.getView().getGeneration(slot) > settledViewNumber
-        && slot != cluster.getSelfSlot();
+  private boolean canKeepRoute(int slot) {
+    return cluster.getShards().hasSameMember(slot, formerShards)
+        && !cluster.getView().isDraining(slot)
+        && !cluster.isUnresponsive(slot);
+  }
+
+  private boolean isBehind(int slot) {
+    return cluster.isUnresponsive(slot) || cluster.isShedding(slot);
   }
 }

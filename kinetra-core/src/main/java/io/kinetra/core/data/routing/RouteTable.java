@@ -45,6 +45,10 @@ final class RouteTable {
   private final AbandonedRoutes abandoned;
 
   private final IntOpenHashSet leavingSlots = new IntOpenHashSet();
+
+  /** For each slot, the id of the last message without a cached route, or 0 once it is flushed. */
+  private long[] lastDefaultIds = new long[0];
+
   private long[] lastSentIds = new long[0];
   private long[] lastOneWayIds = new long[0];
   private long nextId = 1;
@@ -112,6 +116,7 @@ final class RouteTable {
   void handleView(ShardTable previous) {
     lastSentIds = Arrays.copyOf(lastSentIds, cluster.getView().getSlotCount());
     lastOneWayIds = Arrays.copyOf(lastOneWayIds, lastSentIds.length);
+    lastDefaultIds = Arrays.copyOf(lastDefaultIds, lastSentIds.length);
     defaults.handleView(previous);
     leavingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
     for (int shard = 0; shard < shardTargets.length && cluster.getState().isMember(); shard++) {
@@ -138,7 +143,9 @@ final class RouteTable {
     int shard = ShardTable.getShard(key);
     int target = defaults.selectSlot(shard);
     int previous = Math.abs(shardTargets[shard]) - 1;
-    if (previous != target && cluster.getView().isOccupied(previous)) {
+    if (previous != target
+        && cluster.getView().isOccupied(previous)
+        && lastDefaultIds[previous] != 0) {
       if (!cluster.isUnresponsive(previous)) {
         if (shardTargets[shard] > 0) {
           shardTargets[shard] = (short) -shardTargets[shard];
@@ -149,6 +156,7 @@ final class RouteTable {
       abandon(previous, key);
     }
     shardTargets[shard] = (short) (target + 1);
+    lastDefaultIds[target] = id;
     lastUncachedIds[shard % UNCACHED_ID_COUNT] = (int) id;
     return target;
   }
@@ -194,6 +202,9 @@ final class RouteTable {
       shardTargets[shard] = 0;
       shardFlushIds.remove(shard);
     }
+    if (flushId > lastDefaultIds[slot]) {
+      lastDefaultIds[slot] = 0;
+    }
   }
 
   /**
@@ -205,14 +216,19 @@ final class RouteTable {
   int reroute(ActorKey key, int suggestedSlot, int bouncerSlot) {
     int shard = ShardTable.getShard(key);
     lastUncachedIds[shard % UNCACHED_ID_COUNT] = (int) allocateId();
+    int primary = cluster.getShards().getPrimary(shard);
+    if (suggestedSlot >= 0 && suggestedSlot != primary) {
+      defaults.noteRemoteName(primary);
+    }
     int defaultSlot = defaults.selectSlot(shard);
     int slot = suggestedSlot;
     if (slot < 0 || isLeaving(slot)) {
       // A backup without a hint implies that the primary hosts the name, if any node does.
-      slot = defaultSlot == bouncerSlot ? cluster.getShards().getPrimary(shard) : defaultSlot;
+      slot = defaultSlot == bouncerSlot ? primary : defaultSlot;
     }
     if (slot == defaultSlot && (shardTargets[shard] == 0 || shardTargets[shard] == slot + 1)) {
       shardTargets[shard] = (short) (slot + 1);
+      lastDefaultIds[slot] = nextId;
       cache.remove(key);
     } else {
       cache.put(key, slot, nextId);

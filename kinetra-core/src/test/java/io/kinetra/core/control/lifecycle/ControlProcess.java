@@ -11,6 +11,7 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -136,7 +137,8 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
           MILLISECOND,
           () -> {
             cluster.monitor.recordCompletion(index, next.generation(), viewNumber);
-            submit(new ControlCommand.CompleteView(next.generation(), viewNumber));
+            submit(
+                new ControlCommand.CompleteView(next.generation(), new ViewCompletion(viewNumber)));
             if (next.view().isDraining(next.selfSlot())) {
               submit(new ControlCommand.Leave());
             }

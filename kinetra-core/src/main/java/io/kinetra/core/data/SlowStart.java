@@ -1,0 +1,50 @@
+package io.kinetra.core.data;
+
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.View;
+
+/** Asks for a starting member's next share of shards once it has kept up with the present one. */
+public final class SlowStart {
+  private static final long SAMPLE_INTERVAL_NANOS = 100_000_000;
+
+  /** The consecutive samples without shedding that each step needs. */
+  private static final int REQUIRED_SAMPLE_COUNT = 15;
+
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataOutput output;
+  private boolean isScheduled;
+  private int shardStep;
+  private int sampleCount;
+
+  public SlowStart(ClusterContext cluster, LoopTime time, DataOutput output) {
+    this.cluster = cluster;
+    this.time = time;
+    this.output = output;
+  }
+
+  /** Begins to sample if the current view withholds shards from this node. */
+  public void scheduleSample() {
+    if (!isScheduled && cluster.getView().isStarting(cluster.getSelfSlot())) {
+      isScheduled = true;
+      time.scheduleAfter(SAMPLE_INTERVAL_NANOS, this::takeSample);
+    }
+  }
+
+  private void takeSample() {
+    isScheduled = false;
+    View view = cluster.getView();
+    int slot = cluster.getSelfSlot();
+    if (view.isStarting(slot)) {
+      boolean hasKeptUp =
+          shardStep == view.getShardStep(slot) && cluster.isLeased() && !cluster.isShedding(slot);
+      shardStep = view.getShardStep(slot);
+      sampleCount = hasKeptUp ? sampleCount + 1 : 0;
+      if (sampleCount >= REQUIRED_SAMPLE_COUNT) {
+        output.sendCommand(
+            new ControlCommand.RequestShards(cluster.getState().generation(), shardStep + 1));
+      }
+      scheduleSample();
+    }
+  }
+}

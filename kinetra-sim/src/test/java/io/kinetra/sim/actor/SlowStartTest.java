@@ -1,0 +1,90 @@
+package io.kinetra.sim.actor;
+
+import static io.kinetra.sim.actor.Ledger.getValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.model.View;
+import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.sim.actor.Ledger.Append;
+import io.kinetra.sim.actor.Ledger.Command;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A new process joins without shards, and takes them in three views. */
+class SlowStartTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private final Ledger ledger = new Ledger();
+
+  private static View getView(SimulatedCluster cluster) {
+    return cluster.getProcess(0).getClusterState().view();
+  }
+
+  private static int runUntilMember(SimulatedCluster cluster, int node) {
+    cluster.runUntil(
+        "an admission", TIMEOUT, () -> cluster.getProcess(node).getClusterState().isMember());
+    return cluster.getProcess(node).getClusterState().selfSlot();
+  }
+
+  @Test
+  void takesShardsInThreeViewsWhileEveryNameAnswers() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).start()) {
+      List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 1, "match-", 40);
+      cluster.crash(3).runUntilConverged(TIMEOUT).restart(3);
+      int slot = runUntilMember(cluster, 3);
+      int admissionViewNumber = getView(cluster).getNumber();
+      assertThat(getView(cluster).getShardStep(slot)).isZero();
+
+      for (int round = 0; round < 200; round++) {
+        List<Outcome<Long>> outcomes = new ArrayList<>();
+        cluster.execute(
+            round % 3,
+            system -> refs.forEach(ref -> system.ask(ref, new Append(1), outcomes::add)));
+        cluster.runFor(Duration.ofMillis(50));
+        long expectedCount = round + 1;
+        assertThat(outcomes).hasSameSizeAs(refs).allMatch(next -> getValue(next) == expectedCount);
+      }
+
+      assertThat(getView(cluster).isStarting(slot)).isFalse();
+      assertThat(getView(cluster).getNumber()).isEqualTo(admissionViewNumber + 3);
+    }
+  }
+
+  @Test
+  void startsANewAddressSlowlyOnlyAfterTheClusterHasFormed() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).setSpareNodeCount(2).start()) {
+      int earlySlot = runUntilMember(cluster.restart(4), 4);
+      assertThat(getView(cluster).isStarting(earlySlot)).isFalse();
+
+      int lateSlot = runUntilMember(cluster.runFor(Duration.ofSeconds(6)).restart(5), 5);
+      assertThat(getView(cluster).isStarting(lateSlot)).isTrue();
+    }
+  }
+
+  @Test
+  void returnsItsShardsAtOnceToAProcessThatRejoins() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).start()) {
+      int slot = cluster.getProcess(3).getClusterState().selfSlot();
+      cluster.pause(3).runUntil("an eviction", TIMEOUT, () -> !getView(cluster).isOccupied(slot));
+      cluster.resume(3).runUntil("a rejoin", TIMEOUT, () -> getView(cluster).isOccupied(slot));
+
+      assertThat(getView(cluster).isStarting(slot)).isFalse();
+    }
+  }
+
+  @Test
+  void endsASlowStartThatWouldLeaveAllShardsToHalfOfTheMembers() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 3).start()) {
+      int slot = runUntilMember(cluster.crash(2).restart(2), 2);
+      assertThat(getView(cluster).isStarting(slot)).isTrue();
+
+      cluster.leave(1).runFor(Duration.ofSeconds(1));
+
+      assertThat(getView(cluster).isStarting(slot)).isFalse();
+    }
+  }
+}
