@@ -7,7 +7,7 @@ import java.util.List;
 public interface BatchEffectHandler<I, O> {
   /**
    * Returns one result for each input, in order; an exception reaches every caller as {@link
-   * Outcome.Unknown}.
+   * Outcome.Unknown}, unless it is a {@link PartialBatchException}.
    */
   List<O> handle(List<I> inputs) throws Exception;
 }

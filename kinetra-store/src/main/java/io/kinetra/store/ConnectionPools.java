@@ -16,7 +16,7 @@ final class ConnectionPools {
   private static final String SQLITE_PREFIX = "jdbc:sqlite:";
   private static final String POSTGRESQL_PREFIX = "jdbc:postgresql:";
   private static final int POSTGRESQL_POOL_SIZE = 4;
-  private static final int STATEMENT_TIMEOUT_SECONDS = 10;
+  private static final int SQLITE_BUSY_TIMEOUT_SECONDS = 10;
 
   /** The pool reports why it cannot connect only after this time. */
   private static final int CONNECTION_TIMEOUT_SECONDS = 2;
@@ -50,10 +50,10 @@ final class ConnectionPools {
     config.setDriverClassName("org.sqlite.JDBC");
     config.setJdbcUrl(url);
     config.setMaximumPoolSize(1);
-    config.setConnectionTimeout(STATEMENT_TIMEOUT_SECONDS * 1_000L);
+    config.setConnectionTimeout(SQLITE_BUSY_TIMEOUT_SECONDS * 1_000L);
     config.addDataSourceProperty("journal_mode", "WAL");
     config.addDataSourceProperty("synchronous", "FULL");
-    config.addDataSourceProperty("busy_timeout", STATEMENT_TIMEOUT_SECONDS + "000");
+    config.addDataSourceProperty("busy_timeout", SQLITE_BUSY_TIMEOUT_SECONDS + "000");
     return () -> {
       DefaultStoreFile.createPrivateFile(file);
       return new HikariDataSource(config);
@@ -80,7 +80,10 @@ final class ConnectionPools {
     config.setMaximumPoolSize(POSTGRESQL_POOL_SIZE);
     config.setConnectionTimeout(CONNECTION_TIMEOUT_SECONDS * 1_000L);
     config.setValidationTimeout(1_000);
-    config.addDataSourceProperty("socketTimeout", Integer.toString(STATEMENT_TIMEOUT_SECONDS));
+    config.addDataSourceProperty(
+        "socketTimeout", Integer.toString(PostgresDialect.NETWORK_TIMEOUT_SECONDS));
+    config.addDataSourceProperty("cancelSignalTimeout", "2");
+    config.addDataSourceProperty("prepareThreshold", "0");
     config.addDataSourceProperty("connectTimeout", "1");
     config.addDataSourceProperty("targetServerType", "primary");
     config.addDataSourceProperty("hostRecheckSeconds", "1");

@@ -84,7 +84,7 @@ final class Database implements Service, AutoCloseable {
       SqlDialect prepared = dialect;
       if (prepared == null) {
         boolean isSqlite = connection.getMetaData().getDatabaseProductName().equals("SQLite");
-        prepared = isSqlite ? new SqliteDialect() : new PostgresDialect();
+        prepared = isSqlite ? new SqliteDialect() : new PostgresDialect(connection);
         prepared.prepareTables(connection);
         // An empty batch fails as a full one does if the user may not write.
         prepared.saveAll(connection, List.of());

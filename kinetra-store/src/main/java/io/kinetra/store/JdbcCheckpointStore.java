@@ -1,19 +1,15 @@
 package io.kinetra.store;
 
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.PartialBatchException;
 import io.kinetra.api.Service;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checkpoints in SQLite or PostgreSQL. The database is first contacted by the first operation, so a
@@ -23,11 +19,8 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
   /** The environment variable from which {@link #openDefault} takes the JDBC URL. */
   public static final String URL_VARIABLE = "KINETRA_STORE_URL";
 
-  private interface BatchOperation<T> {
-    List<T> run(SqlDialect dialect, Connection connection, List<Write> rows) throws SQLException;
-  }
-
   private final Database database;
+  private final BatchRunner batches;
   private final List<Service> services;
 
   /** Uses the caller's pool, which stays open when this store is closed. */
@@ -37,6 +30,7 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
 
   private JdbcCheckpointStore(Database database, Service... otherServices) {
     this.database = database;
+    batches = new BatchRunner(database);
     services = Stream.concat(Stream.of(database), Stream.of(otherServices)).toList();
   }
 
@@ -87,30 +81,28 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
   @Override
   public List<Loaded> loadAll(List<Writer> writers) throws SQLException {
     List<Write> claims = writers.stream().map(writer -> new Write(writer, 0, null)).toList();
-    List<Loaded> results = executeBatches(claims, SqlDialect::loadAll);
-    int ownerCount = (int) results.stream().filter(Loaded::isOwner).count();
-    database.monitor.recordRows(ownerCount, 0, results.size() - ownerCount);
-    return results;
+    List<@Nullable Loaded> results = batches.run(claims, SqlDialect::loadAll);
+    int ownerCount =
+        (int) results.stream().filter(loaded -> loaded != null && loaded.isOwner()).count();
+    int lockedCount = Collections.frequency(results, null);
+    database.monitor.recordRows(ownerCount, 0, results.size() - ownerCount - lockedCount);
+    return requireUnlocked(results);
   }
 
   @Override
   public List<Boolean> saveAll(List<Write> writes) throws SQLException {
-    List<Boolean> results = executeBatches(writes, SqlDialect::saveAll);
-    int savedCount = Collections.frequency(results, true);
-    database.monitor.recordRows(0, savedCount, results.size() - savedCount);
-    return results;
+    List<@Nullable Boolean> results = batches.run(writes, SqlDialect::saveAll);
+    database.monitor.recordRows(
+        0, Collections.frequency(results, true), Collections.frequency(results, false));
+    return requireUnlocked(results);
   }
 
   @Override
   public long getHighestToken() throws SQLException {
     return database.execute(
-        (dialect, connection) -> {
-          try (Statement statement = connection.createStatement();
-              ResultSet rows =
-                  statement.executeQuery("SELECT max(fencing_token) FROM kinetra_checkpoint_v1")) {
-            return rows.next() ? rows.getLong(1) : 0;
-          }
-        });
+        (dialect, connection) ->
+            dialect.queryNumber(
+                connection, "SELECT max(fencing_token) FROM kinetra_checkpoint_v1"));
   }
 
   @Override
@@ -124,21 +116,18 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
     database.close();
   }
 
-  /** Begins a new batch at each repeated name, because a statement can change a row only once. */
-  private <T> List<T> executeBatches(List<Write> rows, BatchOperation<T> operation)
-      throws SQLException {
-    List<T> results = new ArrayList<>(rows.size());
-    while (results.size() < rows.size()) {
-      Set<List<String>> keys = new HashSet<>();
-      int end = results.size();
-      while (end < rows.size()
-          && keys.add(List.of(rows.get(end).writer().kind(), rows.get(end).writer().name()))) {
-        end++;
-      }
-      List<Write> batch = rows.subList(results.size(), end);
-      results.addAll(
-          database.execute((dialect, connection) -> operation.run(dialect, connection, batch)));
+  private <T> List<T> requireUnlocked(List<@Nullable T> results) throws SQLException {
+    int lockedCount = Collections.frequency(results, null);
+    if (lockedCount == 0) {
+      return results;
     }
-    return results;
+    database.monitor.recordLockedRows(lockedCount);
+    StoreFailure failure =
+        StoreFailure.classify(
+            new SQLException("lockedCount=" + lockedCount, StoreFailure.LOCKED_STATE));
+    if (lockedCount == results.size()) {
+      throw failure;
+    }
+    throw new PartialBatchException(results, failure);
   }
 }

@@ -5,22 +5,40 @@ import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A batch is one auto-committed statement with a small result, so a node that freezes holds no
- * lock. Rows are locked in the order of their keys, so two batches cannot deadlock.
+ * lock. Rows are locked in the order of their keys, so two batches cannot deadlock. Nothing is kept
+ * in a session, because a pooler may give each transaction another one.
  */
 final class PostgresDialect implements SqlDialect {
   private static final Logger LOGGER = LoggerFactory.getLogger(JdbcCheckpointStore.class);
+
+  private static final int STATEMENT_TIMEOUT_SECONDS = 8;
+
+  /** No setting of the server ends a commit's wait for a standby; only a cancel request does. */
+  private static final int CANCEL_TIMEOUT_SECONDS = STATEMENT_TIMEOUT_SECONDS + 1;
+
+  /** The last resort, because closing a socket does not end the server's process. */
+  static final int NETWORK_TIMEOUT_SECONDS = CANCEL_TIMEOUT_SECONDS + 2;
+
+  /** Precedes each statement, in the same round trip and transaction. */
+  private static final String SETTINGS_SQL =
+      "SELECT set_config('statement_timeout', '"
+          + STATEMENT_TIMEOUT_SECONDS
+          + "s', true),"
+          + " set_config('lock_timeout', '0', true)";
+
+  private static final String ASYNCHRONOUS_SETTINGS_SQL =
+      SETTINGS_SQL + ", set_config('synchronous_commit', 'off', true)";
 
   private static final String INPUT_SQL =
       """
@@ -30,14 +48,15 @@ final class PostgresDialect implements SqlDialect {
 
   /**
    * Makes this transaction wait for the disk and any synchronous standby, whatever the server's
-   * default. A setting of the session would not survive a transaction pooler.
+   * default. The lock timeout is set after the tables are locked, so it concerns only rows.
    */
   private static final String DURABLE_ROWS_SQL =
       """
       SELECT kind, name, fencing_token, sequence, state FROM input
       WHERE (SELECT set_config('synchronous_commit',
         CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END,
-        true)) IS NOT NULL
+        true) || set_config('client_min_messages', 'warning', true)
+        || set_config('lock_timeout', '200ms', true)) IS NOT NULL
       ORDER BY kind, name""";
 
   private static final String CLAIM_SQL =
@@ -77,56 +96,80 @@ final class PostgresDialect implements SqlDialect {
       WRITE_SQL + WRITE_WAKE_UPS_SQL + LIST_REJECTED_SQL;
   private static final WakeUp UNCHANGED = new WakeUp(0, 0, "");
 
+  private final PostgresDriver driver;
+
+  PostgresDialect(Connection connection) throws SQLException {
+    driver = new PostgresDriver(connection);
+  }
+
+  /** {@code IF NOT EXISTS} alone fails for a user without the CREATE privilege. */
   @Override
   public void prepareTables(Connection connection) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      try {
-        createMissingTables(statement);
-      } catch (SQLException concurrentCreation) {
-        // PostgreSQL fails all but one of several concurrent creations, despite IF NOT EXISTS.
-        createMissingTables(statement);
-      }
-      if (!isTrue(statement, "current_setting('fsync')::boolean")) {
-        LOGGER.warn("The store's server has fsync=off, so a power loss can lose checkpoints");
-      }
+    if (isTrue(connection, "to_regclass('kinetra_checkpoint_v1') IS NULL")) {
+      createTables(connection, List.of(CREATE_TABLE_SQL, CREATE_INDEX_SQL));
+    }
+    // Only durable actors need these, and their first poll reports it if they are missing.
+    if (isTrue(
+        connection,
+        "to_regclass('kinetra_wake_up_v1') IS NULL AND has_schema_privilege(current_schema(), 'CREATE')")) {
+      createTables(connection, WakeUpTable.CREATE_SQL);
+    }
+    if (!isTrue(connection, "current_setting('fsync')::boolean")) {
+      LOGGER.warn("The store's server has fsync=off, so a power loss can lose checkpoints");
     }
   }
 
   @Override
   public List<Loaded> loadAll(Connection connection, List<Write> claims) throws SQLException {
-    try (PreparedStatement claim = prepare(connection, CLAIM_SQL, claims);
-        PreparedStatement read = prepare(connection, READ_SQL, claims)) {
-      claim.executeUpdate();
-      List<Loaded> results = new ArrayList<>();
-      try (ResultSet rows = read.executeQuery()) {
-        while (rows.next()) {
-          results.add(SqlDialect.readLoaded(rows, claims.get(results.size()).writer()));
-        }
-      }
-      if (results.size() != claims.size()) {
-        throw new SQLException("read " + results.size() + " of " + claims.size() + " claimed rows");
-      }
-      return results;
+    Object[] columns = listColumns(claims).toArray();
+    var unused = execute(connection, SETTINGS_SQL, CLAIM_SQL, row -> true, columns);
+    List<Loaded> results =
+        query(
+            connection,
+            READ_SQL,
+            row -> SqlDialect.readLoaded(row, claims.get(row.getRow() - 1).writer()),
+            columns);
+    if (results.size() != claims.size()) {
+      throw new SQLException("read " + results.size() + " of " + claims.size() + " claimed rows");
     }
+    return results;
   }
 
   @Override
   public List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException {
+    boolean hasWakeUps = hasWakeUps(writes);
+    String sql = hasWakeUps ? SAVE_WITH_WAKE_UPS_SQL : SAVE_SQL;
+    Object[] columns =
+        Stream.concat(listColumns(writes), hasWakeUps ? listWakeUpColumns(writes) : Stream.empty())
+            .toArray();
     Boolean[] results = new Boolean[writes.size()];
     Arrays.fill(results, true);
-    boolean hasWakeUps = writes.stream().anyMatch(write -> write.wakeUp() != null);
-    try (PreparedStatement statement =
-        prepare(connection, hasWakeUps ? SAVE_WITH_WAKE_UPS_SQL : SAVE_SQL, writes)) {
-      if (hasWakeUps) {
-        bindWakeUps(statement, writes);
-      }
-      try (ResultSet rejectedRows = statement.executeQuery()) {
-        while (rejectedRows.next()) {
-          results[rejectedRows.getInt(1) - 1] = false;
-        }
-      }
+    for (int rejectedNumber :
+        execute(connection, SETTINGS_SQL, sql, row -> row.getInt(1), columns)) {
+      results[rejectedNumber - 1] = false;
     }
     return List.of(results);
+  }
+
+  @Override
+  public BitSet findLockedRows(Connection connection, List<Write> rows) throws SQLException {
+    String sql =
+        INPUT_SQL
+            + " SELECT number FROM input WHERE "
+            + selectLockedInput("kinetra_checkpoint_v1")
+            + (hasWakeUps(rows) ? " OR " + selectLockedInput("kinetra_wake_up_v1") : "");
+    List<Write> keys = rows.stream().map(row -> new Write(row.writer(), 0, null)).toList();
+    BitSet indexes = new BitSet();
+    query(connection, sql, row -> row.getInt(1) - 1, listColumns(keys).toArray())
+        .forEach(indexes::set);
+    return indexes;
+  }
+
+  @Override
+  public <T> List<T> query(
+      Connection connection, String sql, RowReader<T> reader, Object... parameters)
+      throws SQLException {
+    return execute(connection, ASYNCHRONOUS_SETTINGS_SQL, sql, reader, parameters);
   }
 
   @Override
@@ -138,48 +181,71 @@ final class PostgresDialect implements SqlDialect {
         + " FOR UPDATE SKIP LOCKED))";
   }
 
-  private static void bindWakeUps(PreparedStatement statement, List<Write> writes)
+  private <T> List<T> execute(
+      Connection connection,
+      String settingsSql,
+      String sql,
+      RowReader<T> reader,
+      Object... parameters)
       throws SQLException {
+    // An application's own pool may have no timeout, and gets its connection back as it was.
+    int poolTimeoutMillis = connection.getNetworkTimeout();
+    connection.setNetworkTimeout(
+        Runnable::run, Math.max(poolTimeoutMillis, NETWORK_TIMEOUT_SECONDS * 1_000));
+    try (PreparedStatement statement = connection.prepareStatement(settingsSql + ";" + sql)) {
+      driver.disableServerPreparation(statement);
+      statement.setQueryTimeout(CANCEL_TIMEOUT_SECONDS);
+      SqlDialect.bind(statement, parameters).execute();
+      driver.checkReplicated(statement);
+      return statement.getMoreResults()
+          ? SqlDialect.readRows(statement.getResultSet(), reader)
+          : List.of();
+    } finally {
+      if (!connection.isClosed()) {
+        connection.setNetworkTimeout(Runnable::run, poolTimeoutMillis);
+      }
+    }
+  }
+
+  /**
+   * Without the lock, PostgreSQL fails all but one of concurrent creations, despite IF NOT EXISTS.
+   */
+  private void createTables(Connection connection, List<String> statements) throws SQLException {
+    String lockSql = SETTINGS_SQL + ", pg_advisory_xact_lock(hashtext('kinetra_checkpoint_v1'))";
+    var unused = execute(connection, lockSql, String.join(";", statements), row -> true);
+  }
+
+  private boolean isTrue(Connection connection, String condition) throws SQLException {
+    return query(connection, "SELECT " + condition, row -> row.getBoolean(1)).get(0);
+  }
+
+  private static String selectLockedInput(String table) {
+    String rowSql = "(SELECT true FROM " + table + " WHERE kind = input.kind AND name = input.name";
+    return rowSql + ") IS DISTINCT FROM " + rowSql + " FOR NO KEY UPDATE SKIP LOCKED)";
+  }
+
+  private static boolean hasWakeUps(List<Write> writes) {
+    return writes.stream().anyMatch(write -> write.wakeUp() != null);
+  }
+
+  private static Stream<Object> listColumns(List<Write> writes) {
+    return Stream.of(
+        writes.stream().map(write -> write.writer().kind()).toArray(String[]::new),
+        writes.stream().map(SqlDialect::getNameColumn).toArray(byte[][]::new),
+        writes.stream().mapToLong(write -> write.writer().fencingToken()).toArray(),
+        writes.stream().mapToLong(SqlDialect::getSequenceColumn).toArray(),
+        writes.stream().map(Write::state).toArray(byte[][]::new));
+  }
+
+  private static Stream<Object> listWakeUpColumns(List<Write> writes) {
     List<WakeUp> wakeUps =
         writes.stream()
             .map(write -> Objects.requireNonNullElse(write.wakeUp(), UNCHANGED))
             .toList();
-    statement.setObject(6, wakeUps.stream().mapToLong(WakeUp::dueMillis).toArray());
-    statement.setObject(7, wakeUps.stream().mapToLong(WakeUp::wakeMillis).toArray());
-    statement.setObject(8, wakeUps.stream().map(WakeUp::host).toArray(String[]::new));
-    statement.setObject(
-        9, writes.stream().map(write -> write.wakeUp() != null).toArray(Boolean[]::new));
-  }
-
-  /** {@code IF NOT EXISTS} alone fails for a user without the CREATE privilege. */
-  private static void createMissingTables(Statement statement) throws SQLException {
-    if (isTrue(statement, "to_regclass('kinetra_checkpoint_v1') IS NULL")) {
-      statement.execute(CREATE_TABLE_SQL + ";" + CREATE_INDEX_SQL);
-    }
-    // Only durable actors need these, and their first poll reports it if they are missing.
-    if (isTrue(
-        statement,
-        "to_regclass('kinetra_wake_up_v1') IS NULL AND has_schema_privilege(current_schema(), 'CREATE')")) {
-      statement.execute(String.join(";", WakeUpTable.CREATE_SQL));
-    }
-  }
-
-  private static boolean isTrue(Statement statement, String condition) throws SQLException {
-    try (ResultSet rows = statement.executeQuery("SELECT " + condition)) {
-      return rows.next() && rows.getBoolean(1);
-    }
-  }
-
-  private static PreparedStatement prepare(Connection connection, String sql, List<Write> writes)
-      throws SQLException {
-    PreparedStatement statement = connection.prepareStatement(sql);
-    statement.setObject(
-        1, writes.stream().map(write -> write.writer().kind()).toArray(String[]::new));
-    statement.setObject(2, writes.stream().map(SqlDialect::getNameColumn).toArray(byte[][]::new));
-    statement.setObject(
-        3, writes.stream().mapToLong(write -> write.writer().fencingToken()).toArray());
-    statement.setObject(4, writes.stream().mapToLong(SqlDialect::getSequenceColumn).toArray());
-    statement.setObject(5, writes.stream().map(Write::state).toArray(byte[][]::new));
-    return statement;
+    return Stream.of(
+        wakeUps.stream().mapToLong(WakeUp::dueMillis).toArray(),
+        wakeUps.stream().mapToLong(WakeUp::wakeMillis).toArray(),
+        wakeUps.stream().map(WakeUp::host).toArray(String[]::new),
+        writes.stream().map(write -> write.wakeUp() != null).toArray(Boolean[]::new));
   }
 }

@@ -5,13 +5,16 @@ import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
- * The statements of one database product. The rows of a batch have distinct names, and each method
- * commits durably before it returns.
+ * The statements of one database product. The rows of a batch have distinct names, and loads and
+ * saves commit durably before they return.
  *
  * <p>The column {@code sequence} holds the claim id above the write's sequence number, so a table
  * whose users may not alter it needs no migration.
@@ -49,6 +52,11 @@ interface SqlDialect {
           + MAY_CLAIM_SQL
           + " AND stored.sequence <= excluded.sequence";
 
+  /** Reads the current row of a result. */
+  interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
   /** Creates the tables that are missing. */
   void prepareTables(Connection connection) throws SQLException;
 
@@ -57,10 +65,42 @@ interface SqlDialect {
 
   List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException;
 
+  /** Returns the indexes of the existing {@code rows} that another transaction has locked. */
+  BitSet findLockedRows(Connection connection, List<Write> rows) throws SQLException;
+
+  /** Runs a statement that returns rows. What it changes need not be durable. */
+  <T> List<T> query(Connection connection, String sql, RowReader<T> reader, Object... parameters)
+      throws SQLException;
+
+  /** Returns the first column of the first row, or 0 if there is none. */
+  default long queryNumber(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    List<Long> numbers = query(connection, sql, row -> row.getLong(1), parameters);
+    return numbers.isEmpty() ? 0 : numbers.get(0);
+  }
+
   /**
    * Returns a condition for the rows that meet {@code condition} and that nobody else has locked.
    */
   String selectUnlockedRows(String table, String condition);
+
+  static PreparedStatement bind(PreparedStatement statement, Object... parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+    return statement;
+  }
+
+  static <T> List<T> readRows(ResultSet rows, RowReader<T> reader) throws SQLException {
+    try (rows) {
+      List<T> results = new ArrayList<>();
+      while (rows.next()) {
+        results.add(reader.read(rows));
+      }
+      return results;
+    }
+  }
 
   static long getSequenceColumn(Write write) {
     return (long) write.writer().claimId() << Write.SEQUENCE_BITS | write.sequence();

@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** A batch is one transaction, which holds the file's write lock from its start. */
@@ -73,6 +74,20 @@ final class SqliteDialect implements SqlDialect {
           }
           return results;
         });
+  }
+
+  @Override
+  public BitSet findLockedRows(Connection connection, List<Write> rows) {
+    return new BitSet();
+  }
+
+  @Override
+  public <T> List<T> query(
+      Connection connection, String sql, RowReader<T> reader, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      return SqlDialect.readRows(SqlDialect.bind(statement, parameters).executeQuery(), reader);
+    }
   }
 
   @Override

@@ -2,9 +2,11 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.BatchEffectHandler;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.PartialBatchException;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link CheckpointStore} to a node. */
 final class StoreEffects {
@@ -71,27 +74,30 @@ final class StoreEffects {
 
   private static List<Loaded> loadAndSaveAll(CheckpointStore store, List<Write> writes)
       throws Exception {
-    List<Loaded> results =
-        new ArrayList<>(store.loadAll(writes.stream().map(Write::writer).toList()));
+    BatchSteps steps = new BatchSteps();
+    List<@Nullable Loaded> results =
+        steps.run(store::loadAll, writes.stream().map(Write::writer).toList());
     List<Write> mergedWrites = new ArrayList<>();
     List<Integer> indexes = new ArrayList<>();
     for (int index = 0; index < writes.size(); index++) {
+      Loaded loaded = results.get(index);
       try {
-        if (results.get(index).isOwner()) {
-          mergedWrites.add(mergeWrite(writes.get(index), results.get(index)));
+        if (loaded != null && loaded.isOwner()) {
+          mergedWrites.add(mergeWrite(writes.get(index), loaded));
           indexes.add(index);
         }
       } catch (IncompatibleSchemaException e) {
         // The activation finds the same conflict in the state that it gets back.
       }
     }
-    List<Boolean> saveResults = store.saveAll(mergedWrites);
+    List<@Nullable Boolean> saveResults = steps.run(store::saveAll, mergedWrites);
     for (int index = 0; index < indexes.size(); index++) {
-      if (!saveResults.get(index)) {
-        results.set(indexes.get(index), new Loaded(false, null));
+      Boolean isSaved = saveResults.get(index);
+      if (isSaved == null || !isSaved) {
+        results.set(indexes.get(index), isSaved == null ? null : new Loaded(false, null));
       }
     }
-    return results;
+    return steps.finish(results);
   }
 
   private static Write mergeWrite(Write write, Loaded loaded) {
@@ -99,5 +105,28 @@ final class StoreEffects {
     StateRewriter rewriter = StateRewriter.createForFirstSave(loaded.state(), state.schema());
     return new Write(
         write.writer(), write.sequence(), rewriter.rewrite(state).toBytes(), write.wakeUp());
+  }
+
+  /** Lets the rows that one step of a batch has completed go on to the next. */
+  private static final class BatchSteps {
+    private @Nullable PartialBatchException failure;
+
+    @SuppressWarnings("unchecked") // A partial batch has results of the step's output type.
+    <I, O> List<@Nullable O> run(BatchEffectHandler<I, O> step, List<I> inputs) throws Exception {
+      try {
+        return new ArrayList<>(step.handle(inputs));
+      } catch (PartialBatchException partial) {
+        failure = partial;
+        return new ArrayList<>((List<O>) partial.getResults());
+      }
+    }
+
+    <O> List<O> finish(List<@Nullable O> results) {
+      if (failure != null) {
+        throw new PartialBatchException(
+            results, (Exception) Objects.requireNonNull(failure.getCause()));
+      }
+      return results;
+    }
   }
 }

@@ -7,6 +7,11 @@ import java.sql.SQLException;
  * kind of fault; its cause, which the node logs, names hosts, users and files.
  */
 final class StoreFailure extends SQLException {
+  static final String LOCKED_STATE = "55P03";
+
+  /** The standard's "transaction resolution unknown". */
+  static final String UNREPLICATED_STATE = "08007";
+
   private static final long serialVersionUID = 1;
   private static final String READ_ONLY_STATE = "25006";
   private static final int SQLITE_READONLY = 8;
@@ -41,6 +46,10 @@ final class StoreFailure extends SQLException {
     String problem;
     if (state.equals(READ_ONLY_STATE)) {
       problem = "is read-only";
+    } else if (state.equals(LOCKED_STATE)) {
+      problem = "has another client that locks this actor's row";
+    } else if (state.equals(UNREPLICATED_STATE)) {
+      problem = "has no synchronous standby that confirms its writes";
     } else if (state.equals("53100") || code == SQLITE_FULL) {
       problem = "has a full disk";
     } else if (state.isEmpty() || state.startsWith("08") || state.startsWith("57")) {

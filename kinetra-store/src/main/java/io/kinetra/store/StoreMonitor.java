@@ -21,23 +21,22 @@ final class StoreMonitor {
   private long loadCount;
   private long saveCount;
   private long rejectionCount;
+  private long lockedRowCount;
 
   synchronized void recordSuccess(long durationNanos) {
     operationCount++;
     operationNanos += durationNanos;
-    if (isFailureLogged) {
-      LOGGER.info("The checkpoint store works again");
-    }
-    failure = null;
-    isFailureLogged = false;
     hasSucceeded = true;
+    // Only a durable write shows that a standby is back.
+    if (failure != null && !StoreFailure.UNREPLICATED_STATE.equals(failure.getSQLState())) {
+      clearFailure();
+    }
   }
 
   synchronized void recordFailure(StoreFailure newFailure) {
     failureCount++;
     failure = newFailure;
-    if (System.nanoTime() - nextLogNanos >= 0) {
-      nextLogNanos = System.nanoTime() + LOG_INTERVAL_NANOS;
+    if (tryStartLogInterval()) {
       isFailureLogged = true;
       LOGGER.error(
           "No state can be restored or saved, because {} ({} failures so far): {}",
@@ -51,6 +50,18 @@ final class StoreMonitor {
     loadCount += loadedCount;
     saveCount += savedCount;
     rejectionCount += rejectedCount;
+    if (loadedCount + savedCount > 0) {
+      clearFailure();
+    }
+  }
+
+  synchronized void recordLockedRows(int rowCount) {
+    lockedRowCount += rowCount;
+    if (tryStartLogInterval()) {
+      LOGGER.warn(
+          "Another client of the checkpoint store locks rows, whose actors wait ({} attempts so far)",
+          lockedRowCount);
+    }
   }
 
   /**
@@ -87,5 +98,23 @@ final class StoreMonitor {
         "kinetra_store_rejections_total",
         "Loads and saves rejected because another activation holds the claim.",
         (double) rejectionCount);
+    sink.addCounter(
+        "kinetra_store_locked_rows_total",
+        "Loads and saves that failed because another client of the database locks the row.",
+        (double) lockedRowCount);
+  }
+
+  private boolean tryStartLogInterval() {
+    boolean isDue = System.nanoTime() - nextLogNanos >= 0;
+    nextLogNanos = isDue ? System.nanoTime() + LOG_INTERVAL_NANOS : nextLogNanos;
+    return isDue;
+  }
+
+  private void clearFailure() {
+    if (isFailureLogged) {
+      LOGGER.info("The checkpoint store works again");
+    }
+    failure = null;
+    isFailureLogged = false;
   }
 }

@@ -4,10 +4,7 @@ import io.kinetra.store.CheckpointStore.Poll;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -69,28 +66,23 @@ final class WakeUpTable {
 
   private void postponeRunningActors() throws SQLException {
     long checkMillis = poll.nowMillis() + WakeUps.CHECK_INTERVAL_MILLIS;
-    try (PreparedStatement statement =
-        connection.prepareStatement(
-            createUpdate(
-                "kinetra_wake_up_v1",
-                "wake_millis = CASE WHEN due_millis < ? THEN due_millis ELSE ? END",
-                "kind = ? AND name = ? AND wake_millis = ? AND due_millis > wake_millis"
-                    + " AND host = ? AND ? = (SELECT fencing_token FROM kinetra_checkpoint_v1"
-                    + " WHERE kind = kinetra_wake_up_v1.kind AND name = kinetra_wake_up_v1.name)"))) {
-      for (Poll.Running running : poll.runningActors()) {
-        byte[] name = running.name().getBytes(StandardCharsets.UTF_8);
-        bind(
-                statement,
-                checkMillis,
-                checkMillis,
-                poll.kind(),
-                name,
-                running.leaseEndMillis(),
-                running.host(),
-                running.fencingToken())
-            .addBatch();
-      }
-      statement.executeBatch();
+    String sql =
+        createUpdate(
+            "kinetra_wake_up_v1",
+            "wake_millis = CASE WHEN due_millis < ? THEN due_millis ELSE ? END",
+            "kind = ? AND name = ? AND wake_millis = ? AND due_millis > wake_millis"
+                + " AND host = ? AND ? = (SELECT fencing_token FROM kinetra_checkpoint_v1"
+                + " WHERE kind = kinetra_wake_up_v1.kind AND name = kinetra_wake_up_v1.name)");
+    for (Poll.Running running : poll.runningActors()) {
+      executeUpdate(
+          sql,
+          checkMillis,
+          checkMillis,
+          poll.kind(),
+          running.name().getBytes(StandardCharsets.UTF_8),
+          running.leaseEndMillis(),
+          running.host(),
+          running.fencingToken());
     }
   }
 
@@ -142,27 +134,11 @@ final class WakeUpTable {
   }
 
   private int executeUpdate(String sql, Object... parameters) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      return bind(statement, parameters).executeUpdate();
-    }
+    return dialect.query(connection, sql + " RETURNING 1", row -> true, parameters).size();
   }
 
   private List<String> queryNames(String sql, Object... parameters) throws SQLException {
-    List<String> names = new ArrayList<>();
-    try (PreparedStatement statement = connection.prepareStatement(sql);
-        ResultSet rows = bind(statement, parameters).executeQuery()) {
-      while (rows.next()) {
-        names.add(new String(rows.getBytes(1), StandardCharsets.UTF_8));
-      }
-    }
-    return names;
-  }
-
-  private static PreparedStatement bind(PreparedStatement statement, Object... parameters)
-      throws SQLException {
-    for (int index = 0; index < parameters.length; index++) {
-      statement.setObject(index + 1, parameters[index]);
-    }
-    return statement;
+    return dialect.query(
+        connection, sql, row -> new String(row.getBytes(1), StandardCharsets.UTF_8), parameters);
   }
 }

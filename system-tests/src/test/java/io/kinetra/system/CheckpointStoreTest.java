@@ -29,14 +29,18 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CheckpointStoreTest {
   @TempDir static Path directory;
   private static PostgresServer postgres;
+  private static PgBouncer pooler;
 
   @BeforeAll
   static void startPostgres() throws Exception {
     postgres = new PostgresServer();
+    postgres.execute("CREATE DATABASE pooled");
+    pooler = new PgBouncer(postgres);
   }
 
   @AfterAll
   static void stopPostgres() throws Exception {
+    pooler.close();
     postgres.close();
   }
 
@@ -44,7 +48,10 @@ class CheckpointStoreTest {
     return Stream.of(
         Named.of("memory", new InMemoryCheckpointStore()),
         Named.of("sqlite", JdbcCheckpointStore.openEmbedded(directory.resolve("odd name?.db"))),
-        Named.of("postgresql", JdbcCheckpointStore.open(postgres.getUrl())));
+        Named.of("postgresql", JdbcCheckpointStore.open(postgres.getUrl())),
+        Named.of(
+            "pgbouncer",
+            JdbcCheckpointStore.open(pooler.getUrl().replace("/postgres?", "/pooled?"))));
   }
 
   private static Writer createWriter(String name, long token) {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 /** A PostgreSQL server on loopback, in a temporary directory, from Debian's or PATH's binaries. */
 final class PostgresServer implements AutoCloseable {
   private static final Path DEBIAN_DIRECTORY = Path.of("/usr/lib/postgresql");
-  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+  static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
   private final Path directory = Files.createTempDirectory("kinetra-postgres");
   private final int port;
@@ -48,6 +49,10 @@ final class PostgresServer implements AutoCloseable {
     start();
   }
 
+  Path getDirectory() {
+    return directory;
+  }
+
   String getAddress() {
     return "127.0.0.1:" + port;
   }
@@ -59,6 +64,16 @@ final class PostgresServer implements AutoCloseable {
       for (String sql : statements) {
         statement.execute(sql);
       }
+    }
+  }
+
+  /** Returns the number that {@code sql} selects, as the superuser. */
+  long queryNumber(String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(getUrl());
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      rows.next();
+      return rows.getLong(1);
     }
   }
 

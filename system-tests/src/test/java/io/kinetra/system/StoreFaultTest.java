@@ -37,8 +37,7 @@ class StoreFaultTest {
     postgres.close();
   }
 
-  private static boolean save(JdbcCheckpointStore store, String name, int value)
-      throws SQLException {
+  static boolean save(JdbcCheckpointStore store, String name, int value) throws SQLException {
     return store.save(new Write(new Writer("test", name, 1), value, new byte[] {(byte) value}));
   }
 
@@ -54,7 +53,7 @@ class StoreFaultTest {
     return ApplicationCatalog.of(List.of(store)).getServices().get(0);
   }
 
-  private static Map<String, Double> getMetrics(JdbcCheckpointStore store) {
+  static Map<String, Double> getMetrics(JdbcCheckpointStore store) {
     Map<String, Double> values = new TreeMap<>();
     getService(store)
         .collectMetrics(

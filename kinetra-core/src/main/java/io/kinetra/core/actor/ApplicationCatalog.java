@@ -11,6 +11,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
+import io.kinetra.api.PartialBatchException;
 import io.kinetra.api.Service;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.MemberProfile;
@@ -71,16 +72,28 @@ public final class ApplicationCatalog {
     }
   }
 
-  /** Presents a batch as one call, whose input and output are lists of encoded values. */
+  /**
+   * Presents a batch as one call. Its input lists the encoded inputs, and its output each one's
+   * {@link EffectResult#encode}.
+   */
+  @SuppressWarnings("unchecked") // A partial batch has results of the handler's output type.
   private static <I, O> Binding<?, ?> bindBatches(
       Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
     EffectHandler<List<byte[]>, List<byte[]>> encodedHandler =
         inputs -> {
-          List<O> outputs =
-              handler.handle(
-                  inputs.stream()
-                      .map(input -> Codecs.fromBytes(effect.inputCodec(), input))
-                      .toList());
+          List<O> outputs;
+          String cause = "the handler returned null";
+          try {
+            outputs =
+                handler.handle(
+                    inputs.stream()
+                        .map(input -> Codecs.fromBytes(effect.inputCodec(), input))
+                        .toList());
+          } catch (PartialBatchException partial) {
+            outputs = (List<O>) partial.getResults();
+            cause = String.valueOf(partial.getCause());
+          }
+          EffectResult failure = EffectResult.ofFailure(cause);
           if (outputs.size() != inputs.size()) {
             throw new IllegalStateException(
                 "the handler returned "
@@ -90,7 +103,12 @@ public final class ApplicationCatalog {
                     + " inputs");
           }
           return outputs.stream()
-              .map(output -> Codecs.toBytes(effect.outputCodec(), output))
+              .map(
+                  output ->
+                      output == null
+                          ? failure
+                          : new EffectResult(true, Codecs.toBytes(effect.outputCodec(), output)))
+              .map(EffectResult::encode)
               .toList();
         };
     return new Binding<>(

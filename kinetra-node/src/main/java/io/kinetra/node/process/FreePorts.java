@@ -19,17 +19,20 @@ public final class FreePorts {
   private static final int BLOCK_COUNT = 3_333;
   private static final int LOOPBACK_IPV4 = 0x7F00_0001;
 
+  private static int nextBlock = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+
   private FreePorts() {}
 
   /**
    * Returns the control ports of {@code nodeCount} nodes. The search starts at a random port, so
-   * that concurrent callers rarely choose the same ones before binding them.
+   * that concurrent processes rarely choose the same ones before binding them, and each call
+   * continues after the last one.
    */
-  public static List<Integer> findNodePorts(int nodeCount) throws IOException {
-    int firstBlock = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+  public static synchronized List<Integer> findNodePorts(int nodeCount) throws IOException {
     List<Integer> ports = new ArrayList<>();
     for (int i = 0; i < BLOCK_COUNT && ports.size() < nodeCount; i++) {
-      int port = FIRST_PORT + (firstBlock + i) % BLOCK_COUNT * PORTS_PER_NODE;
+      int port = FIRST_PORT + nextBlock * PORTS_PER_NODE;
+      nextBlock = (nextBlock + 1) % BLOCK_COUNT;
       if (isNodePortFree(port)) {
         ports.add(port);
       }

@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -169,18 +170,19 @@ final class Effects {
     if (batch == null) {
       return;
     }
-    if (result.isSuccess()) {
-      List<byte[]> outputs =
-          batch.get(0).queue.isBatched
-              ? Codecs.fromBytes(ApplicationCatalog.BATCH_CODEC, result.bytes())
-              : List.of(result.bytes());
-      for (int index = 0; index < batch.size(); index++) {
-        batch.get(index).complete(new Outcome.Ok<>(outputs.get(index), nodeAddress, 0));
-      }
-    } else {
-      Outcome<?> failure =
-          new Outcome.Unknown<>(new String(result.bytes(), StandardCharsets.UTF_8), true);
-      batch.forEach(invocation -> invocation.complete(failure));
+    List<EffectResult> results =
+        result.isSuccess() && batch.get(0).queue.isBatched
+            ? Codecs.fromBytes(ApplicationCatalog.BATCH_CODEC, result.bytes()).stream()
+                .map(EffectResult::decode)
+                .toList()
+            : Collections.nCopies(batch.size(), result);
+    for (int index = 0; index < batch.size(); index++) {
+      byte[] bytes = results.get(index).bytes();
+      Outcome<?> outcome =
+          results.get(index).isSuccess()
+              ? new Outcome.Ok<>(bytes, nodeAddress, 0)
+              : new Outcome.Unknown<>(new String(bytes, StandardCharsets.UTF_8), true);
+      batch.get(index).complete(outcome);
     }
     finish(effectId);
   }
