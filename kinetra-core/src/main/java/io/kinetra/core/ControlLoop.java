@@ -52,7 +52,7 @@ public final class ControlLoop implements Loop {
             membership,
             new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL)),
             events);
-    plane = new ControlPlane(nowNanos, context, hint, output);
+    plane = new ControlPlane(nowNanos, context, config, hint, output);
   }
 
   /** Handles one command; the driver polls afterwards. */

@@ -12,8 +12,7 @@ public record ControlConfig(
     long leaseNanos,
     int maxDriftPpm,
     long evictionTimeoutNanos,
-    long sendBytesPerSecond,
-    long stuckTimeoutNanos) {
+    long sendBytesPerSecond) {
 
   public static final ConfigKey<OwnershipPolicy> POLICY =
       ConfigKey.ofEnum(
@@ -91,8 +90,7 @@ public record ControlConfig(
         config.get(LEASE_DURATION),
         config.get(MAX_DRIFT_PPM),
         config.get(EVICTION_TIMEOUT),
-        config.get(SEND_RATE),
-        config.get(STUCK_TIMEOUT));
+        config.get(SEND_RATE));
   }
 
   public SplitPolicy getSplitPolicy() {

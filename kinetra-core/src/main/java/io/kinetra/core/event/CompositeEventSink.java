@@ -46,6 +46,20 @@ public final class CompositeEventSink implements EventSink {
   }
 
   @Override
+  public void onEviction(long nowNanos, Member member, String reason) {
+    for (EventSink sink : sinks) {
+      sink.onEviction(nowNanos, member, reason);
+    }
+  }
+
+  @Override
+  public void onImpairment(long nowNanos, Impairment impairment) {
+    for (EventSink sink : sinks) {
+      sink.onImpairment(nowNanos, impairment);
+    }
+  }
+
+  @Override
   public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
     for (EventSink sink : sinks) {
       sink.onLease(nowNanos, viewNumber, expiryNanos);

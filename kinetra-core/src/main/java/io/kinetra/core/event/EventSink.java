@@ -38,6 +38,12 @@ public interface EventSink {
    */
   default void onView(long nowNanos, View previous, View view) {}
 
+  /** Reports, on the node that decided it, that the next view evicts {@code member}. */
+  default void onEviction(long nowNanos, Member member, String reason) {}
+
+  /** Reports a change in this node's own verdict on whether it can serve. */
+  default void onImpairment(long nowNanos, Impairment impairment) {}
+
   /** Reports each extension of the node's lease. */
   default void onLease(long nowNanos, int viewNumber, long expiryNanos) {}
 

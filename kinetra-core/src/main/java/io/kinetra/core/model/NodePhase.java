@@ -10,7 +10,7 @@ public enum NodePhase {
   DRAINING,
   /** Sealed by a recovery: it votes in no earlier view and waits for the recovered one. */
   RECOVERING,
-  /** Silent, because its data loop reports no progress. */
+  /** Unable to serve, because its data loop reports no progress. */
   STUCK,
   /** Removed by a graceful stop; the process may exit. */
   LEFT

@@ -42,7 +42,8 @@ public enum ControlMessageType {
   DISCOVERY_REPLY(83),
   STATE_REQUEST(84),
   STATE_REPORT(85),
-  VIEW_REQUEST(86);
+  VIEW_REQUEST(86),
+  EVIDENCE(87);
 
   /** Lower codes belong to the failure detector. */
   private static final int FIRST_VIEW_CODE = 64;
@@ -100,6 +101,7 @@ public enum ControlMessageType {
       case POLL -> LeaseMessages.Poll.read(reader);
       case POLL_REQUEST -> LeaseMessages.PollRequest.read(reader);
       case RELAYED -> LeaseMessages.Relayed.read(reader);
+      case EVIDENCE -> LeaseMessages.Evidence.read(reader);
       case VIEW_SETTLED -> LeaseMessages.ViewSettled.read(reader);
       case PREPARE -> ConsensusMessages.Prepare.read(reader);
       case PROMISE -> ConsensusMessages.Promise.read(reader);

@@ -18,7 +18,6 @@ public final class JoinMessages {
    * @param challengeNanos the sender's clock if it asks for a notice that echoes it, or 0
    * @param subjectGeneration the present or last generation at the receiver's address, or 0
    * @param removalViewNumber the view that removed that generation, or 0 if it is a member
-   * @param isPadded whether the datagram has the full size, which tests the path
    */
   public record ViewNotice(
       ViewRef view,
@@ -30,8 +29,7 @@ public final class JoinMessages {
       long echoNanos,
       int configFingerprint,
       int subjectGeneration,
-      int removalViewNumber,
-      boolean isPadded)
+      int removalViewNumber)
       implements ControlMessage {
     static ViewNotice read(WireReader reader) {
       return new ViewNotice(
@@ -44,8 +42,7 @@ public final class JoinMessages {
           Timestamps.read(reader),
           reader.readInt(),
           ViewRef.readNumber(reader),
-          ViewRef.readNumber(reader),
-          Padding.read(reader));
+          ViewRef.readNumber(reader));
     }
 
     /** Returns whether the sender's view has the receiver's {@code generation}. */
@@ -69,7 +66,6 @@ public final class JoinMessages {
       writer.writeInt(configFingerprint);
       writer.writeVarLong(subjectGeneration);
       writer.writeVarLong(removalViewNumber);
-      Padding.write(isPadded, writer);
     }
   }
 
@@ -80,10 +76,9 @@ public final class JoinMessages {
    * @param endedJoinId the join id of an earlier process whose lock this one holds, or 0
    * @param seenViewNumber the highest view of which this process has had a notice, which proves
    *     that it was alive after that view; 0 in the first request, which only asks for a notice
-   * @param sentNanos the sender's clock, which a notice echoes
    * @param floorViewNumber a number that the admitting view must exceed
    * @param profile the joiner's profile; empty in a request that only asks for a notice
-   * @param needsSlowStart whether the process runs kinds and has never been a member
+   * @param needsSlowStart whether the process runs kinds, and is new or was on probation
    */
   public record JoinRequest(
       NodeAddress address,
@@ -95,10 +90,8 @@ public final class JoinMessages {
       int configFingerprint,
       int seenViewNumber,
       int floorViewNumber,
-      long sentNanos,
       MemberProfile profile,
-      boolean needsSlowStart,
-      boolean isPadded)
+      boolean needsSlowStart)
       implements ControlMessage {
     static JoinRequest read(WireReader reader) {
       return new JoinRequest(
@@ -111,10 +104,8 @@ public final class JoinMessages {
           reader.readInt(),
           ViewRef.readNumber(reader),
           ViewRef.readNumber(reader),
-          Timestamps.read(reader),
           MemberProfile.read(reader),
-          reader.readBoolean(),
-          Padding.read(reader));
+          reader.readBoolean());
     }
 
     /** Returns whether the process of the member at this address in {@code view} has ended. */
@@ -135,9 +126,8 @@ public final class JoinMessages {
       writer.writeInt(joinId).writeInt(endedJoinId);
       writer.writeInt(configFingerprint);
       writer.writeVarLong(seenViewNumber);
-      Timestamps.write(sentNanos, writer.writeVarLong(floorViewNumber));
-      profile.write(writer);
-      Padding.write(isPadded, writer.writeBoolean(needsSlowStart));
+      profile.write(writer.writeVarLong(floorViewNumber));
+      writer.writeBoolean(needsSlowStart);
     }
   }
 

@@ -5,6 +5,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.SlotLists;
 import io.kinetra.core.model.ViewRef;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /** The messages between a member and the issuer of its lease. */
@@ -63,6 +64,7 @@ public final class LeaseMessages {
    * @param echoNanos the {@code sentNanos} of the renewal
    * @param leaseStartNanos the time from which the receiver's lease runs, or 0 if it gets none
    * @param quorumNanos when a quorum was last in direct contact with the issuer, or 0
+   * @param isImpaired whether the issuer cannot serve, so that any other should lead
    */
   public record RenewalAck(
       ViewRef view,
@@ -70,6 +72,7 @@ public final class LeaseMessages {
       long issuerNanos,
       long leaseStartNanos,
       long quorumNanos,
+      boolean isImpaired,
       int settledViewNumber)
       implements Relayable {
     static RenewalAck read(WireReader reader) {
@@ -79,6 +82,7 @@ public final class LeaseMessages {
           Timestamps.read(reader),
           Timestamps.read(reader),
           Timestamps.read(reader),
+          reader.readBoolean(),
           ViewRef.readNumber(reader));
     }
 
@@ -94,7 +98,7 @@ public final class LeaseMessages {
       Timestamps.write(issuerNanos, writer);
       Timestamps.write(leaseStartNanos, writer);
       Timestamps.write(quorumNanos, writer);
-      writer.writeVarLong(settledViewNumber);
+      writer.writeBoolean(isImpaired).writeVarLong(settledViewNumber);
     }
   }
 
@@ -173,6 +177,41 @@ public final class LeaseMessages {
       view.write(writer);
       writer.writeVarLong(originSlot).writeVarLong(originGeneration).writeVarLong(destinationSlot);
       message.writeWithType(writer);
+    }
+  }
+
+  /**
+   * Gives a possible successor the leader's evidence for evictions.
+   *
+   * @param echoNanos the receiver's clock in the message that this one answers
+   * @param witnessedRounds bit i is set if a quorum has echoed the round i rounds ago
+   * @param contactAges for each of {@code slots}, the number of rounds since its last contact
+   */
+  public record Evidence(
+      ViewRef view, long echoNanos, long witnessedRounds, IntList slots, IntList contactAges)
+      implements ViewMessage {
+    static Evidence read(WireReader reader) {
+      Evidence evidence =
+          new Evidence(
+              ViewRef.read(reader),
+              Timestamps.read(reader),
+              reader.readLong(),
+              SlotLists.read(reader),
+              new IntArrayList());
+      evidence.slots.forEach(slot -> evidence.contactAges.add(reader.readUnsignedByte()));
+      return evidence;
+    }
+
+    @Override
+    public ControlMessageType getType() {
+      return ControlMessageType.EVIDENCE;
+    }
+
+    @Override
+    public void write(WireWriter writer) {
+      Timestamps.write(echoNanos, view.write(writer));
+      SlotLists.write(slots, writer.writeLong(witnessedRounds));
+      contactAges.forEach(writer::writeByte);
     }
   }
 

@@ -13,9 +13,14 @@ public final class PathMessages {
   /**
    * Asks for a {@link PathProbeAck} of the same size.
    *
-   * @param number the trial's number, or 0 to ask for a sample of the members
+   * @param number one of the two constants, or a higher number that names a trial
    */
   public record PathProbe(int number, boolean isPadded) implements ControlMessage {
+    /** Asks for a sample of the receiver's view. */
+    public static final int SAMPLE_NUMBER = 0;
+
+    public static final int CENSUS_NUMBER = 1;
+
     static PathProbe read(WireReader reader) {
       return new PathProbe(reader.readVarInt(), Padding.read(reader));
     }

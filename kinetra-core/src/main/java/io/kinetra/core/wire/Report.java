@@ -2,6 +2,7 @@ package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.SlotLists;
 import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewRef;
@@ -13,18 +14,19 @@ import java.util.List;
  * @param completion the highest view that its data loop has completed
  * @param shardStep the shard step that it asks for, or 0
  * @param hasAccepted whether it has accepted a proposal, and so no longer vouches for its view
- * @param isImpaired whether it cannot serve, because of its paths or its data loop
+ * @param impairment its own verdict on whether it can serve
  */
 public record Report(
     ViewCompletion completion,
     int shardStep,
     Intent intent,
     boolean hasAccepted,
-    boolean isImpaired) {
+    Impairment impairment) {
   public static final Report INITIAL =
-      new Report(new ViewCompletion(0), 0, Intent.STAY, false, false);
+      new Report(new ViewCompletion(0), 0, Intent.STAY, false, Impairment.NONE);
 
   private static final List<Intent> INTENTS = List.of(Intent.values());
+  private static final List<Impairment> IMPAIRMENTS = List.of(Impairment.values());
 
   /** The change of its own entry that a member asks for. */
   public enum Intent {
@@ -34,7 +36,7 @@ public record Report(
   }
 
   public Report withAccepted(boolean isAccepted) {
-    return new Report(completion, shardStep, intent, isAccepted, isImpaired);
+    return new Report(completion, shardStep, intent, isAccepted, impairment);
   }
 
   static Report read(WireReader reader) {
@@ -43,12 +45,12 @@ public record Report(
         reader.readUnsignedByte(),
         reader.readChoice(INTENTS),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readChoice(IMPAIRMENTS));
   }
 
   void write(WireWriter writer) {
     SlotLists.write(completion.pendingSlots(), writer.writeVarLong(completion.viewNumber()));
     writer.writeByte(shardStep).writeByte(INTENTS.indexOf(intent));
-    writer.writeBoolean(hasAccepted).writeBoolean(isImpaired);
+    writer.writeBoolean(hasAccepted).writeByte(IMPAIRMENTS.indexOf(impairment));
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
@@ -75,15 +76,20 @@ class ControlMessageTest {
 
   private static List<Golden> listLeaseAndConsensusMessages() {
     Report report =
-        new Report(new ViewCompletion(6, IntList.of(2, 7)), 1, Report.Intent.LEAVE, true, false);
+        new Report(
+            new ViewCompletion(6, IntList.of(2, 7)), 1, Report.Intent.LEAVE, true, Impairment.NONE);
+
     return List.of(
         new Golden(new Fragment(1, 2, 3, new byte[] {0x55}), "40 010000000000000002030155"),
         new Golden(
             new LeaseMessages.Renewal(VIEW, UNIT, 2 * UNIT, 3 * UNIT, true, report),
             "41 VIEW 010203010602020401020100"),
         new Golden(
-            new LeaseMessages.RenewalAck(VIEW, UNIT, 2 * UNIT, 3 * UNIT, 4 * UNIT, 5),
-            "42 VIEW 0102030405"),
+            new LeaseMessages.RenewalAck(VIEW, UNIT, 2 * UNIT, 3 * UNIT, 4 * UNIT, true, 5),
+            "42 VIEW 010203040105"),
+        new Golden(
+            new LeaseMessages.Evidence(VIEW, UNIT, 6, IntList.of(2, 5), IntList.of(9, 0)),
+            "57 VIEW 01 0600000000000000 020202 0900"),
         new Golden(new LeaseMessages.Poll(VIEW, UNIT), "43 VIEW 01"),
         new Golden(new LeaseMessages.PollRequest(VIEW, UNIT, IntList.of(2, 5)), "44 VIEW 01020202"),
         new Golden(
@@ -112,14 +118,12 @@ class ControlMessageTest {
     MemberProfile profile = MemberProfile.EMPTY;
     return List.of(
         new Golden(
-            new JoinMessages.ViewNotice(
-                VIEW, 1, 2, ADDRESS, true, 3 * UNIT, 4 * UNIT, 5, 6, 7, false),
-            "4d VIEW 0102e8b9848080c00201030405000000060700"),
+            new JoinMessages.ViewNotice(VIEW, 1, 2, ADDRESS, true, 3 * UNIT, 4 * UNIT, 5, 6, 7),
+            "4d VIEW 0102e8b9848080c002010304050000000607"),
         new Golden(
-            new JoinMessages.JoinRequest(
-                ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, 8 * UNIT, profile, true, false),
+            new JoinMessages.JoinRequest(ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, profile, true),
             "4e e8b9848080c00201630100000002000000000000000300000004000000"
-                + "05000000060708060404000000000100"),
+                + "0500000006070604040000000001"),
         new Golden(new JoinMessages.Welcome(VIEW, 1, 2, 3, 4), "4f VIEW 01000000020304"),
         new Golden(new JoinMessages.SnapshotRequest(VIEW, 1), "50 VIEW 01"),
         new Golden(

@@ -4,9 +4,11 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import java.util.List;
@@ -96,6 +98,28 @@ public final class LoggingEventSink implements EventSink {
                 view.getMemberCount(),
                 describeDifference(view, previous),
                 describeDifference(previous, view)));
+  }
+
+  @Override
+  public void onEviction(long nowNanos, Member member, String reason) {
+    queue.submit(
+        () ->
+            MEMBERSHIP.warn(
+                "{} evicts {} (generation {}): {}",
+                address.toString(),
+                member.address().toString(),
+                member.generation(),
+                reason));
+  }
+
+  @Override
+  public void onImpairment(long nowNanos, Impairment impairment) {
+    Level level = impairment == Impairment.NONE ? Level.INFO : Level.WARN;
+    queue.submit(
+        () ->
+            MEMBERSHIP
+                .atLevel(level)
+                .log("{} finds that {}", address.toString(), impairment.describe()));
   }
 
   /** Lists the members of {@code view} that {@code other} does not contain. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewRef;
@@ -96,7 +97,9 @@ class BlockPackerTest {
     long heldNanos = 494_000_000 + random.nextInt(400_000);
     long tallyNanos = receivedNanos / 100_000_000 * 100_000_000;
     Report report =
-        new Report(new ViewCompletion(VIEW.number()), 0, Report.Intent.STAY, false, false);
+        new Report(
+            new ViewCompletion(VIEW.number()), 0, Report.Intent.STAY, false, Impairment.NONE);
+
     appendEntry(
         EntryType.DATAGRAM,
         elapsedNanos,
@@ -108,7 +111,9 @@ class BlockPackerTest {
         EntryType.SEND,
         0,
         encodeDatagram(
-            member, 1, new RenewalAck(VIEW, sentNanos, nowNanos, tallyNanos, tallyNanos, 200)));
+            member,
+            1,
+            new RenewalAck(VIEW, sentNanos, nowNanos, tallyNanos, tallyNanos, false, 200)));
     appendEntry(EntryType.POLL, random.nextInt(16_000), new WireWriter());
     appendEntry(
         EntryType.DEADLINE,

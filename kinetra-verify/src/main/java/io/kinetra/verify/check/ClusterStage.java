@@ -6,7 +6,6 @@ import io.kinetra.trace.Impairment;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RunManifest;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -28,9 +27,6 @@ final class ClusterStage {
   private final ConvergenceChecker convergence;
   private long nextSampleNanos = Limits.NEVER;
   private boolean isShuttingDown;
-
-  /** The nodes whose present generation began with a disk that lacked their latest data. */
-  private final BitSet wasRolledBack = new BitSet();
 
   /**
    * Any installation can give a side its quorum, but deriving that for each would cost O(nodes²).
@@ -141,7 +137,7 @@ final class ClusterStage {
     } else if (event instanceof ClusterEvent.ReusedGeneration reuse) {
       // Under the available policy, only its own disk tells another side of a node's generations.
       FinalityChecker.checkRestart(
-          reuse, isExclusive || !views.hasForked() || !wasRolledBack.get(node), violations);
+          reuse, isExclusive || !views.hasForked() || disks.hasGenerationFallen(node), violations);
     } else if (event instanceof ClusterEvent.LateRequest late) {
       DeliveryChecker.checkDeadline(late, truth, violations);
     } else {
@@ -199,7 +195,7 @@ final class ClusterStage {
         && change.isLive()
         && change.generation() != processes.getGeneration(observer)) {
       processes.setGeneration(observer, change.generation());
-      wasRolledBack.set(observer, disks.isRolledBack(observer));
+      disks.onGeneration(observer, change.generation());
       disks.onAdmission(observer);
 
       truth.invalidate();

@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -9,14 +10,15 @@ final class DiskHistory {
   private final BitSet lost = new BitSet();
 
   private final BitSet everEmptied = new BitSet();
-  private final BitSet rolledBack = new BitSet();
   private final BitSet stale = new BitSet();
+  private final BitSet fallen = new BitSet();
+  private final Int2IntOpenHashMap lastGenerations = new Int2IntOpenHashMap();
   private boolean hasOperatorActed;
   private long rollbackNanos = Limits.NEVER;
 
   /** Notes a start with an empty or a stale disk; {@code viewGenerations} is the latest view. */
   void onStart(long nowNanos, int node, boolean isEmpty, int[] viewGenerations) {
-    rolledBack.set(node);
+    lastGenerations.remove(node);
     everEmptied.set(node, isEmpty || everEmptied.get(node));
     stale.set(node, !isEmpty);
 
@@ -36,7 +38,6 @@ final class DiskHistory {
   /** Notes that the node has a generation, and so has caught up. */
   void onAdmission(int node) {
     lost.clear(node);
-    rolledBack.clear(node);
     stale.clear(node);
   }
 
@@ -49,8 +50,13 @@ final class DiskHistory {
     return !lost.isEmpty() && !hasOperatorActed;
   }
 
-  boolean isRolledBack(int node) {
-    return rolledBack.get(node);
+  void onGeneration(int node, int generation) {
+    fallen.set(node, generation <= lastGenerations.put(node, generation));
+  }
+
+  /** Returns whether the node's generation is not above the previous one on the same disk. */
+  boolean hasGenerationFallen(int node) {
+    return fallen.get(node);
   }
 
   /** Returns when a quorum of a view first had stale disks at once, which the promises exclude. */

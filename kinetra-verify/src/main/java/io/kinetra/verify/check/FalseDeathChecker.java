@@ -69,6 +69,8 @@ final class FalseDeathChecker {
     boolean wasHealthy =
         isTimeKnown
             && processes.getGeneration(removal.node()) == removal.generation()
+            // A node that has moved to another side no longer runs as the removed generation.
+            && (isExclusive || !processes.hasDeparted(removal.node()))
             && truth.holdsThroughout(
                 removal.timeNanos() - EVICTION_WINDOW_NANOS,
                 removal.timeNanos() - 1,

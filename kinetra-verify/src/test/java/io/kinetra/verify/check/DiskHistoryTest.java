@@ -59,4 +59,17 @@ class DiskHistoryTest {
     }
     return history;
   }
+
+  @Test
+  void comparesAGenerationOnlyWithThoseOnTheSameDisk() {
+    DiskHistory history = new DiskHistory();
+    history.onGeneration(0, 9_000);
+    history.onStart(0, 0, /* isEmpty= */ true, new int[] {9_000});
+    history.onGeneration(0, 7_000);
+    history.onGeneration(0, 7_002);
+    assertThat(history.hasGenerationFallen(0)).isFalse();
+
+    history.onGeneration(0, 7_001);
+    assertThat(history.hasGenerationFallen(0)).isTrue();
+  }
 }

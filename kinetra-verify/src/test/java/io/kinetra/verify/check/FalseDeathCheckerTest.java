@@ -101,6 +101,14 @@ class FalseDeathCheckerTest {
   }
 
   @Test
+  void acceptsTheRemovalOfAGenerationThatHasMergedOnlyUnderTheAvailablePolicy() {
+    history.member(19, 4, 4, 1, 0, MemberStatus.DEAD, MemberCause.VIEW).evictLastNode(20);
+
+    history.assertRejected(22, "S2", "node=4 generation=1 was evicted");
+    history.useAvailablePolicy().assertAccepted(22);
+  }
+
+  @Test
   void rejectsTheEvictionOfAHealthyNodeUnderTheAvailablePolicy() {
     history
         .useAvailablePolicy()

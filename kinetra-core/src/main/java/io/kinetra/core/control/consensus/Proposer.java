@@ -2,6 +2,7 @@ package io.kinetra.core.control.consensus;
 
 import io.kinetra.core.control.Broadcast;
 import io.kinetra.core.control.Messenger;
+import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.wire.ConsensusMessages.Accept;
@@ -9,6 +10,7 @@ import io.kinetra.core.wire.ConsensusMessages.Accepted;
 import io.kinetra.core.wire.ConsensusMessages.Prepare;
 import io.kinetra.core.wire.ConsensusMessages.Promise;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,8 @@ public final class Proposer {
   private final View view;
   private final int selfSlot;
   private final Acceptor acceptor;
-  private final Electorate electorate;
+  private final IntList absentSlots;
+  private final BitSet answeredSlots = new BitSet();
   private final Broadcast broadcast;
   private final long ballot;
   private State state = State.PREPARING;
@@ -52,7 +55,7 @@ public final class Proposer {
     this.view = view;
     this.selfSlot = selfSlot;
     this.acceptor = acceptor;
-    electorate = new Electorate(view, absentSlots);
+    this.absentSlots = absentSlots;
     broadcast = new Broadcast(messenger);
     long round = acceptor.getPromisedBallot() / View.MAX_SLOT_COUNT + 1;
     ballot = round * View.MAX_SLOT_COUNT + selfSlot;
@@ -105,7 +108,7 @@ public final class Proposer {
   public void propose(long nowNanos, ViewDelta preferredValue) {
     value = value == null ? preferredValue : value;
     state = State.ACCEPTING;
-    electorate.clearAnswers();
+    answeredSlots.clear();
     Accept accept = new Accept(view.getRef(), ballot, value);
     broadcast.start(accept, FanOutTree.listAcceptors(view, accept), Broadcast.UNLIMITED);
     if (FanOutTree.isUsed(view, accept)) {
@@ -144,7 +147,11 @@ public final class Proposer {
 
   private void countAnswer(int slot, State stateAtQuorum) {
     broadcast.acknowledge(view.getAddress(slot));
-    if (electorate.addAnswer(slot)) {
+    answeredSlots.set(slot, !absentSlots.contains(slot));
+    if (Quorums.isQuorum(
+        answeredSlots.cardinality(),
+        answeredSlots.get(view.getOldestSlot()),
+        view.getMemberCount() - absentSlots.size())) {
       state = stateAtQuorum;
       // A decided value is still sent, because further accepts can bring its fence forward.
       if (state == State.PREPARED) {

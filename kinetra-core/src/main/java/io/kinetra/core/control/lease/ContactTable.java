@@ -1,10 +1,11 @@
 package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.LeaseMessages.Renewal;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * What the renewals that an issuer has received prove, by slot. Every time here is one on the
@@ -25,7 +26,7 @@ final class ContactTable {
   long[] arrivalNanos = new long[0];
 
   /** The members whose last report says that they cannot serve. */
-  final BitSet impairedSlots = new BitSet();
+  final Int2ObjectLinkedOpenHashMap<Impairment> impairments = new Int2ObjectLinkedOpenHashMap<>(0);
 
   private final ControlConfig config;
   private final long roundNanos;
@@ -62,7 +63,7 @@ final class ContactTable {
         arrivalNanos[slot] = admissionNanos;
         echoNanos[slot] = 0;
         roundMasks[slot] = 0;
-        impairedSlots.clear(slot);
+        impairments.remove(slot);
       }
     }
     view = next;

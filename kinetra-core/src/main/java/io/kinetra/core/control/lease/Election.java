@@ -12,11 +12,11 @@ import java.util.List;
  * Chooses this member's leader, and when to campaign for the role.
  *
  * <p>A member follows the best ranked issuer that answers and has a quorum, or else the best ranked
- * that answers. The order depends on the view alone, and a quorum is never hearsay, so no two
- * members can defer to each other. A member campaigns while every issuer is <em>stale</em>, which
- * means that its quorum is old or its ack overdue: the sooner and the more often the better its own
- * rank. Every member gets a turn, so any that reaches a quorum can lead. Two leaders only delay
- * each other.
+ * that answers, impaired ones last. The order depends on the view alone, and a quorum is never
+ * hearsay, so no two members can defer to each other. A member campaigns while every issuer is
+ * <em>stale</em>, which means that its quorum is old or its ack overdue: the sooner and the more
+ * often the better its own rank. Every member gets a turn, so any that reaches a quorum can lead.
+ * Two leaders only delay each other.
  */
 final class Election {
   /** No member campaigns less often than this, unless it is unranked in a large view. */
@@ -24,6 +24,8 @@ final class Election {
 
   /** The unranked members together campaign this often per renewal interval. */
   private static final int UNRANKED_CAMPAIGN_COUNT = 4;
+
+  private static final int STANDBY_COUNT = 3;
 
   private final LeaseSender sender;
   private final long renewNanos;
@@ -43,6 +45,12 @@ final class Election {
     nextCampaignNanos = selfRank < 0 ? nextCampaignNanos : Durations.NEVER;
   }
 
+  /** Returns whether {@code slot} is among the first to campaign, or to take the role back. */
+  boolean isStandby(int slot) {
+    int rank = rankedSlots.indexOf(slot);
+    return rank >= 0 && rank <= STANDBY_COUNT;
+  }
+
   int getFirstSlot() {
     return rankedSlots.getInt(0);
   }
@@ -54,15 +62,19 @@ final class Election {
    * @param ownQuorumAgeNanos {@code NEVER} if this member is not an issuer
    */
   int selectLeader(
-      long nowNanos, List<RemoteIssuer> issuers, long ownQuorumAgeNanos, int leaderSlot) {
+      long nowNanos,
+      List<RemoteIssuer> issuers,
+      long ownQuorumAgeNanos,
+      boolean isImpaired,
+      int leaderSlot) {
     int bestSlot = leaderSlot;
     int bestOrder = Integer.MAX_VALUE;
     if (ownQuorumAgeNanos != Durations.NEVER) {
       bestSlot = sender.selfSlot;
-      bestOrder = getOrder(bestSlot, ownQuorumAgeNanos);
+      bestOrder = getOrder(bestSlot, ownQuorumAgeNanos, isImpaired);
     }
     for (RemoteIssuer issuer : issuers) {
-      int order = getOrder(issuer.slot, issuer.quorumAgeNanos);
+      int order = getOrder(issuer.slot, issuer.quorumAgeNanos, issuer.isImpaired);
       if (order < bestOrder && nowNanos - issuer.ackDueNanos < renewNanos * 3 / 5) {
         bestSlot = issuer.slot;
         bestOrder = order;
@@ -122,10 +134,10 @@ final class Election {
     return nextCampaignNanos;
   }
 
-  private int getOrder(int slot, long quorumAgeNanos) {
+  private int getOrder(int slot, long quorumAgeNanos, boolean isImpaired) {
     int rank = rankedSlots.indexOf(slot);
     boolean hasQuorum = quorumAgeNanos < sender.context.config().getLeaderTimeoutNanos();
-    return (hasQuorum ? 0 : 2 * View.MAX_SLOT_COUNT)
+    return (hasQuorum ? 0 : isImpaired ? 4 : 2) * View.MAX_SLOT_COUNT
         + (rank < 0 ? Ranking.MAX_RANK_COUNT + slot : rank);
   }
 

@@ -3,6 +3,7 @@ package io.kinetra.core.control.lease;
 import io.kinetra.core.control.Broadcast;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
@@ -10,6 +11,7 @@ import io.kinetra.core.wire.LeaseMessages.Poll;
 import io.kinetra.core.wire.LeaseMessages.Renewal;
 import io.kinetra.core.wire.LeaseMessages.RenewalAck;
 import io.kinetra.core.wire.Report;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectList;
@@ -56,7 +58,7 @@ final class Issuer {
 
   private long quorumNanos;
 
-  /** Whether the members that can serve are a quorum, so that the others may be evicted. */
+  /** Whether the members that can serve suffice, so that the others may be evicted. */
   private boolean excludesImpaired;
 
   private long lastTallyNanos = Durations.DISTANT_PAST;
@@ -120,16 +122,14 @@ final class Issuer {
         > 2 * config.leaseNanos();
   }
 
-  /** Handles the renewal of a member that has yet to install the current view. */
-  void handleOutdatedRenewal(long nowNanos, int slot, Renewal renewal) {
-    boolean unused = contacts.recordRenewal(nowNanos, slot, renewal, !isExcluded(slot));
-  }
-
-  /** Answers a renewal of the current view. */
+  /** Answers a renewal. One from an earlier view proves a contact, but earns no lease. */
   void handleRenewal(long nowNanos, int slot, int relaySlot, Renewal renewal) {
     lastRenewalNanos = nowNanos;
-    polls.acknowledge(sender.getView().getAddress(slot));
-    recordReport(slot, renewal.report());
+    boolean isCurrent = renewal.view().equals(sender.getView().getRef());
+    if (isCurrent) {
+      polls.acknowledge(sender.getView().getAddress(slot));
+      recordReport(slot, renewal.report());
+    }
     boolean isNew = contacts.recordRenewal(nowNanos, slot, renewal, !isExcluded(slot));
     if (relaySlot == LeaseSender.DIRECT && renewal.isEchoDirect()) {
       contacts.recordDirectContact(nowNanos, slot, renewal);
@@ -137,25 +137,26 @@ final class Issuer {
       detector.recordRelay(relaySlot);
     }
     long contactNanos = contacts.getContactNanos(nowNanos, renewal);
-    if (!renewal.report().hasAccepted() && contactNanos > vouchedNanos[slot]) {
+    if (isCurrent && !renewal.report().hasAccepted() && contactNanos > vouchedNanos[slot]) {
       voucherCount += vouchedNanos[slot] == 0 ? 1 : 0;
       vouchedNanos[slot] = contactNanos;
     }
     if (nowNanos >= getTallyDeadlineNanos()) {
       tally(nowNanos);
     }
-    long leaseStartNanos = issueLease(nowNanos, slot, contactNanos);
+    long leaseStartNanos = isCurrent ? issueLease(nowNanos, slot, contactNanos) : 0;
     waitingSlots.set(
         slot, nowNanos - Math.min(quorumNanos, contacts.leaseStartNanos[slot]) > 3 * renewNanos);
     sender.send(
         slot,
         relaySlot,
         new RenewalAck(
-            renewal.view(),
+            sender.getView().getRef(),
             renewal.sentNanos(),
             nowNanos,
             leaseStartNanos,
             getQuorumNanos(),
+            isExcluded(selfSlot),
             settlement.getSettledViewNumber(slot)));
   }
 
@@ -166,8 +167,13 @@ final class Issuer {
   }
 
   private void recordReport(int slot, Report report) {
-    contacts.impairedSlots.set(slot, report.isImpaired());
+    if (report.impairment() == Impairment.NONE) {
+      contacts.impairments.remove(slot);
+    } else {
+      contacts.impairments.put(slot, report.impairment());
+    }
     settlement.recordCompletion(slot, report.completion());
+
     hasUntalliedRenewals = true;
   }
 
@@ -195,8 +201,9 @@ final class Issuer {
         Math.min(polls.getNextDeadlineNanos(), settlement.getNextDeadlineNanos()));
   }
 
-  private boolean isExcluded(int slot) {
-    return excludesImpaired && contacts.impairedSlots.get(slot);
+  /** Returns whether {@code slot} is impaired, and the others can serve without it. */
+  boolean isExcluded(int slot) {
+    return excludesImpaired && contacts.impairments.containsKey(slot);
   }
 
   /** Returns the start of a lease for a member that was in contact until a time, or 0. */
@@ -228,7 +235,7 @@ final class Issuer {
     long previousQuorumNanos = quorumNanos;
     contacts.directNanos[selfSlot] = nowNanos;
     quorumNanos = Math.max(quorumNanos, Quorums.findQuorumValue(view, contacts.directNanos));
-    excludesImpaired = !contacts.impairedSlots.isEmpty() && hasUnimpairedQuorum(nowNanos);
+    excludesImpaired = !contacts.impairments.isEmpty() && canOthersServe(nowNanos);
     long previousNanos = vouchedByQuorumNanos;
     long previousBackedNanos = getVouchedLeaseStartNanos();
     // An idle issuer does not vouch for itself, which would delay another proposer's fence.
@@ -272,12 +279,19 @@ final class Issuer {
   }
 
   /** Relayed members count: the leader's direct quorum may include the impaired ones. */
-  private boolean hasUnimpairedQuorum(long nowNanos) {
-    long[] nanos = contacts.servingNanos.clone();
-    nanos[selfSlot] = nowNanos;
-    contacts.impairedSlots.stream().forEach(slot -> nanos[slot] = 0);
-    long unimpairedNanos = Quorums.findQuorumValue(sender.getView(), nanos);
-    return unimpairedNanos != 0 && nowNanos - unimpairedNanos < config.getLeaderTimeoutNanos();
+  private boolean canOthersServe(long nowNanos) {
+    View view = sender.getView();
+    IntList absentSlots = new IntArrayList();
+    for (int slot = 0; slot < view.getSlotCount(); slot++) {
+      boolean isSilent =
+          sender.isPeer(slot)
+              && nowNanos - contacts.servingNanos[slot] >= config.getLeaderTimeoutNanos();
+      if (isSilent || contacts.impairments.containsKey(slot)) {
+        absentSlots.add(slot);
+      }
+    }
+    return absentSlots.size() < view.getMemberCount()
+        && config.getSplitPolicy().mayLead(Quorums.remainsQuorum(view, absentSlots));
   }
 
   private void pollWaitingMembers(long nowNanos) {

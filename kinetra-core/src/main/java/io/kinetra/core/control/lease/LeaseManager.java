@@ -5,6 +5,7 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
+import io.kinetra.core.wire.LeaseMessages.Evidence;
 import io.kinetra.core.wire.LeaseMessages.Poll;
 import io.kinetra.core.wire.LeaseMessages.PollRequest;
 import io.kinetra.core.wire.LeaseMessages.Relayable;
@@ -41,6 +42,7 @@ public final class LeaseManager {
   private final FenceTracker fence;
   private @Nullable Issuer issuer;
   private @Nullable SilenceDetector detector;
+  private @Nullable Evidence leaderEvidence;
   private Report report = Report.INITIAL;
   private boolean isRenewalDue = true;
   private long nextCycleNanos;
@@ -188,6 +190,7 @@ public final class LeaseManager {
 
     report = report.withAccepted(false);
     isRenewalDue = true;
+    leaderEvidence = null;
     sender.enterView(view);
     renewer.enterView(previous, view);
     election.enterView();
@@ -218,6 +221,14 @@ public final class LeaseManager {
       for (int target : request.slots()) {
         sender.relay(target, slot, view.getGeneration(slot), target, poll);
       }
+    } else if (message instanceof Evidence evidence
+        && evidence.view().equals(view.getRef())
+        && evidence.echoNanos() <= nowNanos
+        && nowNanos - evidence.echoNanos() < SilenceDetector.getRoundNanos(config)) {
+      leaderEvidence = evidence;
+      if (slot == getLeaderSlot()) {
+        renewer.scheduleRenewal(nowNanos + SilenceDetector.getRoundNanos(config));
+      }
     } else if (message instanceof ViewSettled settled && settled.view().equals(view.getRef())) {
       lease.recordSettledView(Math.min(settled.settledViewNumber(), view.getNumber()));
     }
@@ -246,6 +257,10 @@ public final class LeaseManager {
     runElection(nowNanos);
     if (detector != null) {
       detector.poll(nowNanos);
+      if (leaderEvidence != null) {
+        detector.inherit(leaderEvidence);
+        leaderEvidence = null;
+      }
     }
   }
 
@@ -266,18 +281,27 @@ public final class LeaseManager {
     boolean isCurrent = message.view().equals(sender.getView().getRef());
     if (message instanceof Poll poll) {
       renewer.handlePoll(nowNanos, slot, relaySlot, poll, report);
-    } else if (message instanceof RenewalAck ack && isCurrent) {
+    } else if (message instanceof RenewalAck ack) {
       renewer.handleAck(nowNanos, slot, relaySlot, ack, report);
-    } else if (message instanceof Renewal renewal && isCurrent) {
+      shareEvidence(nowNanos, slot, ack.issuerNanos());
+    } else if (message instanceof Renewal renewal && history.contains(renewal.view())) {
       getIssuer(nowNanos).handleRenewal(nowNanos, slot, relaySlot, renewal);
 
-      if (listener != null) {
+      shareEvidence(nowNanos, slot, renewal.sentNanos());
+      if (listener != null && isCurrent) {
         listener.handleReport(nowNanos, slot, renewal.report());
       }
-    } else if (message instanceof Renewal renewal
-        && issuer != null
-        && history.contains(renewal.view())) {
-      issuer.handleOutdatedRenewal(nowNanos, slot, renewal);
+    }
+  }
+
+  /** Keeps a standby up to date, or a better ranked issuer that is about to take the role back. */
+  private void shareEvidence(long nowNanos, int slot, long echoNanos) {
+    Evidence evidence =
+        detector != null && election.isStandby(slot)
+            ? detector.createEvidence(nowNanos, echoNanos)
+            : null;
+    if (evidence != null) {
+      sender.context.send(sender.getView().getAddress(slot), evidence);
     }
   }
 
@@ -286,13 +310,17 @@ public final class LeaseManager {
         issuer == null
             ? Durations.NEVER
             : Renewer.getQuorumAgeNanos(config, nowNanos, issuer.getQuorumNanos());
+    boolean isImpaired = issuer != null && issuer.isExcluded(selfSlot);
     int leaderSlot =
-        election.selectLeader(nowNanos, renewer.getIssuers(), ownNanos, getLeaderSlot());
+        election.selectLeader(
+            nowNanos, renewer.getIssuers(), ownNanos, isImpaired, getLeaderSlot());
     if (leaderSlot != getLeaderSlot()) {
       renewer.follow(leaderSlot);
       renewer.renew(nowNanos, report);
     }
-    if (leaderSlot == selfSlot && config.getSplitPolicy().mayLead(hasQuorum(nowNanos))) {
+    if (leaderSlot == selfSlot
+        && !isImpaired
+        && config.getSplitPolicy().mayLead(hasQuorum(nowNanos))) {
       detector = getIssuer(nowNanos).detector;
       election.endCandidacy();
       return;

@@ -10,7 +10,7 @@ final class RemoteIssuer {
   long echoNanos;
 
   long echoArrivalNanos = Durations.DISTANT_PAST;
-  long directArrivalNanos = Durations.DISTANT_PAST;
+  boolean isEchoDirect;
 
   /** The relay that last delivered a poll, until a direct ack shows that none is needed. */
   int relaySlot = LeaseSender.DIRECT;
@@ -24,6 +24,7 @@ final class RemoteIssuer {
   /** When the next ack is expected. */
   long ackDueNanos = Durations.DISTANT_PAST;
 
+  boolean isImpaired;
   boolean isAwaitingAck;
   long roundTripNanos;
 
@@ -36,16 +37,13 @@ final class RemoteIssuer {
     return quorumAgeNanos + 2 * Math.max(0, nowNanos - ackDueNanos);
   }
 
-  boolean isEchoDirect() {
-    return directArrivalNanos == echoArrivalNanos;
-  }
-
-  /** Stores a clock reading. A relayed one is ignored while direct ones arrive. */
+  /** Stores a clock reading. A relayed one is ignored while direct ones arrive in time. */
   void recordEcho(long nowNanos, long issuerNanos, boolean isDirect, long renewNanos) {
-    if (issuerNanos >= echoNanos && (isDirect || nowNanos - directArrivalNanos > renewNanos)) {
+    if (issuerNanos >= echoNanos
+        && (isDirect || !isEchoDirect || issuerNanos - echoNanos > renewNanos)) {
       echoNanos = issuerNanos;
       echoArrivalNanos = nowNanos;
-      directArrivalNanos = isDirect ? nowNanos : directArrivalNanos;
+      isEchoDirect = isDirect;
     }
   }
 }

@@ -80,7 +80,7 @@ final class Renewer {
     sendRenewal(nowNanos, issuer, relaySlot, report);
   }
 
-  /** Handles an ack of the current view. */
+  /** Handles an ack. One of another view proves a contact, but neither leases nor settles. */
   void handleAck(long nowNanos, int slot, int relaySlot, RenewalAck ack, Report report) {
     if (ack.echoNanos() < Timestamps.roundDown(startNanos) || ack.echoNanos() > nowNanos) {
       return;
@@ -89,19 +89,21 @@ final class Renewer {
     boolean isDirect = relaySlot == LeaseSender.DIRECT;
     boolean wasEchoStale = nowNanos - issuer.echoArrivalNanos > renewNanos * 3 / 2;
     issuer.recordEcho(nowNanos, ack.issuerNanos(), isDirect, renewNanos);
-    issuer.relaySlot = isDirect ? LeaseSender.DIRECT : issuer.relaySlot;
+    issuer.relaySlot = isDirect && issuer.isEchoDirect ? LeaseSender.DIRECT : issuer.relaySlot;
     issuer.quorumAgeNanos = getQuorumAgeNanos(config, ack.issuerNanos(), ack.quorumNanos());
     issuer.ackDueNanos = nowNanos + renewNanos;
+    issuer.isImpaired = ack.isImpaired();
     issuer.isAwaitingAck = false;
     // A pause of either end must not pass for a slow path.
     issuer.roundTripNanos = Math.min(nowNanos - ack.echoNanos(), renewNanos / 2);
-    if (ack.leaseStartNanos() != 0) {
+    boolean isCurrent = ack.view().equals(sender.getView().getRef());
+    if (isCurrent && ack.leaseStartNanos() != 0) {
       lease.extend(nowNanos, convertToLocal(ack, ack.leaseStartNanos()), ack.view().number());
     }
     if (ack.quorumNanos() != 0) {
       lease.recordQuorum(convertToLocal(ack, ack.quorumNanos()));
     }
-    lease.recordSettledView(Math.min(ack.settledViewNumber(), ack.view().number()));
+    lease.recordSettledView(isCurrent ? Math.min(ack.settledViewNumber(), ack.view().number()) : 0);
     if (slot == getLeaderSlot()) {
       retryNanos = Durations.NEVER;
       if (wasEchoStale && issuer.echoArrivalNanos == nowNanos) {
@@ -138,6 +140,14 @@ final class Renewer {
         isLapsed ? Durations.NEVER : nowNanos + Math.max(renewNanos / 5, 2 * leader.roundTripNanos);
   }
 
+  /** Brings the next renewal forward, and with it the time at which a silent leader is noticed. */
+  void scheduleRenewal(long nanos) {
+    if (leader != null) {
+      retryNanos = Math.min(retryNanos, nanos);
+      leader.ackDueNanos = nanos;
+    }
+  }
+
   long getRetryDeadlineNanos() {
     return retryNanos;
   }
@@ -164,7 +174,7 @@ final class Renewer {
             nowNanos,
             issuer.echoNanos,
             config.getLowerBound(heldNanos),
-            issuer.isEchoDirect(),
+            issuer.isEchoDirect,
             report));
   }
 

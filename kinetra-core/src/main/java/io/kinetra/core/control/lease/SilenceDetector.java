@@ -3,9 +3,11 @@ package io.kinetra.core.control.lease;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.LeaseMessages.Evidence;
 import io.kinetra.core.wire.Timestamps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's evidence for evictions. The leader's clock numbers rounds, and in each it polls the
@@ -15,9 +17,15 @@ import it.unimi.dsi.fastutil.ints.IntList;
  * <p>Rounds in which the leader was paused, cut off or delayed are echoed by no quorum, and so
  * accuse nobody. A paused member of the quorum echoes its polls late, and they count then. A member
  * whose own echoes are late by the timeout, or that cannot serve, misses rounds like a crashed one.
+ *
+ * <p>The leader's possible successors hold a copy of its {@link Evidence} and continue the count,
+ * so a pause or crash of the leader costs only the rounds until one of them leads.
  */
 public final class SilenceDetector {
   private static final int ROUNDS_PER_TIMEOUT = 12;
+
+  /** The rounds just before the two in which a member that takes the role gets the evidence. */
+  private static final long RECENT_ROUNDS = 0b11100;
 
   private final LeaseSender sender;
   private final ControlConfig config;
@@ -35,6 +43,9 @@ public final class SilenceDetector {
 
   /** Bit i is set if this leader polled in the round {@code round - i}. */
   private long polledRounds;
+
+  /** Those of {@link #polledRounds} in which a predecessor polled, and that a quorum echoed. */
+  private long inheritedRounds;
 
   /** The latest round from which a quorum has echoed enough rounds, or 0. */
   private long witnessedRound;
@@ -85,9 +96,14 @@ public final class SilenceDetector {
     return count;
   }
 
-  /** Returns when the member in {@code slot} was last in contact and able to serve, or 0. */
-  public long getContactNanos(int slot) {
-    return Math.min(contacts.servingNanos[slot], contacts.arrivalNanos[slot]);
+  /** Describes the evidence against {@code slot}, for the log. */
+  public String explainSilence(long nowNanos, int slot) {
+    if (contacts.impairments.containsKey(slot)) {
+      return "it reports that " + contacts.impairments.get(slot).describe();
+    }
+    return nowNanos - contacts.servingNanos[slot] < config.evictionTimeoutNanos()
+        ? "it answers again, but its eviction had already been proposed"
+        : "it has answered no direct or relayed poll within view.eviction_timeout";
   }
 
   /** Records that {@code relaySlot} has delivered a renewal before any other path. */
@@ -102,10 +118,53 @@ public final class SilenceDetector {
     longMissingSlots = IntList.of();
   }
 
+  /** Returns null if no member is overdue. */
+  @Nullable Evidence createEvidence(long nowNanos, long echoNanos) {
+    IntList slots = listSlotsMissing(round);
+    if (slots.isEmpty() || nowNanos / roundNanos != round) {
+      return null;
+    }
+    IntList contactAges = new IntArrayList();
+    slots.forEach(
+        slot ->
+            contactAges.add(
+                (int) Math.min(Long.SIZE, (nowNanos - contacts.servingNanos[slot]) / roundNanos)));
+    View view = sender.getView();
+    int[] echoCounts = new int[2 * ROUNDS_PER_TIMEOUT];
+    long witnessedRounds = 0;
+    for (int slot = 0; slot < view.getSlotCount(); slot++) {
+      long mask = view.isOccupied(slot) ? getEchoedRounds(slot) : 0;
+      for (int age = 0; age < echoCounts.length; age++) {
+        echoCounts[age] += (int) (mask >>> age & 1);
+        witnessedRounds |= 2 * echoCounts[age] > view.getMemberCount() ? 1L << age : 0;
+      }
+    }
+    return new Evidence(view.getRef(), echoNanos, witnessedRounds, slots, contactAges);
+  }
+
+  /** Continues from a predecessor's {@code evidence}, unless this member has been leading too. */
+  void inherit(Evidence evidence) {
+    if ((polledRounds & RECENT_ROUNDS) != 0) {
+      return;
+    }
+    // The predecessor's round may have begun up to one round before this member's.
+    inheritedRounds =
+        ContactTable.shift(
+            evidence.witnessedRounds(), round - evidence.echoNanos() / roundNanos + 1);
+    polledRounds = inheritedRounds | 1;
+    for (int slot = 0, index = 0; slot < sender.getView().getSlotCount(); slot++) {
+      boolean isMissing = index < evidence.slots().size() && evidence.slots().getInt(index) == slot;
+      long ageNanos = isMissing ? evidence.contactAges().getInt(index++) * roundNanos : 0;
+      contacts.servingNanos[slot] =
+          Math.max(contacts.servingNanos[slot], evidence.echoNanos() - ageNanos);
+    }
+  }
+
   void poll(long nowNanos) {
     long currentRound = nowNanos / roundNanos;
     if (currentRound > round) {
       polledRounds = ContactTable.shift(polledRounds, currentRound - round) | 1;
+      inheritedRounds = ContactTable.shift(inheritedRounds, currentRound - round);
       round = currentRound;
       longMissingSlots = listLongMissingSlots();
       // Evidence outlasts a pause of the leader, but not the time in which a member proves healthy.
@@ -139,6 +198,11 @@ public final class SilenceDetector {
     return firstRound < firstPolledRound ? IntList.of() : listSlotsMissing(firstRound);
   }
 
+  private long getEchoedRounds(int slot) {
+    return inheritedRounds
+        | (polledRounds & (slot == sender.selfSlot ? -1 : contacts.getEchoedRounds(slot, round)));
+  }
+
   private long findWitnessedRound() {
     if (longMissingSlots.isEmpty()) {
       return 0;
@@ -146,9 +210,7 @@ public final class SilenceDetector {
     View view = sender.getView();
     long[] firstRounds = new long[view.getSlotCount()];
     for (int slot = 0; slot < firstRounds.length; slot++) {
-      long mask =
-          polledRounds & (slot == sender.selfSlot ? -1 : contacts.getEchoedRounds(slot, round));
-      firstRounds[slot] = findFirstRound(mask);
+      firstRounds[slot] = findFirstRound(getEchoedRounds(slot));
     }
     IntList absentSlots = config.getSplitPolicy().listAbsentSlots(view, listSlotsMissing(round));
     return Quorums.findQuorumValue(view, firstRounds, absentSlots);

@@ -44,7 +44,7 @@ final class AdmissionService {
     } else if (admittingView != null && isFoundingView(history.findView(admittingView))) {
       context.send(request.address(), new Welcome(admittingView, request.joinId(), 0, 0, 1));
     } else if (!isAdmitted) {
-      notices.answer(nowNanos, request);
+      notices.send(nowNanos, request.address());
     }
   }
 

@@ -1,7 +1,9 @@
 package io.kinetra.core.control.lifecycle;
 
+import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.control.recovery.Bootstrap;
 import io.kinetra.core.control.recovery.ClusterMemory;
@@ -27,22 +29,23 @@ public final class ControlPlane implements Loop {
   private final Bootstrap bootstrap;
   private final ViewRequester requester = new ViewRequester();
   private final InboundRouter router;
-  private final ProgressMonitor progress;
+  private final Readiness readiness;
 
-  public ControlPlane(long nowNanos, ControlContext context, byte[] hint, ControlOutput output) {
+  public ControlPlane(
+      long nowNanos, ControlContext context, Config config, byte[] hint, ControlOutput output) {
     membership = context.membership();
     profile = context.identity().profile();
     memory = new ClusterMemory(context.identity(), new StateStore(context, hint, output));
-    lifecycle = new Lifecycle(nowNanos, context, memory, output);
+    readiness = new Readiness(nowNanos, context, config, memory);
+    lifecycle = new Lifecycle(nowNanos, context, memory, readiness, output);
     bootstrap = new Bootstrap(nowNanos, context, memory, lifecycle);
-    router = new InboundRouter(context, memory, lifecycle, bootstrap);
-    progress = new ProgressMonitor(nowNanos, context.config().stuckTimeoutNanos());
+    router = new InboundRouter(context, memory, readiness, lifecycle, bootstrap);
   }
 
   public void handleCommand(long nowNanos, ControlCommand command) {
     MemberSession session = lifecycle.getSession();
     if (command instanceof ControlCommand.ReportProgress) {
-      progress.recordProgress(nowNanos);
+      readiness.recordProgress(nowNanos);
 
     } else if (command instanceof ControlCommand.UpdateSeeds update) {
       memory.setSeeds(update.seeds());
@@ -89,7 +92,6 @@ public final class ControlPlane implements Loop {
 
   @Override
   public void poll(long nowNanos) {
-    lifecycle.setStuck(nowNanos, progress.checkStuck(nowNanos));
     bootstrap.poll(nowNanos);
     membership.poll(nowNanos);
     requester.poll(nowNanos, lifecycle.getSession());
@@ -101,7 +103,9 @@ public final class ControlPlane implements Loop {
   public long getNextDeadlineNanos() {
     return Math.min(
         Math.min(membership.getNextDeadlineNanos(), requester.getNextDeadlineNanos()),
-        Math.min(lifecycle.getNextDeadlineNanos(), bootstrap.getNextDeadlineNanos()));
+        Math.min(
+            readiness.getNextDeadlineNanos(),
+            Math.min(lifecycle.getNextDeadlineNanos(), bootstrap.getNextDeadlineNanos())));
   }
 
   public ControlStatus getStatus(long nowNanos) {

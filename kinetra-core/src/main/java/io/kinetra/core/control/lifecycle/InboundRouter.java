@@ -5,6 +5,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Reassembler;
 import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.Bootstrap;
 import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.event.RejectReason;
@@ -35,6 +36,7 @@ final class InboundRouter {
 
   private final ControlContext context;
   private final ClusterMemory memory;
+  private final Readiness readiness;
   private final Lifecycle lifecycle;
   private final Bootstrap bootstrap;
   private final WireReader reader = new WireReader();
@@ -43,7 +45,12 @@ final class InboundRouter {
   private long rejectedCount;
 
   InboundRouter(
-      ControlContext context, ClusterMemory memory, Lifecycle lifecycle, Bootstrap bootstrap) {
+      ControlContext context,
+      ClusterMemory memory,
+      Readiness readiness,
+      Lifecycle lifecycle,
+      Bootstrap bootstrap) {
+    this.readiness = readiness;
     this.context = context;
     this.memory = memory;
     this.lifecycle = lifecycle;
@@ -120,6 +127,9 @@ final class InboundRouter {
     }
     Joiner joiner = lifecycle.getJoiner();
     ControlMessage message = type.readBody(reader);
+    if (readiness.tryHandle(nowNanos, source, message)) {
+      return null;
+    }
     if (joiner != null && message instanceof Ping ping) {
       context
           .membership()
@@ -134,12 +144,7 @@ final class InboundRouter {
         context
             .membership()
             .handleNonMemberMessage(
-                nowNanos,
-                header.getClusterId(),
-                source,
-                header.getGeneration(),
-                header.getRefutation(),
-                message);
+                nowNanos, source, header.getGeneration(), header.getRefutation(), message);
     return isAccepted ? null : RejectReason.WRONG_GENERATION;
   }
 

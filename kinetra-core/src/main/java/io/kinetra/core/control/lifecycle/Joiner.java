@@ -2,6 +2,7 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.control.recovery.JoinAttempt;
 import io.kinetra.core.model.ClusterState;
@@ -23,8 +24,9 @@ import it.unimi.dsi.fastutil.objects.ObjectList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to become a member. The process gets a notice from any member, repeats its request
- * until a view admits it, and then pulls that view from the member that welcomes it.
+ * One attempt to become a member. The process gets a notice from any member, passes its entry test,
+ * repeats its request until a view admits it, and then pulls that view from the member that
+ * welcomes it.
  */
 final class Joiner implements JoinAttempt {
   private static final long REQUEST_INTERVAL_NANOS = 400 * Durations.MILLISECOND;
@@ -50,6 +52,7 @@ final class Joiner implements JoinAttempt {
 
   private final ControlContext context;
   private final ClusterMemory memory;
+  private final Readiness readiness;
   private final int joinId;
   private NodeAddress contact = NodeAddress.NONE;
   private boolean hasContactAnswered;
@@ -63,11 +66,16 @@ final class Joiner implements JoinAttempt {
   private long deadlineNanos;
   private long admissibleRequestNanos = Durations.DISTANT_PAST;
   private boolean isWithdrawn;
+
+  /** Whether requests ask for admission, and not only for a notice or for an earlier result. */
+  private boolean isAsking;
+
   private @Nullable Welcome welcome;
   private @Nullable SnapshotAssembler assembler;
   private int pageRetryCount;
 
-  Joiner(long nowNanos, ControlContext context, ClusterMemory memory) {
+  Joiner(long nowNanos, ControlContext context, ClusterMemory memory, Readiness readiness) {
+    this.readiness = readiness;
     this.context = context;
     this.memory = memory;
     joinId = (int) context.random().nextLong() | 1;
@@ -174,12 +182,6 @@ final class Joiner implements JoinAttempt {
       return;
     }
     lastNoticeNanos = nowNanos;
-    if (context.membership().isImpaired() && seenViewNumber == 0) {
-      // This node would only be evicted again, so it first tests its paths to the members.
-      context.membership().testPathsToViewOf(source);
-      contact = source;
-      return;
-    }
     int viewNumber = notice.view().number();
     boolean isRemoved = notice.removalViewNumber() != 0;
     // A member that is stranded in an earlier view answers, but can neither admit nor welcome.
@@ -187,20 +189,12 @@ final class Joiner implements JoinAttempt {
     if (isStranded || (welcome != null && isDownloading())) {
       return;
     }
+    readiness.testViewOf(nowNanos, source);
     int requiredViewNumber =
         Math.max(1, isRemoved ? notice.removalViewNumber() : notice.subjectGeneration());
     boolean wasRefused = seenViewNumber < requiredViewNumber;
-    // Only a timely exchange qualifies, the first of full size. Others would end in an eviction.
-    boolean isTimely =
-        notice.echoNanos() != 0
-            && nowNanos - notice.echoNanos() < context.config().evictionTimeoutNanos() / 2;
-    if (isTimely && (notice.isPadded() || seenViewNumber > 0)) {
-      seenViewNumber = Math.max(seenViewNumber, viewNumber);
-    }
-    if (wasRefused
-        && (seenViewNumber >= requiredViewNumber
-            || !hasContactAnswered
-            || !source.equals(contact))) {
+    seenViewNumber = Math.max(seenViewNumber, viewNumber);
+    if (wasRefused && isAsking) {
       sendRequest(nowNanos, source);
       deadlineNanos = Math.min(deadlineNanos, nowNanos + FAST_REQUEST_INTERVAL_NANOS);
     }
@@ -267,6 +261,12 @@ final class Joiner implements JoinAttempt {
   }
 
   void poll(long nowNanos) {
+    boolean wasAsking = isAsking;
+    isAsking = !isWithdrawn && readiness.mayJoin();
+    if (isAsking && !wasAsking && welcome == null) {
+      deadlineNanos = nowNanos;
+      fastRequestCount = 0;
+    }
     if (nowNanos < getNextDeadlineNanos()) {
       return;
     }
@@ -324,7 +324,7 @@ final class Joiner implements JoinAttempt {
 
   private void sendRequest(long nowNanos, NodeAddress destination) {
     NodeIdentity identity = context.identity();
-    int seenNumber = isWithdrawn ? 0 : seenViewNumber;
+    int seenNumber = isAsking ? seenViewNumber : 0;
     admissibleRequestNanos = seenNumber == 0 ? admissibleRequestNanos : nowNanos;
     context
         .messenger()
@@ -341,10 +341,8 @@ final class Joiner implements JoinAttempt {
                 context.config().getFingerprint(),
                 seenNumber,
                 memory.getStore().getHighestViewNumber(),
-                nowNanos,
                 seenNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
-                !memory.hasBeenMember() && !identity.profile().getKinds().isEmpty(),
-                /* isPadded= */ seenNumber == 0));
+                readiness.needsSlowStart() && !identity.profile().getKinds().isEmpty()));
   }
 
   private void requestPage(long nowNanos, ViewRef view) {

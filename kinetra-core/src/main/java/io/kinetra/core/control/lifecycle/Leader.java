@@ -103,7 +103,14 @@ final class Leader implements LeaseManager.ReportListener {
   }
 
   void handleJoinRequest(long nowNanos, JoinRequest request, boolean hasClusterFormed) {
+    // In a crash loop, each view would otherwise contain a process that is too late to complete it.
+    int lastSlot = view.findLastSlot(request.address());
+    if (lastSlot >= 0
+        && view.getLastGeneration(lastSlot) > leases.getLease().getSettledViewNumber()) {
+      return;
+    }
     changes.addJoin(nowNanos, request, hasClusterFormed);
+
     // A view cannot settle without the report of a member that has restarted since.
     int slot = view.findSlot(request.address());
     canSettle &= slot < 0 || leases.hasReported(slot);
@@ -137,6 +144,13 @@ final class Leader implements LeaseManager.ReportListener {
     }
     proposer.poll(nowNanos);
     return proposer.getState() == Proposer.State.DECIDED ? takeDecision(nowNanos, proposer) : null;
+  }
+
+  /** Returns why {@code delta}, which this leader has decided, evicts {@code slot}. */
+  String explainEviction(long nowNanos, int slot, ViewDelta delta) {
+    return delta.admissions().stream().anyMatch(admission -> admission.slot() == slot)
+        ? "another process has started at its address"
+        : detector.explainSilence(nowNanos, slot);
   }
 
   /** Holds a decision back for a moment while more accepts can bring its fence forward. */

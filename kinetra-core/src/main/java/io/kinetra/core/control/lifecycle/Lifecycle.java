@@ -2,8 +2,10 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.control.recovery.RecoveryHost;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
@@ -28,26 +30,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sequence of memberships of one process. Transitions: JOINING to MEMBER on an admission or a
  * founding; MEMBER to JOINING on a removal or a seal; and any state to LEFT, finally, once a
- * graceful stop needs no more views. While the data loop is stuck, a member reports that, so it is
- * evicted only if the others have a quorum, and a non-member does not join.
+ * graceful stop needs no more views.
  */
 final class Lifecycle implements RecoveryHost {
   private final ControlContext context;
   private final ClusterMemory memory;
   private final ControlOutput output;
+  private final Readiness readiness;
   private final StatePublisher publisher;
   private @Nullable Joiner joiner;
   private @Nullable MemberSession session;
   private boolean isStopping;
-  private boolean isStuck;
   private boolean hasLeft;
 
-  Lifecycle(long nowNanos, ControlContext context, ClusterMemory memory, ControlOutput output) {
+  Lifecycle(
+      long nowNanos,
+      ControlContext context,
+      ClusterMemory memory,
+      Readiness readiness,
+      ControlOutput output) {
+    this.readiness = readiness;
     this.context = context;
     this.memory = memory;
     this.output = output;
     publisher = new StatePublisher(context, memory, output);
-    joiner = new Joiner(nowNanos, context, memory);
+    joiner = new Joiner(nowNanos, context, memory, readiness);
   }
 
   @Override
@@ -65,7 +72,7 @@ final class Lifecycle implements RecoveryHost {
   }
 
   NodePhase getPhase() {
-    if (hasLeft || isStuck) {
+    if (hasLeft || readiness.getImpairment() == Impairment.DATA_LOOP) {
       return hasLeft ? NodePhase.LEFT : NodePhase.STUCK;
     }
     if (session == null) {
@@ -80,7 +87,7 @@ final class Lifecycle implements RecoveryHost {
   }
 
   void becomeMember(long nowNanos, ViewHistory history) {
-    if (joiner == null || getPhase() != NodePhase.JOINING) {
+    if (joiner == null) {
       throw new IllegalStateException(
           "phase transition: phase="
               + getPhase()
@@ -88,7 +95,7 @@ final class Lifecycle implements RecoveryHost {
               + history.getView().getRef());
     }
     joiner = null;
-    session = new MemberSession(nowNanos, context, memory, publisher, history);
+    session = new MemberSession(nowNanos, context, memory, readiness, publisher, history);
     if (isStopping) {
       session.setIntent(Intent.DRAIN);
     }
@@ -135,8 +142,8 @@ final class Lifecycle implements RecoveryHost {
   @Override
   public void restartJoining(long nowNanos) {
     deactivate(nowNanos);
-    if (!hasLeft && !isStuck) {
-      joiner = new Joiner(nowNanos, context, memory);
+    if (!hasLeft) {
+      joiner = new Joiner(nowNanos, context, memory, readiness);
     }
   }
 
@@ -144,15 +151,6 @@ final class Lifecycle implements RecoveryHost {
   public void sendNotice(long nowNanos, NodeAddress destination) {
     if (session != null) {
       session.getNotices().send(nowNanos, destination);
-    }
-  }
-
-  void setStuck(long nowNanos, boolean isDataLoopStuck) {
-    if (isDataLoopStuck != isStuck) {
-      isStuck = isDataLoopStuck;
-      if (session == null || isStopping) {
-        restartJoining(nowNanos);
-      }
     }
   }
 
@@ -193,8 +191,12 @@ final class Lifecycle implements RecoveryHost {
   }
 
   void poll(long nowNanos) {
+    readiness.poll(nowNanos, session != null && session.hasQuorum(nowNanos));
+    if (isStopping && getPhase() == NodePhase.STUCK) {
+      deactivate(nowNanos);
+    }
     if (session != null) {
-      session.poll(nowNanos, isStuck);
+      session.poll(nowNanos);
       checkSession(nowNanos);
     }
     if (isStopping && joiner != null && !joiner.mayBeAdmitted(nowNanos)) {
@@ -214,6 +216,7 @@ final class Lifecycle implements RecoveryHost {
 
   private void endSession(long nowNanos, MemberSession ended) {
     session = null;
+    readiness.leaveView(nowNanos);
     View view = ended.getView();
     // Under `available`, this node's own view numbers say nothing about the side that it rejoins.
     int lowerBound = Math.max(view.getNumber() + 1, ended.getRemovalViewNumber());

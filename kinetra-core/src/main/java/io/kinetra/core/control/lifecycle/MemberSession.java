@@ -11,7 +11,9 @@ import io.kinetra.core.control.consensus.Proposer;
 import io.kinetra.core.control.lease.Lease;
 import io.kinetra.core.control.lease.LeaseManager;
 import io.kinetra.core.control.lease.SilenceDetector;
+import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewCompletion;
@@ -52,7 +54,7 @@ final class MemberSession {
   private final SplitPolicy policy;
   private final Learner learner;
   private final NoticeSender notices;
-  private final ReadmissionBackoff backoff;
+  private final Readiness readiness;
   private final AdmissionService admissions;
   private Acceptor acceptor;
 
@@ -66,7 +68,6 @@ final class MemberSession {
   private long formationEndNanos;
 
   private Intent intent = Intent.STAY;
-  private boolean isImpaired;
   private boolean hasEnded;
   private int removalViewNumber;
   private NodeAddress informer = NodeAddress.NONE;
@@ -75,10 +76,12 @@ final class MemberSession {
       long nowNanos,
       ControlContext context,
       ClusterMemory memory,
+      Readiness readiness,
       StatePublisher publisher,
       ViewHistory history) {
     this.context = context;
     this.memory = memory;
+    this.readiness = readiness;
     this.publisher = publisher;
     this.history = history;
     lastRolePollNanos = nowNanos;
@@ -90,7 +93,6 @@ final class MemberSession {
     lease = leases.getLease();
     learner = new Learner(context, history);
     notices = new NoticeSender(context, history, lease, memory);
-    backoff = new ReadmissionBackoff(context.config());
     admissions = new AdmissionService(context, history, notices, selfSlot);
     context.messenger().setIdentity(memory.getClusterId(), getView().getNumber());
     announceView(nowNanos, new ObjectOpenHashSet<>());
@@ -106,6 +108,10 @@ final class MemberSession {
 
   NodeAddress getLeaderAddress() {
     return getView().getAddress(leases.getLeaderSlot());
+  }
+
+  boolean hasQuorum(long nowNanos) {
+    return lease.hasFreshQuorum(nowNanos);
   }
 
   Intent getIntent() {
@@ -196,7 +202,7 @@ final class MemberSession {
             notice);
     if (reaction == Reaction.REJOIN) {
       informer = source;
-      end(notice.subjectGeneration() == getGeneration() ? notice.removalViewNumber() : 0);
+      end(nowNanos, notice.subjectGeneration() == getGeneration() ? notice.removalViewNumber() : 0);
     } else if (reaction != Reaction.IGNORE) {
       notices.sendChallenge(
           nowNanos, source, reaction == Reaction.CHALLENGE ? nowNanos : 0, notice.challengeNanos());
@@ -213,9 +219,7 @@ final class MemberSession {
       return;
     }
     if (leader != null) {
-      if (!backoff.delaysRequest(nowNanos, request)) {
-        leader.handleJoinRequest(nowNanos, request, nowNanos >= formationEndNanos);
-      }
+      leader.handleJoinRequest(nowNanos, request, nowNanos >= formationEndNanos);
       notices.sweepIfReturning(nowNanos, request.address());
     } else if (request.address().equals(getLeaderAddress())
         && request.provesEndOfMember(getView())) {
@@ -241,10 +245,7 @@ final class MemberSession {
     }
   }
 
-  void poll(long nowNanos, boolean isDataLoopStuck) {
-    // A member that cannot serve says so, and is evicted if those that can are a quorum.
-    isImpaired = isDataLoopStuck || context.membership().isImpaired();
-    context.membership().setHasQuorum(lease.hasFreshQuorum(nowNanos));
+  void poll(long nowNanos) {
     learner.poll(nowNanos);
     pollRoles(nowNanos);
     boolean needsNoView =
@@ -252,7 +253,7 @@ final class MemberSession {
             && ((getView().getMemberCount() == 1 && !learner.isAnnouncing())
                 || nowNanos >= lease.getExpiryNanos());
     if (needsNoView || (learner.hasFailed() && policy.hasOneHistory())) {
-      end(0);
+      end(nowNanos, 0);
     }
     if (!hasEnded) {
       publisher.publishChanges(nowNanos, history, selfSlot, lease);
@@ -360,7 +361,7 @@ final class MemberSession {
             requestedShardStep,
             intent,
             acceptor.getAcceptedValue() != null,
-            isImpaired));
+            readiness.getImpairment()));
   }
 
   private void lead(long nowNanos, Leader role) {
@@ -369,6 +370,12 @@ final class MemberSession {
     ViewDelta decided = role.poll(nowNanos, lease.getSettledViewNumber());
     if (decided != null) {
       long fenceNanos = leases.computeFenceNanos(nowNanos, decided.evictedSlots());
+      for (int slot : decided.evictedSlots()) {
+        context
+            .events()
+            .onEviction(
+                nowNanos, getView().getMember(slot), role.explainEviction(nowNanos, slot, decided));
+      }
       learner.announce(nowNanos, decided, fenceNanos, selfSlot);
       install(nowNanos, decided, fenceNanos, /* isOwnDecision= */ true);
     }
@@ -381,7 +388,7 @@ final class MemberSession {
     if (view.getGeneration(selfSlot) != getGeneration()) {
       if (policy.isRemovalBinding(previous, delta, selfSlot)) {
         memory.setRemovalDecision(learner.createCompleteDecision(delta, leaseEndNanos - nowNanos));
-        end(view.getNumber());
+        end(nowNanos, view.getNumber());
       }
       return;
     }
@@ -392,7 +399,7 @@ final class MemberSession {
     if (nowNanos < formationEndNanos && view.getSlotCount() > previous.getSlotCount()) {
       formationEndNanos = nowNanos + FORMATION_NANOS;
     }
-    recordRemovals(nowNanos, view);
+
     history.append(delta, new FencedView(view, fenceNanos));
     acceptor = new Acceptor(view, memory.getStore());
 
@@ -412,26 +419,22 @@ final class MemberSession {
     admissions.welcomeJoiners(previous, delta);
   }
 
-  private void recordRemovals(long nowNanos, View next) {
-    SilenceDetector detector = leases.getDetector();
-    View view = getView();
-    for (int slot = 0; detector != null && slot < view.getSlotCount(); slot++) {
-      if (view.isOccupied(slot) && view.getGeneration(slot) != next.getGeneration(slot)) {
-        backoff.recordRemoval(nowNanos, view.getAddress(slot), detector.getContactNanos(slot));
-      }
-    }
-  }
-
   private void announceView(long nowNanos, ObjectSet<NodeAddress> leftAddresses) {
 
     publisher.announceView(nowNanos, history);
+    readiness.enterView(nowNanos, getView());
     context
         .membership()
         .applyView(nowNanos, memory.getClusterId(), getView(), selfSlot, leftAddresses);
     publisher.publishChanges(nowNanos, history, selfSlot, lease);
   }
 
-  private void end(int viewNumber) {
+  private void end(long nowNanos, int viewNumber) {
+    // A member that was serving until now has not failed: it leaves, or merges into another side.
+    if (!hasQuorum(nowNanos) || readiness.getImpairment() != Impairment.NONE) {
+      readiness.recordEviction(
+          Math.min(nowNanos, Math.max(lease.getExpiryNanos(), leases.getViewStartNanos())));
+    }
     hasEnded = true;
     removalViewNumber = viewNumber;
   }

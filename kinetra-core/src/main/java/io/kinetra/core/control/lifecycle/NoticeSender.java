@@ -7,7 +7,6 @@ import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
-import io.kinetra.core.wire.JoinMessages.JoinRequest;
 import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import it.unimi.dsi.fastutil.objects.ObjectList;
 
@@ -46,17 +45,9 @@ final class NoticeSender {
     sendChallenge(nowNanos, address, 0, 0);
   }
 
-  /** Answers {@code request} with a notice of the same size, which shows the joiner its delay. */
-  void answer(long nowNanos, JoinRequest request) {
-    context.send(
-        request.address(),
-        createNotice(nowNanos, request.address(), 0, request.sentNanos(), request.isPadded()));
-  }
-
   /** Sends a notice that challenges {@code address}, answers its challenge, or both. */
   void sendChallenge(long nowNanos, NodeAddress address, long challengeNanos, long echoNanos) {
-    context.send(
-        address, createNotice(nowNanos, address, challengeNanos, echoNanos, /* isPadded= */ false));
+    context.send(address, createNotice(nowNanos, address, challengeNanos, echoNanos));
   }
 
   /** Claims no quorum in notices before {@code endNanos}, so no other side yields to this one. */
@@ -110,7 +101,7 @@ final class NoticeSender {
   }
 
   private ViewNotice createNotice(
-      long nowNanos, NodeAddress address, long challengeNanos, long echoNanos, boolean isPadded) {
+      long nowNanos, NodeAddress address, long challengeNanos, long echoNanos) {
     View view = history.getView();
     int slot = view.findLastSlot(address);
     int oldestSlot = view.getOldestSlot();
@@ -124,7 +115,6 @@ final class NoticeSender {
         echoNanos,
         context.config().getFingerprint(),
         slot < 0 ? 0 : view.getLastGeneration(slot),
-        slot < 0 ? 0 : view.getRemovalViewNumber(slot),
-        isPadded);
+        slot < 0 ? 0 : view.getRemovalViewNumber(slot));
   }
 }

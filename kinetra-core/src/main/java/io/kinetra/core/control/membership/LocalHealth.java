@@ -1,6 +1,7 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
+import java.util.EnumSet;
 
 /**
  * A node's estimate of whether unanswered probes are its own fault: Lifeguard's health multiplier.
@@ -10,7 +11,15 @@ import io.kinetra.core.config.Config;
  * that probes cannot keep an overloaded machine overloaded, and it delays verdicts. A split does
  * not raise it: there, a member answers the first ping or none.
  */
-final class LocalHealth {
+public final class LocalHealth {
+  /** What the detector notices on behalf of the node's verdict on whether it can serve. */
+  public enum Symptom {
+    /** A ping was lost, or a link has stalled at either end. */
+    LOSS,
+    /** The control loop was paused or starved. */
+    LATE_TIMER
+  }
+
   /** The limit on the score, which delays a verdict by 1.5 s with the default retry interval. */
   static final int MAX_SCORE = 12;
 
@@ -18,12 +27,22 @@ final class LocalHealth {
   private final long isolationTimeoutNanos;
   private int score;
   private long lastReceiveNanos;
+  private final EnumSet<Symptom> symptoms = EnumSet.noneOf(Symptom.class);
 
   LocalHealth(Config config) {
     isEnabled = config.get(MembershipConfig.LOCAL_HEALTH);
     // Below the probe timeout, so that isolation is known before the first suspicion that it
     // causes.
     isolationTimeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) * 3 / 4;
+  }
+
+  /** Returns whether {@code symptom} has occurred since the last call for it. */
+  public boolean takeSymptom(Symptom symptom) {
+    return symptoms.remove(symptom);
+  }
+
+  void recordSymptom(Symptom symptom) {
+    symptoms.add(symptom);
   }
 
   boolean isEnabled() {

@@ -202,11 +202,6 @@ final class MemberTable {
     return view.getMemberCount();
   }
 
-  /** Returns the number of members in {@code status}, this node included. */
-  int countMembers(MemberStatus status) {
-    return statusCounts[STATUSES.indexOf(status)];
-  }
-
   /** Returns the member {@code distance} positions after this node in cyclic slot order. */
   int getSlotAfterSelf(int distance) {
     return occupiedSlots[(selfRank + distance) % getMemberCount()];

@@ -1,6 +1,7 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.control.membership.Probe.Trigger;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberStatus;
@@ -13,8 +14,6 @@ import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.MembershipMessages.Ack;
 import io.kinetra.core.wire.MembershipMessages.Ping;
 import io.kinetra.core.wire.MembershipMessages.StallReport;
-import io.kinetra.core.wire.PathMessages.PathProbe;
-import io.kinetra.core.wire.PathMessages.PathProbeAck;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -50,14 +49,11 @@ public final class Membership {
   private final Prober prober;
   private final Gossiper gossiper;
   private final RoundSchedule schedule;
-  private final PathMonitor pathMonitor;
-  private final ReachMonitor reachMonitor;
   private final MessageHandler handler;
   private final NonMemberProbing nonMemberProbing;
   private final long latenessThresholdNanos;
   private long deadlineNanos = Long.MAX_VALUE;
   private boolean isLinkProbeAllowed = true;
-  private boolean hasQuorum;
 
   /** Creates a detector that stays inactive until a view contains this node. */
   public Membership(NodeIdentity identity, Config config, Transport transport, EventSink events) {
@@ -67,11 +63,7 @@ public final class Membership {
 
     health = new LocalHealth(config);
     gossipQueue = new GossipQueue(config);
-    pathMonitor = new PathMonitor(config, table, sender, random);
-    reachMonitor = new ReachMonitor(config, table, sender, random);
-    prober =
-        new Prober(
-            config, table, sender, gossipQueue, health, pathMonitor, reachMonitor, events, random);
+    prober = new Prober(config, table, sender, gossipQueue, health, events, random);
     EntryExporter exporter = new EntryExporter(table, prober, health);
     gossiper = new Gossiper(config, table, sender, gossipQueue, exporter, random);
     schedule = new RoundSchedule(config);
@@ -86,7 +78,7 @@ public final class Membership {
             merger,
             schedule,
             new AntiEntropy(config, table, sender, exporter, random),
-            pathMonitor,
+            health,
             events);
     latenessThresholdNanos = config.get(MembershipConfig.RETRY_INTERVAL);
   }
@@ -106,9 +98,6 @@ public final class Membership {
     int previousSelfSlot = table.getSelfSlot();
     sender.setClusterId(clusterId);
     IntList changedSlots = table.applyView(nowNanos, view, selfSlot, leftAddresses);
-    if (!changedSlots.isEmpty()) {
-      reachMonitor.enterView();
-    }
     for (int slot : changedSlots) {
       prober.cancelProbe(slot);
       gossipQueue.remove(slot);
@@ -120,7 +109,6 @@ public final class Membership {
       prober.restart();
       gossipQueue.clear();
       schedule.start(nowNanos, random);
-      pathMonitor.start(nowNanos);
       health.recordReceive(nowNanos);
       nonMemberProbing.start();
       deadlineNanos = nowNanos;
@@ -146,19 +134,10 @@ public final class Membership {
    */
   public boolean handleNonMemberMessage(
       long nowNanos,
-      long clusterId,
       NodeAddress source,
       int senderGeneration,
       int senderRefutation,
       ControlMessage message) {
-    if (message instanceof PathProbe probe) {
-      pathMonitor.handleProbe(clusterId, source, probe);
-      return true;
-    }
-    if (message instanceof PathProbeAck ack) {
-      handlePathProbeAck(nowNanos, source, ack);
-      return true;
-    }
     return table.hasSelf()
         ? message instanceof Ping ping && nonMemberProbing.answerPing(source, ping)
         : message instanceof Ack ack
@@ -200,7 +179,7 @@ public final class Membership {
    * paused peer is not flooded by all its callers.
    */
   public void probePeer(long nowNanos, int slot) {
-    pathMonitor.requestCheck();
+    health.recordSymptom(Symptom.LOSS);
     if (table.hasSelf()
         && isLinkProbeAllowed
         && table.isPeer(slot)
@@ -229,14 +208,10 @@ public final class Membership {
       }
     }
     prober.poll(nowNanos);
-    pathMonitor.poll(nowNanos);
-    reachMonitor.poll(nowNanos, hasQuorum && table.hasSelf());
     gossiper.poll(nowNanos);
     deadlineNanos =
         Math.min(
-            Math.min(
-                schedule.getDeadlineNanos(),
-                Math.min(pathMonitor.getDeadlineNanos(), reachMonitor.getDeadlineNanos())),
+            schedule.getDeadlineNanos(),
             Math.min(prober.getDeadlineNanos(), gossiper.getDeadlineNanos()));
   }
 
@@ -266,21 +241,6 @@ public final class Membership {
     return table.getDeadRefutations();
   }
 
-  /** Returns whether this node, a member or not, exchanges data with too few members to serve. */
-  public boolean isImpaired() {
-    return pathMonitor.isImpaired() || reachMonitor.isShort();
-  }
-
-  /** Sets whether a quorum of the view is known to be working. */
-  public void setHasQuorum(boolean isWorking) {
-    hasQuorum = isWorking;
-  }
-
-  /** Makes an impaired non-member test its paths to the view of the member at {@code address}. */
-  public void testPathsToViewOf(NodeAddress address) {
-    pathMonitor.requestSample(address);
-  }
-
   /**
    * Returns the slots that are dead now: immutable, and the same instance while nothing changes.
    */
@@ -288,28 +248,8 @@ public final class Membership {
     return table.getDeadSlots();
   }
 
-  public int getSuspectCount() {
-    return table.countMembers(MemberStatus.SUSPECT);
-  }
-
-  public int getDeadCount() {
-    return table.countMembers(MemberStatus.DEAD);
-  }
-
-  /** Returns the local health score: 0 if healthy, and up to 12 after late timers and late acks. */
-  public int getHealthScore() {
-    return health.getScore();
-  }
-
-  private void handlePathProbeAck(long nowNanos, NodeAddress source, PathProbeAck ack) {
-    if (ack.number() >= Census.FIRST_NUMBER) {
-      reachMonitor.handleAck(ack.number());
-      return;
-    }
-    pathMonitor.handleAck(nowNanos, source, ack);
-    if (!table.hasSelf() && !ack.members().isEmpty()) {
-      reachMonitor.handleSample(ack.members());
-    }
+  public LocalHealth getHealth() {
+    return health;
   }
 
   private void runRound(long nowNanos) {
@@ -317,6 +257,7 @@ public final class Membership {
 
     int slot = table.getSlotAfterSelf(schedule.getDistance(table.getMemberCount()));
     if (table.isDead(slot)) {
+      health.recordSymptom(Symptom.LOSS);
       // This ping discovers a heal, however long the split lasts.
       prober.sendSinglePing(nowNanos, slot);
     }

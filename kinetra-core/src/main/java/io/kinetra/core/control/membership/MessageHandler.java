@@ -1,5 +1,6 @@
 package io.kinetra.core.control.membership;
 
+import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.wire.ControlMessage;
@@ -28,7 +29,7 @@ final class MessageHandler {
   private final EntryMerger merger;
   private final RoundSchedule schedule;
   private final AntiEntropy antiEntropy;
-  private final PathMonitor pathMonitor;
+  private final LocalHealth health;
   private final EventSink events;
   private long noticeBusyUntilNanos = Long.MIN_VALUE;
 
@@ -39,7 +40,7 @@ final class MessageHandler {
       EntryMerger merger,
       RoundSchedule schedule,
       AntiEntropy antiEntropy,
-      PathMonitor pathMonitor,
+      LocalHealth health,
       EventSink events) {
     this.table = table;
     this.sender = sender;
@@ -48,7 +49,7 @@ final class MessageHandler {
     this.merger = merger;
     this.schedule = schedule;
     this.antiEntropy = antiEntropy;
-    this.pathMonitor = pathMonitor;
+    this.health = health;
     this.events = events;
   }
 
@@ -80,7 +81,7 @@ final class MessageHandler {
     } else if (message instanceof SyncRequest request) {
       antiEntropy.handleRequest(nowNanos, slot, request);
     } else if (message instanceof StallReport) {
-      pathMonitor.requestCheck();
+      health.recordSymptom(Symptom.LOSS);
     } else {
       reject(nowNanos, slot, RejectReason.MALFORMED);
     }

@@ -1,6 +1,7 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.control.membership.Probe.Trigger;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
@@ -44,8 +45,6 @@ final class Prober {
   private final MessageSender sender;
   private final GossipQueue gossipQueue;
   private final LocalHealth health;
-  private final PathMonitor pathMonitor;
-  private final ReachMonitor reachMonitor;
   private final EventSink events;
   private final SeededRandom random;
   private final ProbeTimeline timeline;
@@ -56,7 +55,6 @@ final class Prober {
   private final int passTickCount;
   private final boolean isVerifying;
   private final Int2ObjectLinkedOpenHashMap<Probe> probes = new Int2ObjectLinkedOpenHashMap<>(4);
-  private final RecontactQueue recontactSlots = new RecontactQueue();
   private final List<MemberEntry> indirectTargets = new ArrayList<>();
   private long tick;
   private long nextTickNanos;
@@ -69,16 +67,12 @@ final class Prober {
       MessageSender sender,
       GossipQueue gossipQueue,
       LocalHealth health,
-      PathMonitor pathMonitor,
-      ReachMonitor reachMonitor,
       EventSink events,
       SeededRandom random) {
     this.table = table;
     this.sender = sender;
     this.gossipQueue = gossipQueue;
     this.health = health;
-    this.pathMonitor = pathMonitor;
-    this.reachMonitor = reachMonitor;
     this.events = events;
     this.random = random;
     timeline = new ProbeTimeline(config);
@@ -95,7 +89,7 @@ final class Prober {
     Probe probe = probes.get(slot);
     if (probe == null) {
       probe = new Probe(slot, trigger);
-      probes.put(slot, probe);
+      probes.putAndMoveToFirst(slot, probe);
     }
     return probe;
   }
@@ -125,7 +119,6 @@ final class Prober {
   void restart() {
     probes.clear();
     sweep.stop();
-    recontactSlots.clear();
     table.clearVerifiedSlots();
     for (int slot = 0; slot < table.getView().getSlotCount(); slot++) {
       if (table.isPeer(slot) && !table.isAlive(slot) && (table.hasSelf() || !table.isDead(slot))) {
@@ -138,11 +131,12 @@ final class Prober {
    * Checks every verdict again, because a dead member's return suggests that a split has healed.
    */
   void recheckVerdicts() {
-    table.clearVerifiedSlots().forEach(recontactSlots::add);
+    table.clearVerifiedSlots().forEach(this::scheduleRecontact);
   }
 
+  /** Probes a suspect or dead member again, after the other probes that wait for the budget. */
   void scheduleRecontact(int slot) {
-    recontactSlots.add(slot);
+    probes.putIfAbsent(slot, new Probe(slot, Trigger.REPORT));
   }
 
   void extendSweep(int visitCount) {
@@ -152,6 +146,7 @@ final class Prober {
   /** Records that a timer fired late, so acks may have been dropped by a full receive buffer. */
   void recordLateTimer() {
     health.raiseScore(2);
+    health.recordSymptom(Symptom.LATE_TIMER);
     wasLate = health.isEnabled();
   }
 
@@ -203,7 +198,7 @@ final class Prober {
   }
 
   long getDeadlineNanos() {
-    boolean isIdle = probes.isEmpty() && !sweep.isActive() && recontactSlots.isEmpty();
+    boolean isIdle = probes.isEmpty() && !sweep.isActive();
     return isIdle ? Long.MAX_VALUE : nextTickNanos;
   }
 
@@ -222,23 +217,14 @@ final class Prober {
         iterator.remove();
       }
     }
-    while (budget > 0 && !recontactSlots.isEmpty()) {
-      int slot = recontactSlots.removeRandom(random);
-      budget -=
-          table.isPeer(slot) && !table.isAlive(slot) ? runNew(nowNanos, slot, Trigger.REPORT) : 0;
-    }
     while (budget > 0 && sweep.isActive()) {
       int slot = sweep.takeSlot(table.getView().getSlotCount());
-      budget -=
-          table.isPeer(slot) && !table.isDead(slot) ? runNew(nowNanos, slot, Trigger.SWEEP) : 0;
+      if (table.isPeer(slot) && !table.isDead(slot) && !probes.containsKey(slot)) {
+        budget -= advanceProbe(nowNanos, startProbe(slot, Trigger.SWEEP)) ? 1 : 0;
+      }
     }
     wasLate = false;
     flushIndirectProbes();
-  }
-
-  /** Starts a probe in this tick unless {@code slot} has one, and returns how many it started. */
-  private int runNew(long nowNanos, int slot, Trigger trigger) {
-    return !probes.containsKey(slot) && advanceProbe(nowNanos, startProbe(slot, trigger)) ? 1 : 0;
   }
 
   /** Advances {@code probe} by one tick; returns false if it has ended. */
@@ -262,12 +248,11 @@ final class Prober {
 
   private void escalate(long nowNanos, Probe probe) {
     if (probe.age == 1 && probe.trigger == Trigger.SCHEDULE) {
-      pathMonitor.requestCheck();
+      health.recordSymptom(Symptom.LOSS);
     }
     if (!probe.isTimedOut && probe.age >= timeline.getTimeoutAge() && !table.isDead(probe.slot)) {
       probe.isTimedOut = true;
       extendSweep(sweepFactor);
-      reachMonitor.recordTimeout(nowNanos);
       probe.isGossipPending |= probe.getConfirmationCount() < Probe.MAX_CONFIRMATION_COUNT;
       if (table.isAlive(probe.slot)) {
         probe.isGossipPending = true;

@@ -58,11 +58,6 @@ public final class ClusterMemory {
     clusterId = newClusterId;
   }
 
-  /** Returns whether a generation of this process has ended. */
-  public boolean hasBeenMember() {
-    return previousGeneration != 0;
-  }
-
   public int getEvictionViewNumber() {
     return evictionViewNumber;
   }

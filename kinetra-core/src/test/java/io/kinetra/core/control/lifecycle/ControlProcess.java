@@ -6,9 +6,11 @@ import static io.kinetra.core.control.Durations.SECOND;
 
 import io.kinetra.core.ControlLoop;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.ViewCompletion;
@@ -23,6 +25,8 @@ import java.util.Queue;
 final class ControlProcess implements ControlOutput, EventSink, Transport {
   final int index;
   final List<RejectReason> rejections = new ArrayList<>();
+  final List<String> evictionReasons = new ArrayList<>();
+  Impairment impairment = Impairment.NONE;
   boolean isDataLoopStuck;
   boolean completesViews = true;
   byte[] hint;
@@ -160,6 +164,16 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
             submit(new ControlCommand.ConfirmHints(count));
           }
         });
+  }
+
+  @Override
+  public void onEviction(long nowNanos, Member member, String reason) {
+    evictionReasons.add(reason);
+  }
+
+  @Override
+  public void onImpairment(long nowNanos, Impairment newImpairment) {
+    impairment = newImpairment;
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.lifecycle.ControlCluster.NetworkRule;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodePhase;
 import java.util.List;
@@ -27,6 +28,23 @@ class EvictionTest {
     cluster.get(index).crash();
     cluster.waitUntilConverged(5 * SECOND);
     assertThat(cluster.listRunning()).allMatch(process -> process.lapseCount == 0);
+  }
+
+  /** Without the leader's evidence, its successor would need until 6 s after the crash. */
+  @ParameterizedTest(name = "pauseSeconds={0}")
+  @ValueSource(ints = {2, 60})
+  void continuesAnEvictionWhenTheLeaderPauses(int pauseSeconds) {
+    long totalNanos = 0;
+    for (int seed = 1; seed <= 20; seed++) {
+      ControlCluster cluster = ControlCluster.startFormed(seed, 12);
+      cluster.runFor(2 * SECOND);
+      cluster.get(7).crash();
+      cluster.schedule(2_500 * MILLISECOND, () -> cluster.get(0).pause(pauseSeconds * SECOND));
+      totalNanos +=
+          cluster.waitUntil(
+              "evicted", 10 * SECOND, () -> cluster.get(1).getState().view().getMemberCount() < 12);
+    }
+    assertThat(totalNanos / 20).isLessThan(5 * SECOND);
   }
 
   @ParameterizedTest(name = "nodeCount={0}")
@@ -94,6 +112,7 @@ class EvictionTest {
     cluster.runFor(cutMillis * MILLISECOND);
     cluster.rules.remove(split);
     cluster.runFor(15 * SECOND);
+
     assertThat(cluster.listRunning(isCutOff.negate()))
         .allMatch(
             process ->
@@ -197,11 +216,11 @@ class EvictionTest {
     assertThat(cluster.monitor.countEvictingViews()).isEqualTo(1);
   }
 
-  @Test
-  void keepsAMemberThatOnlyTheLeaderCannotReach() {
+  @ParameterizedTest(name = "delayNanos={0}")
+  @ValueSource(longs = {NetworkRule.DROP, 4 * SECOND})
+  void keepsAMemberThatOnlyTheLeaderCannotReach(long delayNanos) {
     ControlCluster cluster = ControlCluster.startFormed(1, 6);
-    cluster.rules.add(
-        (from, to, datagram) -> from * to == 0 && from + to == 4 ? NetworkRule.DROP : 0);
+    cluster.rules.add((from, to, datagram) -> from * to == 0 && from + to == 4 ? delayNanos : 0);
     cluster.runFor(30 * SECOND);
     cluster.get(5).crash();
     cluster.waitUntilConverged(7 * SECOND);
@@ -291,7 +310,10 @@ class EvictionTest {
     cluster.get(0).isDataLoopStuck = true;
     cluster.waitUntilConverged(12 * SECOND, index -> index != 0);
     assertThat(cluster.get(0).getStatus().phase()).isEqualTo(NodePhase.STUCK);
+    cluster.runFor(13 * SECOND);
+    cluster.waitUntilConverged(0, index -> index != 0);
     cluster.get(0).isDataLoopStuck = false;
+    cluster.waitUntil("recovered", 7 * SECOND, () -> cluster.get(0).impairment == Impairment.NONE);
     cluster.waitUntilConverged(3 * SECOND);
   }
 

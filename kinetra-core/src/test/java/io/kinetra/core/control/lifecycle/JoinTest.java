@@ -287,18 +287,21 @@ class JoinTest {
   }
 
   @Test
-  void keepsACrashLoopingAddressOutUntilAProcessStaysUp() {
+  void keepsSettlingBesideAddressesInCrashLoops() {
     ControlCluster cluster = ControlCluster.startFormed(1, 5);
-    for (int i = 0; i < 12; i++) {
-      cluster.start(4, NO_HINT);
-      cluster.runFor(50 * MILLISECOND);
-      cluster.get(4).crash();
-      cluster.runFor(1_200 * MILLISECOND);
+    for (int round = 0; round < 4; round++) {
+      int settledNumber = cluster.get(0).getState().settledViewNumber();
+      for (int i = 0; i < 10; i++) {
+        cluster.start(3 + i % 2, NO_HINT);
+        cluster.runFor(50 * MILLISECOND);
+        cluster.get(3 + i % 2).crash();
+        cluster.runFor(650 * MILLISECOND);
+      }
+      assertThat(cluster.get(0).getState().settledViewNumber()).isGreaterThan(settledNumber);
     }
-    assertThat(cluster.get(0).getState().view().getMemberCount()).isEqualTo(4);
-
+    cluster.start(3, NO_HINT);
     cluster.start(4, NO_HINT);
 
-    assertThat(cluster.waitUntilConverged(7 * SECOND)).isGreaterThan(5 * SECOND);
+    cluster.waitUntilConverged(7 * SECOND);
   }
 }

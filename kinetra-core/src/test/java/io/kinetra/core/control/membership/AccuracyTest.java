@@ -50,7 +50,8 @@ class AccuracyTest {
     }
 
     assertThat(network.findChanges(slot -> true, SUSPECT)).isEmpty();
-    assertThat(network.nodes.subList(0, 5)).allMatch(node -> node.membership.getHealthScore() > 0);
+    assertThat(network.nodes.subList(0, 5))
+        .allMatch(node -> node.membership.getHealth().getScore() > 0);
   }
 
   @Test

@@ -77,7 +77,7 @@ class DetectionTest {
 
     network.runFor(15 * SECOND);
 
-    assertThat(network.nodes.get(0).membership.getDeadCount()).isBetween(1, 30);
+    assertThat(network.nodes.get(0).membership.getDeadSlots().size()).isBetween(1, 30);
   }
 
   @Test
@@ -107,35 +107,6 @@ class DetectionTest {
     network.runFor(2_400 * MILLISECOND);
 
     assertThat(network.nodes.get(0).membership.getStatus(5)).isEqualTo(SUSPECT);
-  }
-
-  @ParameterizedTest(name = "nodeCount={0} isInbound={1}")
-  @CsvSource({"3,true", "3,false", "50,true", "50,false"})
-  void nodeWhoseFullSizeDatagramsAreDroppedIsImpaired(int nodeCount, boolean isInbound) {
-    TestNetwork network = new TestNetwork(nodeCount, 1);
-    network.dropRule = (from, to, length) -> length > 1_000 && (isInbound ? to : from) == 1;
-
-    network.runFor(25 * SECOND);
-
-    assertThat(network.nodes).allMatch(node -> node.membership.isImpaired() == (node.slot == 1));
-    network.heal();
-    network.runFor(2 * SECOND);
-    assertThat(network.nodes).noneMatch(node -> node.membership.isImpaired());
-  }
-
-  @ParameterizedTest(name = "seed={0}")
-  @ValueSource(longs = {1, 2, 3, 4, 5})
-  void stalledLinksRevealImpairedPathsOfNearlyHalfTheNodesWithin7Seconds(long seed) {
-    TestNetwork network = new TestNetwork(11, seed);
-    network.dropRule = (from, to, length) -> length >= 82 && to < 5;
-    for (int slot = 0; slot < 5; slot++) {
-      network.nodes.get(slot + 5).membership.probePeer(network.nowNanos, slot);
-      network.pollNode(slot + 5);
-    }
-
-    network.runFor(7 * SECOND);
-
-    assertThat(network.nodes).allMatch(node -> node.membership.isImpaired() == (node.slot < 5));
   }
 
   @Test

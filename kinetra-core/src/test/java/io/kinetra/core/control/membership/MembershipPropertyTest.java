@@ -123,7 +123,6 @@ class MembershipPropertyTest {
           nowNanos, random.nextInt(MEMBER_COUNT + 1), refutation, message);
       node.membership.handleNonMemberMessage(
           nowNanos,
-          TestNode.CLUSTER_ID,
           NodeAddress.ofIpv4(0, random.nextInt(MEMBER_COUNT + 2)),
           random.nextInt(2),
           refutation,

@@ -76,7 +76,6 @@ final class TestNode implements EventSink {
     if (header.getGeneration() == 0 || !view.isOccupied(slot)) {
       membership.handleNonMemberMessage(
           nowNanos,
-          CLUSTER_ID,
           NodeAddress.ofIpv4(0, senderSlot + 1),
           header.getGeneration(),
           header.getRefutation(),

@@ -1,0 +1,108 @@
+package io.kinetra.core.control.readiness;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.membership.MembershipConfig;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.wire.PathMessages.PathProbe;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.List;
+
+/**
+ * Tests whether this node reaches a quorum directly. Any two members that do have a neighbour in
+ * common, which can relay between them. A sample cannot tell 49% from 51%, so unless two thirds of
+ * it answer, a census goes on to ping every peer, repeatedly and for longer than a pause.
+ */
+final class Census {
+  /** The peers that are pinged first, for as long as a good link may take to answer. */
+  private static final int SAMPLE_SIZE = 6;
+
+  /** Afterwards, a tick has this many pings, or one for every eighth peer if that is more. */
+  private static final int MIN_BATCH_SIZE = 32;
+
+  /** Gives each peer of the silent half seven attempts, so a good link is missed once in 10^7. */
+  private static final int PINGS_PER_PEER = 4;
+
+  private final PeerCycle peers;
+  private final long tickNanos;
+  private final long timeoutTickCount;
+  private final ObjectLinkedOpenHashSet<NodeAddress> pingedPeers = new ObjectLinkedOpenHashSet<>(0);
+  private final ObjectLinkedOpenHashSet<NodeAddress> answeredPeers =
+      new ObjectLinkedOpenHashSet<>(0);
+  private int tickCount;
+  private int pingCount;
+  private long deadlineNanos = Durations.NEVER;
+  private boolean isFailing = true;
+
+  Census(Config config, PeerCycle peers) {
+    this.peers = peers;
+    tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
+    timeoutTickCount = config.get(MembershipConfig.PROBE_TIMEOUT) / tickNanos;
+  }
+
+  boolean isFailing() {
+    return isFailing;
+  }
+
+  /** Starts a census unless one runs. */
+  void start(long nowNanos) {
+    deadlineNanos =
+        deadlineNanos == Durations.NEVER && peers.countPeers() > 0 ? nowNanos : deadlineNanos;
+  }
+
+  /** Ends any census with the result {@code hasFailed}, and returns whether one was running. */
+  boolean finish(boolean hasFailed) {
+    boolean wasRunning = deadlineNanos != Durations.NEVER;
+    isFailing = hasFailed;
+    pingedPeers.clear();
+    pingedPeers.trim();
+    answeredPeers.clear();
+    answeredPeers.trim();
+    tickCount = 0;
+    pingCount = 0;
+    deadlineNanos = Durations.NEVER;
+    return wasRunning;
+  }
+
+  void handleAck(NodeAddress peer) {
+    if (pingedPeers.contains(peer) && answeredPeers.add(peer)) {
+      boolean isSampleGood = !isFailing && 3 * answeredPeers.size() > 2 * pingedPeers.size();
+      if (isSampleGood || peers.formsQuorumWith(answeredPeers)) {
+        finish(/* hasFailed= */ false);
+      }
+    }
+  }
+
+  void poll(long nowNanos) {
+    if (nowNanos < deadlineNanos) {
+      return;
+    }
+    int peerCount = peers.countPeers();
+    if (tickCount >= timeoutTickCount * 3 / 2 && pingCount >= PINGS_PER_PEER * peerCount) {
+      finish(!peers.formsQuorumWith(answeredPeers));
+      return;
+    }
+    deadlineNanos = nowNanos + tickNanos;
+    boolean isSample = tickCount++ < timeoutTickCount / 2 && !isFailing;
+    int maxPingCount =
+        pingCount
+            + (isSample
+                ? SAMPLE_SIZE
+                : Math.max(MIN_BATCH_SIZE, Math.min(pingCount, peerCount / 8)));
+    List<NodeAddress> sample = isSample ? List.copyOf(pingedPeers) : List.of();
+    for (int i = 0;
+        i < (sample.isEmpty() ? peerCount : sample.size()) && pingCount < maxPingCount;
+        i++) {
+      NodeAddress peer = sample.isEmpty() ? peers.takePeer() : sample.get(i);
+      pingedPeers.add(peer);
+      if (!answeredPeers.contains(peer)) {
+        pingCount++;
+        peers.send(peer, new PathProbe(PathProbe.CENSUS_NUMBER, /* isPadded= */ false));
+      }
+    }
+  }
+
+  long getNextDeadlineNanos() {
+    return deadlineNanos;
+  }
+}

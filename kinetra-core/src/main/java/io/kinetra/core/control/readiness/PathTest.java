@@ -1,0 +1,137 @@
+package io.kinetra.core.control.readiness;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.membership.MembershipConfig;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.PathMessages.PathProbe;
+import io.kinetra.core.wire.PathMessages.PathProbeAck;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+
+/**
+ * Tests this node's direct paths. One statistic covers cut links, heavy loss, long delays, a
+ * starved process and a path that drops full-size datagrams.
+ *
+ * <p>A <em>trial</em> sends two probes to one peer, one of them of full size, and passes if both
+ * are answered within half the probe timeout. A healthy node, with good links to half of the
+ * members, passes at least 40% of its trials. Trials run while the {@link FailureSum} is positive,
+ * so an undisturbed node needs one per check.
+ */
+final class PathTest {
+  private static final int TRIALS_PER_TICK = 2;
+  private static final int BOTH_ACKS = 3;
+
+  /**
+   * What a node must show. A trial adds 1 to the sum, a late one 2, and a pass takes a credit off.
+   */
+  enum Standard {
+    /** A rate of 20%. The limit is reached after 2.5 s without an answer. */
+    MEMBER(40, 5),
+    /** A rate of 33%, over enough trials that a node below 20% does not pass by chance. */
+    REJOIN(16, 3),
+    /** The same rate for a process against which there is no evidence: one pass suffices. */
+    FIRST_JOIN(3, 3);
+
+    private final int limit;
+    private final int passCredit;
+
+    Standard(int limit, int passCredit) {
+      this.limit = limit;
+      this.passCredit = passCredit;
+    }
+  }
+
+  /**
+   * A trial that has not timed out. Bit 0 of {@code ackMask} is its small probe, and bit 1 the
+   * other.
+   */
+  private record Trial(long startNanos, int ackMask) {}
+
+  private final PeerCycle peers;
+  private final long checkPeriodNanos;
+  private final long roundNanos;
+  private final long tickNanos;
+  private final long timeoutNanos;
+  private final Int2ObjectLinkedOpenHashMap<Trial> trials = new Int2ObjectLinkedOpenHashMap<>(2);
+  private Standard standard = Standard.FIRST_JOIN;
+  private FailureSum sum = new FailureSum(standard.limit, standard.limit);
+  private int trialNumber = PathProbe.CENSUS_NUMBER;
+  private long lastTrialNanos = Durations.DISTANT_PAST;
+  private long deadlineNanos;
+
+  PathTest(Config config, PeerCycle peers) {
+    this.peers = peers;
+    checkPeriodNanos = config.get(MembershipConfig.PATH_CHECK_PERIOD);
+    roundNanos = config.get(MembershipConfig.PROBE_PERIOD);
+    tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
+    timeoutNanos = config.get(MembershipConfig.PROBE_TIMEOUT) / 2;
+  }
+
+  /** Starts over. A member passes until it is shown to fail, and a joiner the other way round. */
+  void start(long nowNanos, Standard newStandard, SeededRandom random) {
+    boolean isMember = newStandard == Standard.MEMBER;
+    standard = newStandard;
+    sum = new FailureSum(standard.limit, isMember ? 0 : standard.limit);
+    trials.clear();
+    deadlineNanos = nowNanos + (isMember ? random.nextLong(checkPeriodNanos) : 0);
+  }
+
+  boolean isFailing() {
+    return sum.isFailing();
+  }
+
+  /** Starts a check within a round. */
+  void requestCheck() {
+    deadlineNanos = Math.min(deadlineNanos, lastTrialNanos + roundNanos);
+  }
+
+  void handleAck(long nowNanos, PathProbeAck ack) {
+    Trial trial = trials.get(ack.number());
+    if (trial == null || nowNanos - trial.startNanos() > timeoutNanos) {
+      // A link repairs a loss within a round trip, but a delay holds up its whole stream.
+      sum.add(ack.isPadded() ? 1 : 0);
+    } else if (trial.ackMask() != BOTH_ACKS) {
+      int ackMask = trial.ackMask() | (ack.isPadded() ? 2 : 1);
+      trials.put(ack.number(), new Trial(trial.startNanos(), ackMask));
+      sum.add(ackMask == BOTH_ACKS ? -standard.passCredit : 0);
+    }
+    scheduleTrials();
+  }
+
+  void poll(long nowNanos) {
+    if (nowNanos < getNextDeadlineNanos()) {
+      return;
+    }
+    if (sum.getValue() > 0) {
+      // The trials that a starved loop is too late to start have failed too.
+      sum.add(Math.min(nowNanos - deadlineNanos, timeoutNanos) / tickNanos * TRIALS_PER_TICK);
+    }
+    trials.values().removeIf(trial -> nowNanos - trial.startNanos() > timeoutNanos);
+    for (int count = sum.getValue() == 0 || sum.isAtLimit() ? 1 : TRIALS_PER_TICK;
+        count > 0;
+        count--) {
+      NodeAddress peer = peers.takePeer();
+      sum.add(1);
+      trialNumber = Math.max(PathProbe.CENSUS_NUMBER + 1, trialNumber + 1);
+      trials.put(trialNumber, new Trial(nowNanos, 0));
+      peers.send(peer, new PathProbe(trialNumber, /* isPadded= */ true));
+      peers.send(peer, new PathProbe(trialNumber, /* isPadded= */ false));
+    }
+    lastTrialNanos = nowNanos;
+    scheduleTrials();
+  }
+
+  long getNextDeadlineNanos() {
+    return peers.countPeers() == 0 ? Durations.NEVER : deadlineNanos;
+  }
+
+  /** At its limit the sum cannot rise, so one trial per round is enough to notice a recovery. */
+  private void scheduleTrials() {
+    deadlineNanos =
+        lastTrialNanos
+            + (sum.getValue() == 0
+                ? checkPeriodNanos
+                : sum.isAtLimit() && standard != Standard.FIRST_JOIN ? roundNanos : tickNanos);
+  }
+}

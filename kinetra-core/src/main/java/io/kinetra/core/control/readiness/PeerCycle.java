@@ -1,0 +1,80 @@
+package io.kinetra.core.control.readiness;
+
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.membership.SlotCycle;
+import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.Quorums;
+import io.kinetra.core.model.View;
+import io.kinetra.core.wire.ControlMessage;
+import it.unimi.dsi.fastutil.objects.ObjectSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The nodes whose paths this node tests: the other members of its view, dead ones included, or for
+ * a joiner a sample of the view that it asks to join.
+ */
+final class PeerCycle {
+  private static final int MAX_SAMPLE_SIZE = 32;
+
+  private final ControlContext context;
+  private final ClusterMemory memory;
+  private final SlotCycle order;
+  private View view = View.EMPTY;
+  private List<NodeAddress> sample = List.of();
+
+  PeerCycle(ControlContext context, ClusterMemory memory) {
+    this.context = context;
+    this.memory = memory;
+    order = new SlotCycle(context.random());
+  }
+
+  /** Sets the view that contains this node, or {@link View#EMPTY}, and discards the sample. */
+  void setView(View newView) {
+    view = newView;
+    sample = List.of();
+  }
+
+  void setSample(List<NodeAddress> members) {
+    sample = members.stream().filter(member -> !member.equals(context.selfAddress())).toList();
+  }
+
+  boolean isMember() {
+    return view.getMemberCount() > 0;
+  }
+
+  int countPeers() {
+    return isMember() ? view.getMemberCount() - 1 : sample.size();
+  }
+
+  boolean formsQuorumWith(ObjectSet<NodeAddress> reachedPeers) {
+    NodeAddress oldest = isMember() ? view.getAddress(view.getOldestSlot()) : NodeAddress.NONE;
+    boolean includesOldest = oldest.equals(context.selfAddress()) || reachedPeers.contains(oldest);
+    return Quorums.isQuorum(reachedPeers.size() + 1, includesOldest, countPeers() + 1);
+  }
+
+  /** Returns the next peer; {@link #countPeers} must be positive. */
+  NodeAddress takePeer() {
+    while (isMember()) {
+      NodeAddress address = view.getAddress(order.takeSlot(view.getSlotCount()));
+      if (!address.isNone() && !address.equals(context.selfAddress())) {
+        return address;
+      }
+    }
+    return sample.get(order.takeSlot(sample.size()));
+  }
+
+  /** Returns this member and some of its peers, or nothing if this node is not a member. */
+  List<NodeAddress> drawSample() {
+    List<NodeAddress> members = new ArrayList<>();
+    while (members.size() < Math.min(MAX_SAMPLE_SIZE, view.getMemberCount())) {
+      members.add(members.isEmpty() ? context.selfAddress() : takePeer());
+    }
+    return members;
+  }
+
+  void send(NodeAddress peer, ControlMessage message) {
+    context.messenger().sendToCluster(memory.getClusterId(), peer, message);
+  }
+}

@@ -1,0 +1,206 @@
+package io.kinetra.core.control.readiness;
+
+import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.membership.LocalHealth;
+import io.kinetra.core.control.membership.LocalHealth.Symptom;
+import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.event.Impairment;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.PathMessages.PathProbe;
+import io.kinetra.core.wire.PathMessages.PathProbeAck;
+import java.util.List;
+
+/**
+ * A process's one verdict on whether it can serve. A member reports it with every renewal, and is
+ * evicted while it is impaired. A joiner asks for admission only when it passes the same tests by a
+ * stricter standard, and after its probation.
+ *
+ * <p>Load is no impairment: an overloaded data loop keeps reporting progress while it sheds.
+ */
+public final class Readiness {
+  /** An active control loop is polled this often, so a longer gap is a pause of the process. */
+  private static final long MAX_POLL_GAP_NANOS = Durations.SECOND;
+
+  /** The interval of the data loop's reports. */
+  private static final long PROGRESS_NANOS = Durations.SECOND;
+
+  /** Long enough for the names to answer elsewhere, and short enough to converge within 30 s. */
+  private static final long PROBATION_NANOS = 12 * Durations.SECOND;
+
+  /** A node that fails again within this time of its return has not recovered. */
+  private static final long RELAPSE_NANOS = 30 * Durations.SECOND;
+
+  private final ControlContext context;
+  private final PeerCycle peers;
+  private final PathTest paths;
+  private final Census census;
+  private final FailureSum stall;
+  private Impairment impairment = Impairment.NONE;
+  private long lastPollNanos;
+
+  /** The running time that is left until the next report no longer counts as consecutive. */
+  private long streakTimeoutNanos;
+
+  private boolean isPauseExcused;
+  private long progressCreditNanos;
+  private boolean needsSlowStart = true;
+  private boolean hasFailedBefore;
+  private long relapseEndNanos = Durations.DISTANT_PAST;
+  private long probationEndNanos = Durations.DISTANT_PAST;
+
+  public Readiness(long nowNanos, ControlContext context, Config config, ClusterMemory memory) {
+    this.context = context;
+    peers = new PeerCycle(context, memory);
+    paths = new PathTest(config, peers);
+    census = new Census(config, peers);
+    stall = new FailureSum(config.get(ControlConfig.STUCK_TIMEOUT), 0);
+    lastPollNanos = nowNanos;
+  }
+
+  /**
+   * Returns the verdict of the last poll. The paths of a joiner count only for {@link #mayJoin}.
+   */
+  public Impairment getImpairment() {
+    return impairment;
+  }
+
+  public boolean mayJoin() {
+    return !stall.isFailing() && !paths.isFailing() && !census.isFailing();
+  }
+
+  /** Returns whether this joiner is new or was on probation, and so may not bear its full load. */
+  public boolean needsSlowStart() {
+    return needsSlowStart;
+  }
+
+  /** Credits the nth report in a row with n intervals, so only lasting progress lowers the sum. */
+  public void recordProgress(long nowNanos) {
+    countRunningTime(nowNanos);
+    progressCreditNanos = (streakTimeoutNanos > 0 ? progressCreditNanos : 0) + PROGRESS_NANOS;
+    streakTimeoutNanos = 2 * PROGRESS_NANOS;
+    isPauseExcused = false;
+    stall.add(-progressCreditNanos);
+  }
+
+  /** Follows this member into {@code view}. */
+  public void enterView(long nowNanos, View view) {
+    if (!peers.isMember()) {
+      needsSlowStart = false;
+      relapseEndNanos = hasFailedBefore ? nowNanos + RELAPSE_NANOS : Durations.DISTANT_PAST;
+    }
+    if (!peers.isMember() || view.getMemberCount() == 1) {
+      paths.start(nowNanos, PathTest.Standard.MEMBER, context.random());
+      census.finish(/* hasFailed= */ false);
+    }
+    peers.setView(view);
+    if (census.finish(census.isFailing())) {
+      census.start(nowNanos);
+    }
+  }
+
+  /**
+   * Records that the others have evicted this node, whose names are free from {@code
+   * leaseEndNanos}. Paths can be tested from outside, but a node that fails under load passes every
+   * test while it is idle. So it waits if its data loop was behind, or if the tests have already
+   * missed its fault.
+   */
+  public void recordEviction(long leaseEndNanos) {
+    if (stall.isAboveHalf() || leaseEndNanos < relapseEndNanos) {
+      probationEndNanos = leaseEndNanos + PROBATION_NANOS;
+      needsSlowStart = true;
+    }
+    hasFailedBefore = true;
+  }
+
+  /** Ends the membership; the entry test begins with {@link #testViewOf}. */
+  public void leaveView(long nowNanos) {
+    peers.setView(View.EMPTY);
+    paths.start(nowNanos, PathTest.Standard.REJOIN, context.random());
+    census.finish(/* hasFailed= */ true);
+  }
+
+  /** Makes this joiner test its paths to the view of {@code member}, unless it is on probation. */
+  public void testViewOf(long nowNanos, NodeAddress member) {
+    if (nowNanos >= probationEndNanos && !mayJoin()) {
+      peers.send(member, new PathProbe(PathProbe.SAMPLE_NUMBER, /* isPadded= */ false));
+    }
+  }
+
+  /**
+   * Handles {@code message} from any process of the cluster; false if it is of another protocol.
+   */
+  public boolean tryHandle(long nowNanos, NodeAddress source, ControlMessage message) {
+    if (message instanceof PathProbe probe) {
+      List<NodeAddress> members =
+          probe.number() == PathProbe.SAMPLE_NUMBER ? peers.drawSample() : List.of();
+      peers.send(source, new PathProbeAck(probe.number(), members, probe.isPadded()));
+    } else if (!(message instanceof PathProbeAck ack)) {
+      return false;
+    } else if (ack.number() == PathProbe.CENSUS_NUMBER) {
+      census.handleAck(source);
+    } else if (ack.members().isEmpty()) {
+      paths.handleAck(nowNanos, ack);
+    } else {
+      peers.setSample(ack.members());
+    }
+    return true;
+  }
+
+  /**
+   * Runs the tests and updates the verdict.
+   *
+   * @param hasQuorum whether a quorum of this member's view works. Without one, every census would
+   *     fail
+   */
+  public void poll(long nowNanos, boolean hasQuorum) {
+    LocalHealth health = context.membership().getHealth();
+    countRunningTime(nowNanos);
+    boolean wasPaused = health.takeSymptom(Symptom.LATE_TIMER);
+    if (wasPaused && !isPauseExcused) {
+      // A pause of the whole process spoils up to two intervals of the data loop.
+      isPauseExcused = true;
+      streakTimeoutNanos += 2 * PROGRESS_NANOS;
+    }
+    boolean hasLoss = health.takeSymptom(Symptom.LOSS);
+    if (hasLoss || wasPaused) {
+      paths.requestCheck();
+    }
+    if (peers.isMember() && !hasQuorum) {
+      census.finish(census.isFailing());
+    } else if (hasLoss || census.isFailing()) {
+      census.start(nowNanos);
+    }
+    paths.poll(nowNanos);
+    census.poll(nowNanos);
+    if (findImpairment() != impairment) {
+      impairment = findImpairment();
+      context.events().onImpairment(nowNanos, impairment);
+    }
+  }
+
+  public long getNextDeadlineNanos() {
+    return Math.min(paths.getNextDeadlineNanos(), census.getNextDeadlineNanos());
+  }
+
+  private Impairment findImpairment() {
+    if (stall.isFailing()) {
+      return Impairment.DATA_LOOP;
+    }
+    if (!peers.isMember() || mayJoin()) {
+      return Impairment.NONE;
+    }
+    return paths.isFailing() ? Impairment.PATHS : Impairment.REACH;
+  }
+
+  private void countRunningTime(long nowNanos) {
+    long runningNanos = Math.min(nowNanos - lastPollNanos, MAX_POLL_GAP_NANOS);
+    stall.add(runningNanos);
+    streakTimeoutNanos -= runningNanos;
+    lastPollNanos = nowNanos;
+  }
+}

@@ -1,0 +1,20 @@
+package io.kinetra.core.event;
+
+/** Why a node cannot serve, by its own verdict. */
+public enum Impairment {
+  NONE("it can serve"),
+  DATA_LOOP("its data loop makes no progress"),
+  PATHS("most of its round trips to other members are lost or late"),
+  REACH("it reaches no majority directly, and some member not even through a relay");
+
+  private final String description;
+
+  Impairment(String description) {
+    this.description = description;
+  }
+
+  /** Returns a clause about the node, for logs. */
+  public String describe() {
+    return description;
+  }
+}
