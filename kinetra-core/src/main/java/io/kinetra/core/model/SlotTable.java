@@ -142,6 +142,19 @@ final class SlotTable {
     tags[slot] = viewNumber;
   }
 
+  /** Encodes the index and content of each slot that differs in {@code successor}. */
+  byte[] encodeDifferingSlots(SlotTable successor) {
+    WireWriter writer = new WireWriter();
+    for (int slot = 0; slot < size(); slot++) {
+      // The other columns change only together with one of these.
+      if (flags[slot] != successor.flags[slot]
+          || generations[slot] != successor.generations[slot]) {
+        writeSlot(slot, writer.writeVarLong(slot));
+      }
+    }
+    return writer.toByteArray();
+  }
+
   void writeSlot(int slot, WireWriter writer) {
     addresses[slot].write(writer).writeByte(flags[slot]).writeVarLong(generations[slot]);
     writer.writeInt(machineIds[slot]).writeLong(memberIds[slot]).writeInt(tags[slot]);

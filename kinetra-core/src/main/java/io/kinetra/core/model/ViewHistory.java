@@ -2,8 +2,6 @@ package io.kinetra.core.model;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +87,7 @@ public final class ViewHistory {
         new UndoLog(
             parent.getSlotCount(),
             getFenceNanos(),
-            encodeUndoLog(parent, delta),
+            parent.getSlots().encodeDifferingSlots(next.view().getSlots()),
             parent.getProfileColumn(),
             parent.getWireVersion());
     steps.addLast(new Step(parent.getRef(), delta.encode(), undoLog));
@@ -170,19 +168,5 @@ public final class ViewHistory {
       }
     }
     return null;
-  }
-
-  private static byte[] encodeUndoLog(View parent, ViewDelta delta) {
-    IntList changedSlots = new IntArrayList(delta.evictedSlots());
-    changedSlots.addAll(delta.leftSlots());
-    changedSlots.addAll(delta.drainingSlots());
-    delta.admissions().forEach(admission -> changedSlots.add(admission.slot()));
-    WireWriter writer = new WireWriter();
-    for (int slot : changedSlots) {
-      if (slot < parent.getSlotCount()) {
-        parent.getSlots().writeSlot(slot, writer.writeVarLong(slot));
-      }
-    }
-    return writer.toByteArray();
   }
 }

@@ -66,7 +66,11 @@ class ViewTest {
         changes.get(2),
         admissions,
         List.of(createProfile("kind-" + random.nextInt(6))),
-        view.getWireVersion() + random.nextInt(2));
+        view.getWireVersion() + random.nextInt(2),
+        IntArrayList.toList(admissions.stream().mapToInt(Admission::slot)),
+        IntArrayList.toList(
+            IntStream.range(0, view.getSlotCount())
+                .filter(slot -> view.isStarting(slot) && random.nextInt(2) == 0)));
   }
 
   @ParameterizedTest(name = "seed={0}")
