@@ -19,8 +19,10 @@ import io.kinetra.harness.hosts.SingleHost;
 import io.kinetra.node.process.JvmLauncher;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
+import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.FaultTimeline;
+import io.kinetra.scenario.RelaySpec;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.ScenarioWriter;
 import io.kinetra.scenario.TimelineEvent;
@@ -64,9 +66,7 @@ public final class SocketRun {
   /** Plans the run; throws {@link BadInputException} if the run is impossible. */
   public SocketRun(Scenario scenario, SocketSettings settings, RunListener listener)
       throws IOException {
-    if (scenario.faults().stream().anyMatch(fault -> fault.effect() instanceof FaultEffect.Wire)) {
-      throw new BadInputException("faults of type wire run only in the simulator");
-    }
+    rejectSimulatorFeatures(scenario);
     this.scenario = scenario;
     this.timeline = FaultTimeline.resolve(scenario);
     this.settings = settings;
@@ -98,6 +98,20 @@ public final class SocketRun {
     }
     int hostCount = 1 + gatherOutput(keys);
     return new Result(List.of(files.outputDirectory()), hostCount, failures);
+  }
+
+  private static void rejectSimulatorFeatures(Scenario scenario) {
+    for (Fault fault : scenario.faults()) {
+      FaultEffect effect = fault.effect();
+      if (effect instanceof FaultEffect.Wire || effect instanceof FaultEffect.StoreStall) {
+        throw new BadInputException(
+            "faults of type " + effect.getType() + " run only in the simulator");
+      }
+    }
+    RelaySpec relay = scenario.workload().relay();
+    if (relay != null && relay.isParallel()) {
+      throw new BadInputException("workload.relay.parallel=true runs only in the simulator");
+    }
   }
 
   private Coordination connect(KeyRing keys) throws IOException, InterruptedException {

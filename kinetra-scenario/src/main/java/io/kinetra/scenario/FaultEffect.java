@@ -92,6 +92,16 @@ public sealed interface FaultEffect {
     }
   }
 
+  /** Holds every call to the checkpoint store until the condition ends. */
+  record StoreStall() implements FaultEffect {
+    public static final String TYPE = "store_stall";
+
+    @Override
+    public String getType() {
+      return TYPE;
+    }
+  }
+
   /** Separates the groups from each other; a node in no group reaches all. */
   record Partition(List<Selection> groups) implements FaultEffect {
     @Override

@@ -32,6 +32,7 @@ final class FaultReader {
     CORRUPT("rate from to"),
     BANDWIDTH("rate"),
     PARTITION("groups"),
+    STORE_STALL(""),
     PAUSE("nodes length"),
     SLOW("nodes factor"),
     CRASH("nodes restart_after disk"),
@@ -47,7 +48,9 @@ final class FaultReader {
     }
 
     List<String> getAcceptedKeys() {
-      return Stream.concat(COMMON_KEYS.stream(), Stream.of(keys.split(" ", -1))).toList();
+      return Stream.concat(
+              COMMON_KEYS.stream(), Stream.of(keys.split(" ", -1)).filter(key -> !key.isEmpty()))
+          .toList();
     }
   }
 
@@ -142,6 +145,7 @@ final class FaultReader {
           new FaultEffect.Recover(
               selections.readOptional(value, "nodes"),
               value.parseOrDefault("token_floor", FaultReader::parseTokenFloor, 0L));
+      case STORE_STALL -> new FaultEffect.StoreStall();
       case CLOCK -> readClock(value);
       case WIRE -> readWire(value);
     };

@@ -60,7 +60,8 @@ public final class ScenarioReader {
           "ramp",
           "durable_share",
           "traced_share",
-          "match");
+          "match",
+          "relay");
 
   private ScenarioReader() {}
 
@@ -182,7 +183,8 @@ public final class ScenarioReader {
             workload.parseOrDefault("ramp", ValueParsers.TIME, 0L),
             workload.parseOrDefault("durable_share", FRACTION, 0.0),
             workload.parseOrDefault("traced_share", FRACTION, WorkloadSpec.AUTOMATIC),
-            readMatch(workload.find("match")));
+            readMatch(workload.find("match")),
+            readRelay(workload.find("relay")));
     MatchSpec match = spec.match();
     if (match != null && spec.actorCount() < match.getActorCount()) {
       throw workload
@@ -221,6 +223,20 @@ public final class ScenarioReader {
             ValueParsers.createEnumParser(MatchSpec.Mode.NONE),
             MatchSpec.Mode.AUTOMATIC),
         match.parseOrDefault("fast_share", FRACTION, 0.0));
+  }
+
+  private static @Nullable RelaySpec readRelay(@Nullable YamlValue relay) {
+    if (relay == null) {
+      return null;
+    }
+    relay.checkKeys(List.of("pairs", "rate", "stop_share", "idle_timeout", "parallel"));
+    return new RelaySpec(
+        relay.getRequired("pairs").parse(createIntegerParser(1, MAX_ACTOR_COUNT)),
+        relay.getRequired("rate").parse(RATE),
+        relay.parseOrDefault("stop_share", FRACTION, 0.0),
+        relay.parseOrDefault(
+            "idle_timeout", createDurationParser("1ms", ValueParsers.MAX_TIME), 0L),
+        relay.parseOrDefault("parallel", ValueParsers::parseBoolean, false));
   }
 
   private static double parseRequestRate(String text) {

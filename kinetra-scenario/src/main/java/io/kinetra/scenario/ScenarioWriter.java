@@ -185,6 +185,7 @@ public final class ScenarioWriter {
   private static Mapping formatWorkload(WorkloadSpec workload) {
     double rate = workload.requestRate();
     MatchSpec match = workload.match();
+    RelaySpec relay = workload.relay();
     return new Mapping()
         .addIf(workload.actorCount() > 0, "actors", workload.actorCount())
         .addIf(workload.lifetimeNanos() > 0, "lifetime", formatTime(workload.lifetimeNanos()))
@@ -203,7 +204,17 @@ public final class ScenarioWriter {
             workload.tracedShare() != WorkloadSpec.AUTOMATIC,
             "traced_share",
             formatNumber(workload.tracedShare()))
-        .addIf(match != null, "match", match == null ? "" : formatMatch(match));
+        .addIf(match != null, "match", match == null ? "" : formatMatch(match))
+        .addIf(relay != null, "relay", relay == null ? "" : formatRelay(relay));
+  }
+
+  private static Mapping formatRelay(RelaySpec relay) {
+    return new Mapping()
+        .add("pairs", relay.pairCount())
+        .add("rate", formatNumber(relay.rate()))
+        .addIf(relay.stopShare() > 0, "stop_share", formatNumber(relay.stopShare()))
+        .addIf(relay.isDurable(), "idle_timeout", formatTime(relay.idleTimeoutNanos()))
+        .addIf(relay.isParallel(), "parallel", true);
   }
 
   private static Mapping formatMatch(MatchSpec match) {

@@ -67,7 +67,7 @@ final class TimelineResolver {
             nodeConditions.remove(index);
             emitNodeCondition(fault.getEndNanos(), condition);
           });
-    } else {
+    } else if (!(fault.effect() instanceof FaultEffect.StoreStall)) {
       networkFaults.add(resolveNetworkFault(fault, streamSeed, random));
     }
     steps.addEndMarker(fault.getEndNanos(), index);

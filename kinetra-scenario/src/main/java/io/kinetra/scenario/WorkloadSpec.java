@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param durableShare the share of names whose actors save a checkpoint after each message
  * @param tracedShare the share of names that have an event for each message, or {@link #AUTOMATIC}
  * @param match the matches that the names form, or null
+ * @param relay the actors that get only one-way messages, or null
  */
 public record WorkloadSpec(
     int actorCount,
@@ -29,7 +30,8 @@ public record WorkloadSpec(
     long rampNanos,
     double durableShare,
     double tracedShare,
-    @Nullable MatchSpec match) {
+    @Nullable MatchSpec match,
+    @Nullable RelaySpec relay) {
   /** The request rate that saturates the cluster. */
   public static final double MAX_RATE = Double.POSITIVE_INFINITY;
 
@@ -38,7 +40,7 @@ public record WorkloadSpec(
 
   /** No actors and no traffic. */
   public static final WorkloadSpec NONE =
-      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null);
+      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null);
 
   /** Creates a load without a ramp or checkpoints. */
   public WorkloadSpec(
@@ -62,7 +64,12 @@ public record WorkloadSpec(
         0,
         0,
         AUTOMATIC,
+        null,
         null);
+  }
+
+  public boolean needsStore() {
+    return durableShare > 0 || (relay != null && relay.isDurable());
   }
 
   public Ramp getRamp() {
@@ -87,6 +94,7 @@ public record WorkloadSpec(
     private double durableShare;
     private double tracedShare;
     private @Nullable MatchSpec match;
+    private @Nullable RelaySpec relay;
 
     private Builder(WorkloadSpec spec) {
       actorCount = spec.actorCount;
@@ -101,6 +109,7 @@ public record WorkloadSpec(
       durableShare = spec.durableShare;
       tracedShare = spec.tracedShare;
       match = spec.match;
+      relay = spec.relay;
     }
 
     public Builder setActorCount(int value) {
@@ -163,6 +172,11 @@ public record WorkloadSpec(
       return this;
     }
 
+    public Builder setRelay(@Nullable RelaySpec value) {
+      relay = value;
+      return this;
+    }
+
     public WorkloadSpec build() {
       return new WorkloadSpec(
           actorCount,
@@ -176,7 +190,8 @@ public record WorkloadSpec(
           rampNanos,
           durableShare,
           tracedShare,
-          match);
+          match,
+          relay);
     }
   }
 }

@@ -74,7 +74,7 @@ public final class ScenarioRunner {
     long lookaheadNanos = Fabric.getLookaheadNanos(scenario.network());
     // All nodes share the checkpoint store, so its calls need one order.
     Scheduler scheduler =
-        scenario.workload().durableShare() > 0
+        scenario.workload().needsStore()
             ? Scheduler.createSequential(partitionCount, lookaheadNanos)
             : Scheduler.createParallel(
                 partitionCount, lookaheadNanos, options.getMachineThreadCount());

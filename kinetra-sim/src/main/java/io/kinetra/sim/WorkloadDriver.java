@@ -3,6 +3,8 @@ package io.kinetra.sim;
 import io.kinetra.api.Application;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.View;
+import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.sim.fabric.NodeSoftware;
 import io.kinetra.sim.fabric.ProcessObserver;
@@ -28,12 +30,14 @@ import org.jspecify.annotations.Nullable;
 final class WorkloadDriver implements NodeSoftware {
   private static final long NOT_STARTED = -1;
   private static final int MAX_PRINTED_FAILURE_COUNT = 3;
+  private static final String STORE_EFFECT_PREFIX = "kinetra.checkpoint.";
 
   private final Scenario scenario;
   private final SimulationOptions options;
   private final ViewObserver observer;
   private final Function<SimulatedProcess, ProcessObserver> processObservers;
   private final SlotSampler sampler;
+  private final List<Fault> storeStalls;
   private final CheckpointStore store = new InMemoryCheckpointStore();
 
   /** The workload of each node's latest process; only that node's thread writes an element. */
@@ -53,6 +57,10 @@ final class WorkloadDriver implements NodeSoftware {
     this.scenario = scenario;
     this.options = options;
     sampler = SlotSampler.of(scenario.workload());
+    storeStalls =
+        scenario.faults().stream()
+            .filter(fault -> fault.effect() instanceof FaultEffect.StoreStall)
+            .toList();
     workloads = new Workload[scenario.cluster().nodeCount()];
   }
 
@@ -65,14 +73,15 @@ final class WorkloadDriver implements NodeSoftware {
             node,
             process.getNode().getStartCount() - 1,
             Instruments.create(process.getDataTrace(), NameSample.forSimulator(scenario), true),
-            sampler);
+            sampler,
+            process::spendCpu);
     workloads[node] = workload;
     if (loadStartNanos != NOT_STARTED) {
       startLoad(process);
     }
     List<Application> all = new ArrayList<>(options.applications());
     all.add(workload);
-    if (scenario.workload().durableShare() > 0) {
+    if (scenario.workload().needsStore()) {
       all.add(store);
     }
     return all;
@@ -98,6 +107,26 @@ final class WorkloadDriver implements NodeSoftware {
                   + ": "
                   + stackTrace);
     }
+  }
+
+  @Override
+  public void onGracefulStop(SimulatedProcess process) {
+    getWorkload(process).flush(process.getClock().toLocalNanos(process.getNode().getNowNanos()));
+  }
+
+  @Override
+  public long computeEffectStallNanos(long nowNanos, String effectName) {
+    long timeNanos = nowNanos - loadStartNanos;
+    for (Fault stall : storeStalls) {
+      long endNanos = Math.min(stall.getEndNanos(), scenario.durationNanos());
+      if (loadStartNanos != NOT_STARTED
+          && timeNanos >= stall.atNanos()
+          && timeNanos < endNanos
+          && effectName.startsWith(STORE_EFFECT_PREFIX)) {
+        return endNanos - timeNanos;
+      }
+    }
+    return 0;
   }
 
   @Override

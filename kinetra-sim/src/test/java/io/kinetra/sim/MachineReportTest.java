@@ -7,6 +7,7 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.scenario.ScenarioWriter;
+import io.kinetra.trace.LedgerCounters;
 import io.kinetra.trace.RunDirectory;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.verify.check.RunChecker;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +72,37 @@ class MachineReportTest {
     assertThatThrownBy(() -> ReportMerger.merge(List.of(parts.get(0), parts.get(0))))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("overlap");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "0.1"})
+  void judgesMovesAndOneWayMessagesAcrossMachines(String tracedShare) throws IOException {
+    Scenario scenario =
+        ScenarioReader.readText(
+            """
+            duration: 16s
+            cluster: {nodes: 4, machines: 2}
+            workload: {actors: 90, traced_share: %s, match: {size: 8, tick_rate: 5, placement: explicit}}
+            """
+                .formatted(tracedShare));
+    Report whole = run(scenario);
+    List<Report> parts = checkEachMachine(scenario);
+
+    Report merged = ReportMerger.merge(parts);
+
+    assertThat(merged.violations()).isEmpty();
+    assertThat(merged.oneWayMessages()).isEqualTo(whole.oneWayMessages());
+    assertThat(merged.oneWayMessages().handled()).isGreaterThan(12_000);
+    assertThat(merged.coverage().moveCount()).isGreaterThan(40);
+    assertThat(merged.placement().matchHandledShare()).isBetween(0.99, 1.0);
+    assertThat(parts.get(0).placement().matchHandledShare()).isNull();
+
+    Map<String, Long> counters = parts.get(1).ledger().get(0).counters();
+    counters.merge(LedgerCounters.HANDLED, -1L, Long::sum);
+    counters.merge(LedgerCounters.HANDED_OVER, 1L, Long::sum);
+    assertThat(ReportMerger.merge(parts).violations())
+        .extracting(Violation::invariant)
+        .containsExactlyInAnyOrder("S6", "S10");
   }
 
   @Test

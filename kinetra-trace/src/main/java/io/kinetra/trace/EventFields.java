@@ -87,7 +87,8 @@ public final class EventFields {
               .put("stack_trace", ActorException.read(event).stackTrace());
       case NOTE, FAILURE -> put("text", Records.readNote(event));
       case STATE -> putState(event.getNode(), StateChange.read(event));
-      case LOAD -> putLoad(LoadSample.read(event));
+      case ONE_WAY -> putOneWay(event.getNode(), OneWayStep.read(event));
+      case LOAD, LEDGER -> putLoad(LoadSample.read(event));
       case VIOLATION -> putViolation(LocalViolation.read(event));
     };
   }
@@ -226,6 +227,18 @@ public final class EventFields {
   private EventFields putState(int node, StateChange change) {
     put("event", change.step()).putActivation(node, change.fencingToken());
     return put("version", change.version()).put("start_ns", change.startNanos());
+  }
+
+  private EventFields putOneWay(int node, OneWayStep step) {
+    put("message_id", step.formatId()).put("name", step.target().format());
+    if (step.detail() instanceof OneWayStep.Handled handled) {
+      return put("event", "handled").putActivation(node, handled.fencingToken());
+    } else if (step.detail() instanceof OneWayStep.Dropped dropped) {
+      return put("event", "dropped").put("reason", dropped.reason()).put("text", dropped.text());
+    }
+    OneWayStep.Accepted accepted = (OneWayStep.Accepted) step.detail();
+    put("event", "accepted").put("view", accepted.viewNumber());
+    return putNode("primary", accepted.primary()).putNode("backup", accepted.backup());
   }
 
   private EventFields putLoad(LoadSample sample) {

@@ -41,5 +41,9 @@ public enum EventType {
   /** A recorded exception from application code; see {@link ActorException}. */
   EXCEPTION,
   /** The outcome of a move to another node; see {@link ActorMove}. */
-  MOVE
+  MOVE,
+  /** The start or end of a traced one-way message; see {@link OneWayStep}. */
+  ONE_WAY,
+  /** One second's untraced one-way messages and moves, as a sample of {@link LedgerCounters}. */
+  LEDGER
 }

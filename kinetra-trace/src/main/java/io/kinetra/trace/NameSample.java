@@ -2,6 +2,7 @@ package io.kinetra.trace;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.scenario.MatchSpec;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.WorkloadSpec;
 
@@ -36,6 +37,16 @@ public record NameSample(double share) {
         spec.requestRate() == WorkloadSpec.MAX_RATE ? SATURATED_NODE_RATE : spec.requestRate();
     double rate = nodeRate * (1 + spec.fanOut()) * scenario.cluster().nodeCount();
     return rate <= MAX_COMPLETE_RATE ? ALL : new NameSample(SAMPLED_RATE / rate);
+  }
+
+  /** Returns the part of this sample whose one-way messages are traced, which matches reduce. */
+  public NameSample selectOneWayTargets(WorkloadSpec spec) {
+    MatchSpec match = spec.match();
+    if (match == null || spec.tracedShare() != WorkloadSpec.AUTOMATIC) {
+      return this;
+    }
+    double tickRate = match.tickRate() * (1 + match.fastShare() * (MatchSpec.FAST_FACTOR - 1));
+    return new NameSample(Math.min(share, SAMPLED_RATE / (2 * tickRate * spec.actorCount())));
   }
 
   public boolean isComplete() {

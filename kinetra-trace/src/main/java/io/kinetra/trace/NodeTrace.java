@@ -1,10 +1,12 @@
 package io.kinetra.trace;
 
+import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
@@ -18,6 +20,7 @@ import io.kinetra.core.transport.Channel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +36,9 @@ public final class NodeTrace implements EventSink {
   private final NodeAddresses addresses;
   private final LongUnaryOperator toRunTime;
   private NameSample sample = NameSample.ALL;
-  private EventSink placementListener = EventSink.NONE;
+  private EventSink listener = EventSink.NONE;
+  private Supplier<View> viewSource = () -> View.EMPTY;
+  private ShardTable shards = ShardTable.EMPTY;
 
   /**
    * Creates the adapter.
@@ -53,14 +58,19 @@ public final class NodeTrace implements EventSink {
     this.toRunTime = toRunTime;
   }
 
-  /** Passes the moves and the load of this loop to {@code listener} too. */
-  public void setPlacementListener(EventSink listener) {
-    placementListener = listener;
+  /** Passes the moves, the load and the dead letters of this loop to {@code listener} too. */
+  public void setListener(EventSink listener) {
+    this.listener = listener;
   }
 
   /** Leaves out the route changes of the names outside {@code newSample}. */
   public void setSample(NameSample newSample) {
     sample = newSample;
+  }
+
+  /** Sets the source of the node's latest view, which gives the shards of one-way messages. */
+  public void setViewSource(Supplier<View> source) {
+    viewSource = source;
   }
 
   public int getNode() {
@@ -137,8 +147,42 @@ public final class NodeTrace implements EventSink {
     writer.commit();
   }
 
-  public void recordLoad(long nowNanos, LoadSample sample) {
-    sample.write(begin(EventType.LOAD, nowNanos));
+  /** Records that this node has accepted a one-way message; see {@link OneWayStep}. */
+  public void recordOneWayAccepted(long nowNanos, ActorKey target, long id) {
+    View view = viewSource.get();
+    int primarySlot = -1;
+    int backupSlot = -1;
+    if (view.getMemberCount() > 0) {
+      shards = shards.advanceTo(view);
+      primarySlot = shards.getPrimary(ShardTable.getShard(target));
+      backupSlot = shards.findBackup(ShardTable.getShard(target));
+    }
+    WireWriter body = beginOneWay(nowNanos, target, node, id).writeByte(OneWayStep.ACCEPTED_CODE);
+    body.writeVarLong(view.getNumber());
+    for (int slot : new int[] {primarySlot, backupSlot}) {
+      body.writeVarLong(slot < 0 ? 0 : addresses.findIndex(view.getAddress(slot)) + 1L);
+    }
+    writer.commit();
+  }
+
+  public void recordOneWayHandled(
+      long nowNanos, ActorKey target, int sender, long id, long fencingToken) {
+    beginOneWay(nowNanos, target, sender, id)
+        .writeByte(OneWayStep.HANDLED_CODE)
+        .writeLong(fencingToken);
+    writer.commit();
+  }
+
+  public void recordOneWayDropped(long nowNanos, int sender, long id, DeadLetter letter) {
+    WireWriter body =
+        beginOneWay(nowNanos, letter.key(), sender, id).writeByte(OneWayStep.DROPPED_CODE);
+    body.writeByte(letter.reason().ordinal()).writeString(letter.detail());
+    writer.commit();
+  }
+
+  /** Records a sample; {@code type} is {@code LOAD} or {@code LEDGER}. */
+  public void recordSample(EventType type, long nowNanos, LoadSample sample) {
+    sample.write(begin(type, nowNanos));
     writer.commit();
   }
 
@@ -243,7 +287,7 @@ public final class NodeTrace implements EventSink {
       Member target,
       MoveCause cause,
       long pauseNanos) {
-    placementListener.onMove(nowNanos, kindName, key, fencingToken, target, cause, pauseNanos);
+    listener.onMove(nowNanos, kindName, key, fencingToken, target, cause, pauseNanos);
     int targetNode = addresses.findIndex(target.address());
     recordMove(
         nowNanos,
@@ -272,7 +316,12 @@ public final class NodeTrace implements EventSink {
 
   @Override
   public void onLoad(long nowNanos, long handlerNanos, long handledCount) {
-    placementListener.onLoad(nowNanos, handlerNanos, handledCount);
+    listener.onLoad(nowNanos, handlerNanos, handledCount);
+  }
+
+  @Override
+  public void onDeadLetter(long nowNanos, DeadLetter letter) {
+    listener.onDeadLetter(nowNanos, letter);
   }
 
   @Override
@@ -317,6 +366,10 @@ public final class NodeTrace implements EventSink {
 
   private WireWriter begin(EventType type, long nowNanos) {
     return writer.begin(type, toRunTime.applyAsLong(nowNanos), node);
+  }
+
+  private WireWriter beginOneWay(long nowNanos, ActorKey target, int sender, long id) {
+    return writeName(begin(EventType.ONE_WAY, nowNanos), target).writeVarLong(sender).writeLong(id);
   }
 
   private WireWriter beginRequest(

@@ -86,7 +86,7 @@ public final class Records {
       return text == null ? WorkloadNames.format(id) : text;
     }
 
-    private static Name read(WireReader body) {
+    static Name read(WireReader body) {
       long id = body.readVarLong() - 1;
       return id == WorkloadNames.NO_ID
           ? new Name(body.readLong() | Long.MIN_VALUE, body.readString())

@@ -1,5 +1,6 @@
 package io.kinetra.workload;
 
+import io.kinetra.trace.EventType;
 import io.kinetra.trace.NameSample;
 import io.kinetra.trace.NodeTrace;
 
@@ -17,12 +18,19 @@ public record Instruments(
     LoadTally tally,
     LocalChecks checks) {
 
+  /** More seconds than the timeout of a request. */
+  private static final int LOAD_SLOT_COUNT = 4;
+
   /** Creates the instruments, and restricts {@code trace} to {@code sample}. */
   public static Instruments create(
       NodeTrace trace, NameSample sample, boolean isTraceCheckedWhole) {
 
     trace.setSample(sample);
     return new Instruments(
-        trace, sample, isTraceCheckedWhole, new LoadTally(trace), new LocalChecks(trace));
+        trace,
+        sample,
+        isTraceCheckedWhole,
+        new LoadTally(trace, EventType.LOAD, LOAD_SLOT_COUNT),
+        new LocalChecks(trace));
   }
 }

@@ -1,6 +1,7 @@
 package io.kinetra.workload;
 
 import io.kinetra.api.ActorSystem;
+import io.kinetra.trace.EventType;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeTrace;
 import java.util.Arrays;
@@ -20,29 +21,30 @@ public final class LoadTally {
   /** Most of a second's requests have ended by then, so it needs only one sample. */
   private static final long FLUSH_DELAY_NANOS = 200_000_000;
 
-  /** The seconds that are counted at once; a power of two above the timeout of a request. */
-  private static final int SLOT_COUNT = 4;
-
   private static final int SIGNIFICANT_DIGIT_COUNT = 2;
 
   /** A sum that the report finds under its name. */
   public final class Counter {
-    private final long[] counts = new long[SLOT_COUNT];
+    private final long[] counts = new long[seconds.length];
 
     /** Adds {@code count} to the second that holds {@code timeNanos} on the node's clock. */
     public void add(long timeNanos, long count) {
-      int slot = findSlot(timeNanos);
+      addToSecond(findSecond(timeNanos), count);
+    }
+
+    void addToSecond(int second, long count) {
+      int slot = findSlot(second);
       counts[slot] += count;
     }
   }
 
   /** A histogram of values from 0, with a resolution of 1%. */
   public final class Distribution {
-    private final @Nullable Histogram[] histograms = new Histogram[SLOT_COUNT];
+    private final @Nullable Histogram[] histograms = new Histogram[seconds.length];
 
     /** Adds {@code value} to the second that holds {@code timeNanos} on the node's clock. */
     public void add(long timeNanos, long value) {
-      int slot = findSlot(timeNanos);
+      int slot = findSlot(findSecond(timeNanos));
       Histogram histogram = histograms[slot];
       if (histogram == null) {
         histogram = new Histogram(SIGNIFICANT_DIGIT_COUNT);
@@ -53,18 +55,22 @@ public final class LoadTally {
   }
 
   private final NodeTrace trace;
+  private final EventType eventType;
   private final SortedMap<String, Counter> counters = new TreeMap<>();
   private final SortedMap<String, Distribution> distributions = new TreeMap<>();
 
   /** The second that each slot counts, or -1. */
-  private final int[] seconds = new int[SLOT_COUNT];
+  private final int[] seconds;
 
   private @Nullable ActorSystem system;
   private long originNanos;
   private boolean isFlushScheduled;
 
-  LoadTally(NodeTrace trace) {
+  /** Creates a tally that counts {@code slotCount} seconds at once, which is a power of two. */
+  LoadTally(NodeTrace trace, EventType eventType, int slotCount) {
     this.trace = trace;
+    this.eventType = eventType;
+    seconds = new int[slotCount];
     Arrays.fill(seconds, -1);
   }
 
@@ -88,16 +94,20 @@ public final class LoadTally {
   }
 
   void flush(long nowNanos) {
-    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+    for (int slot = 0; slot < seconds.length; slot++) {
       flushSlot(nowNanos, slot);
     }
   }
 
-  private int findSlot(long timeNanos) {
-    int second = system == null ? 0 : (int) (Math.max(0, timeNanos - originNanos) / SECOND_NANOS);
-    int slot = second & (SLOT_COUNT - 1);
+  /** Returns the second of the load that holds {@code timeNanos} on the node's clock. */
+  int findSecond(long timeNanos) {
+    return system == null ? 0 : (int) (Math.max(0, timeNanos - originNanos) / SECOND_NANOS);
+  }
+
+  private int findSlot(int second) {
+    int slot = second & (seconds.length - 1);
     if (seconds[slot] != second) {
-      flushSlot(system == null ? timeNanos : system.getNanoTime(), slot);
+      flushSlot(system == null ? 0 : system.getNanoTime(), slot);
       seconds[slot] = second;
       scheduleFlush();
     }
@@ -140,6 +150,6 @@ public final class LoadTally {
             histogram.reset();
           }
         });
-    trace.recordLoad(nowNanos, sample);
+    trace.recordSample(eventType, nowNanos, sample);
   }
 }

@@ -50,19 +50,21 @@ public final class LocalChecks {
 
   /** Records a violation, unless this process has recorded 100 already. */
   public void report(long nowNanos, String invariant, long nameId, String problem) {
+    report(nowNanos, invariant, nameId, WorkloadNames.format(nameId), problem);
+  }
+
+  /** Records a violation at an actor that is no session. */
+  void report(long nowNanos, String invariant, String name, String problem) {
+    report(nowNanos, invariant, WorkloadNames.NO_ID, name, problem);
+  }
+
+  private void report(long nowNanos, String invariant, long nameId, String name, String problem) {
     if (reportCount < MAX_REPORT_COUNT) {
       reportCount++;
       trace.recordViolation(
           nowNanos,
           new LocalViolation(
-              invariant,
-              nameId,
-              "node="
-                  + trace.getNode()
-                  + " name="
-                  + WorkloadNames.format(nameId)
-                  + ": "
-                  + problem));
+              invariant, nameId, "node=" + trace.getNode() + " name=" + name + ": " + problem));
     }
   }
 }

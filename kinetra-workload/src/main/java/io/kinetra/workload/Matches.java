@@ -7,6 +7,7 @@ import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.scenario.MatchSpec;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.TickSchedule;
+import io.kinetra.trace.LedgerIds;
 import io.kinetra.trace.PlacementCounters;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class Matches {
             scenario,
             new TickMessage(
                 scenario.cluster().nodeCount() / 2,
+                LedgerIds.createId(0, 1, 100, false),
                 scenario.workload().actorCount() / 2,
                 1L << 40,
                 1_000,
@@ -124,8 +126,14 @@ final class Matches {
       long targetId,
       long tick,
       int member) {
-    context.tell(
-        target, new TickMessage(node, targetId, context.getFencingToken(), tick, member, padding));
+    long nowNanos = context.getNanoTime();
+    LedgerWriter ledger = sessions.getLedger();
+    long id = ledger.createMessageId(nowNanos, target);
+    ledger.sendMessage(
+        context,
+        nowNanos,
+        target,
+        new TickMessage(node, id, targetId, context.getFencingToken(), tick, member, padding));
   }
 
   void countUpdate(long nowNanos) {

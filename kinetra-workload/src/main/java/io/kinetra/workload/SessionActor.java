@@ -2,10 +2,13 @@ package io.kinetra.workload;
 
 import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
+import io.kinetra.api.StopReason;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.random.SeededRandom;
 import io.kinetra.trace.NodeTrace;
 import io.kinetra.trace.Sequences;
 import io.kinetra.trace.StateChange;
@@ -25,12 +28,18 @@ final class SessionActor implements Actor<WorkloadMessage, SessionReply> {
   /** The messages that earlier activations handled before they migrated. */
   private long inheritedCount;
 
+  /** The id of the state that this actor has restored, or of the last one that it has saved. */
+  private long stateId;
+
+  private @Nullable ActorContext<WorkloadMessage, SessionReply> ownContext;
+
   SessionActor(Sessions sessions) {
     this.sessions = sessions;
   }
 
   @Override
   public void onStart(ActorContext<WorkloadMessage, SessionReply> context, StartReason reason) {
+    ownContext = context;
     long restoredNameId = nameId;
     nameId = WorkloadNames.parse(context.getSelf().getName());
     role = role == null ? createRole() : role;
@@ -40,6 +49,7 @@ final class SessionActor implements Actor<WorkloadMessage, SessionReply> {
       long nowNanos = context.getNanoTime();
       trace.recordState(
           nowNanos, StateChange.Step.INHERITED, fencingToken, inheritedCount, nowNanos);
+      sessions.getLedger().countInherited(stateId, computeStateDigest());
       if (restoredNameId != nameId) {
         report(nowNanos, "S6", "migrated with the state of nameId=" + restoredNameId);
       }
@@ -65,6 +75,7 @@ final class SessionActor implements Actor<WorkloadMessage, SessionReply> {
     long nowNanos = context.getNanoTime();
     verify(nowNanos, message, context.getFencingToken());
     sessions.getMeter().countMessage(nowNanos, message.sender());
+    sessions.getLedger().countHandled(context, nowNanos, message);
     if (message instanceof TickMessage tick) {
       sessions.countHandled(nowNanos);
       Objects.requireNonNull(role).handle(context, tick);
@@ -100,9 +111,25 @@ final class SessionActor implements Actor<WorkloadMessage, SessionReply> {
   }
 
   @Override
+  public void onStop(
+      ActorContext<WorkloadMessage, SessionReply> context,
+      StopReason reason,
+      @Nullable Owner winner) {
+    if (reason == StopReason.MIGRATED) {
+      sessions.getLedger().countHandedOver(stateId, computeStateDigest());
+    }
+  }
+
+  @Override
   public byte[] saveState() {
+    if (ownContext != null) {
+      stateId = sessions.getLedger().createStateId(ownContext.getNanoTime());
+    }
     WireWriter writer =
-        new WireWriter(4 * Long.BYTES).writeLong(nameId).writeLong(inheritedCount + counter);
+        new WireWriter(4 * Long.BYTES)
+            .writeLong(nameId)
+            .writeLong(inheritedCount + counter)
+            .writeLong(stateId);
     if (role != null) {
       role.save(writer);
     }
@@ -114,10 +141,15 @@ final class SessionActor implements Actor<WorkloadMessage, SessionReply> {
     WireReader reader = new WireReader().wrap(state);
     nameId = reader.readLong();
     inheritedCount = reader.readLong();
+    stateId = reader.readLong();
     role = createRole();
     if (role != null) {
       role.restore(reader);
     }
+  }
+
+  private long computeStateDigest() {
+    return SeededRandom.mix(nameId) + inheritedCount + counter;
   }
 
   private @Nullable MatchRole createRole() {

@@ -13,7 +13,13 @@ import io.kinetra.scenario.WorkloadSpec;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record SessionMessage(
-    int sender, long sequence, long nameId, int fanOut, boolean isTraced, byte[] padding)
+    int sender,
+    long oneWayId,
+    long sequence,
+    long nameId,
+    int fanOut,
+    boolean isTraced,
+    byte[] padding)
     implements WorkloadMessage {
 
   /** The size of the other components varies with their values; it is measured with this one. */
@@ -25,6 +31,7 @@ record SessionMessage(
     SessionMessage typical =
         new SessionMessage(
             scenario.cluster().nodeCount() / 2,
+            NO_ID,
             TYPICAL_SEQUENCE,
             spec.actorCount() / 2,
             0,

@@ -40,6 +40,7 @@ final class Sessions {
   private final LoadTally.Distribution latencies;
   private final NameSchedule names;
   private final PlacementMeter meter;
+  private final LedgerWriter ledger;
   private final @Nullable Matches matches;
   private final SlotSampler sampler;
   private final SeededRandom fanOutRandom;
@@ -82,6 +83,8 @@ final class Sessions {
                 SessionReply.CODEC,
                 () -> new SessionActor(this))
             .withActivationOnDemand();
+    ledger = new LedgerWriter(trace, instruments.sample().selectOneWayTargets(spec), processIndex);
+    ledger.addKind(kind);
     meter = new PlacementMeter(scenario, node, instruments.tally());
     MatchSpec match = spec.match();
     matches = match == null ? null : new Matches(scenario, match, node, this);
@@ -97,6 +100,10 @@ final class Sessions {
 
   Instruments getInstruments() {
     return instruments;
+  }
+
+  LedgerWriter getLedger() {
+    return ledger;
   }
 
   PlacementMeter getMeter() {
@@ -161,7 +168,7 @@ final class Sessions {
     long startNanos = system.getNanoTime();
     long nameId = drawNameId(random, startNanos);
     ActorRef<WorkloadMessage, SessionReply> target = getRef(nameId);
-    SessionMessage message = createMessage(target, nameId, fanOut);
+    SessionMessage message = createMessage(target, IdentifiedMessage.NO_ID, nameId, fanOut);
     pendingCount++;
     system.ask(
         target,
@@ -193,8 +200,9 @@ final class Sessions {
     long nowNanos = system.getNanoTime();
     long nameId = drawNameId(fanOutRandom, nowNanos);
     ActorRef<WorkloadMessage, SessionReply> target = getRef(nameId);
-    SessionMessage message = createMessage(target, nameId, 0);
-    boolean isAccepted = system.tell(target, message);
+    SessionMessage message =
+        createMessage(target, ledger.createMessageId(nowNanos, target), nameId, 0);
+    boolean isAccepted = ledger.sendMessage(system, nowNanos, target, message);
     if (message.isTraced()) {
       trace.recordTell(nowNanos, message.sequence(), nameId, isAccepted);
     }
@@ -225,10 +233,11 @@ final class Sessions {
     }
   }
 
-  private SessionMessage createMessage(ActorRef<?, ?> target, long nameId, int messageFanOut) {
+  private SessionMessage createMessage(
+      ActorRef<?, ?> target, long oneWayId, long nameId, int messageFanOut) {
     boolean isTraced = instruments.sample().contains(target.key());
     long sequence = isTraced ? nextTracedSequence++ : nextUntracedSequence++;
-    return new SessionMessage(node, sequence, nameId, messageFanOut, isTraced, padding);
+    return new SessionMessage(node, oneWayId, sequence, nameId, messageFanOut, isTraced, padding);
   }
 
   private void endRequest(

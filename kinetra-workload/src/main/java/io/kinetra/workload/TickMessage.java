@@ -8,5 +8,11 @@ package io.kinetra.workload;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record TickMessage(
-    int sender, long nameId, long fencingToken, long tick, int member, byte[] padding)
+    int sender,
+    long oneWayId,
+    long nameId,
+    long fencingToken,
+    long tick,
+    int member,
+    byte[] padding)
     implements WorkloadMessage {}

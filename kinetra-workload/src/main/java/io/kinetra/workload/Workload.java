@@ -4,12 +4,17 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.event.CompositeEventSink;
+import io.kinetra.core.event.EventSink;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.scenario.RelaySpec;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.WorkloadSpec;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.WorkloadNames;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +30,8 @@ public final class Workload implements Application {
     REQUESTS,
     LOOKUPS,
     FAN_OUT,
-    SUPERVISION
+    SUPERVISION,
+    RELAYS
   }
 
   private final Scenario scenario;
@@ -35,6 +41,7 @@ public final class Workload implements Application {
   private final LoadTally tally;
   private final Sessions sessions;
   private final NameRegistrar registrar;
+  private final @Nullable Relays relays;
   private @Nullable ArrivalProcess requests;
   private @Nullable ArrivalProcess lookups;
 
@@ -44,12 +51,27 @@ public final class Workload implements Application {
    * @param processIndex the number of earlier processes of this node
    */
   public Workload(Scenario scenario, int node, int processIndex, Instruments instruments) {
-    this(scenario, node, processIndex, instruments, SlotSampler.of(scenario.workload()));
+    this(
+        scenario,
+        node,
+        processIndex,
+        instruments,
+        SlotSampler.of(scenario.workload()),
+        nanos -> {});
   }
 
-  /** Creates a workload that shares the scenario's {@code sampler} with others in the same JVM. */
+  /**
+   * Creates a simulated workload, which shares the scenario's {@code sampler} with the others.
+   *
+   * @param cpuSpender adds nanoseconds to the running handler's time
+   */
   public Workload(
-      Scenario scenario, int node, int processIndex, Instruments instruments, SlotSampler sampler) {
+      Scenario scenario,
+      int node,
+      int processIndex,
+      Instruments instruments,
+      SlotSampler sampler,
+      LongConsumer cpuSpender) {
     this.tally = instruments.tally();
     this.scenario = scenario;
     this.node = node;
@@ -61,7 +83,16 @@ public final class Workload implements Application {
     this.sessions =
         new Sessions(
             scenario, node, processIndex, instruments, sampler, createRandom(Stream.FAN_OUT));
-    instruments.trace().setPlacementListener(sessions.getMeter());
+    RelaySpec relay = scenario.workload().relay();
+    relays = relay == null ? null : new Relays(scenario, relay, sessions, cpuSpender);
+    instruments
+        .trace()
+        .setListener(
+            new CompositeEventSink(
+                List.of(
+                    sessions.getMeter(),
+                    sessions.getLedger(),
+                    relays == null ? EventSink.NONE : relays)));
     this.registrar =
         new NameRegistrar(
             sessions, node, scenario.cluster().nodeCount(), scenario.workload().localShare());
@@ -70,6 +101,9 @@ public final class Workload implements Application {
   @Override
   public void configure(ApplicationBuilder builder) {
     builder.addKind(sessions.getKind());
+    if (relays != null) {
+      builder.addKind(relays.getKind());
+    }
   }
 
   /** Registers this node's share of the initial names, then runs {@code onDone}. */
@@ -86,9 +120,11 @@ public final class Workload implements Application {
     WorkloadSpec spec = scenario.workload();
     long endNanos = originNanos + scenario.durationNanos();
     tally.start(system, originNanos);
+    sessions.getLedger().getTally().start(system, originNanos);
     sessions.start(originNanos);
     sessions.getMeter().start(system, originNanos);
     startMatches(system, originNanos);
+    startRelays(system, originNanos);
     registrar.startChurn(system, originNanos, scenario.durationNanos());
     SeededRandom requestRandom = createRandom(Stream.REQUESTS);
     if (spec.requestRate() == WorkloadSpec.MAX_RATE) {
@@ -141,12 +177,15 @@ public final class Workload implements Application {
 
   /** Returns whether every request and lookup has ended and is in the trace. */
   public boolean isDrained() {
-    return sessions.getPendingCount() == 0 && !tally.hasUnwrittenCounts();
+    return sessions.getPendingCount() == 0
+        && !tally.hasUnwrittenCounts()
+        && !sessions.getLedger().getTally().hasUnwrittenCounts();
   }
 
   /** Writes the last counts to the trace. Another thread may call it once the node has stopped. */
   public void flush(long nowNanos) {
     tally.flush(nowNanos);
+    sessions.getLedger().getTally().flush(nowNanos);
   }
 
   private void startMatches(ActorSystem system, long originNanos) {
@@ -160,6 +199,21 @@ public final class Workload implements Application {
             Math.max(0, originNanos - system.getNanoTime()) + SCHEDULE_DELAY_NANOS,
             () -> matches.countScheduledInputs(nodeCount));
       }
+    }
+  }
+
+  private void startRelays(ActorSystem system, long originNanos) {
+    Relays targets = relays;
+    if (targets != null && targets.getSpec().rate() > 0) {
+      SeededRandom random = createRandom(Stream.RELAYS);
+      new ArrivalProcess(
+              system,
+              random,
+              targets.getSpec().rate(),
+              scenario,
+              originNanos,
+              scheduledNanos -> targets.sendToRandomPair(system, random))
+          .start();
     }
   }
 

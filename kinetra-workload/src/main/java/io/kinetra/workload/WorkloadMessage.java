@@ -4,11 +4,8 @@ import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 
 /** Any message to a workload actor. */
-sealed interface WorkloadMessage permits SessionMessage, TickMessage {
+sealed interface WorkloadMessage extends IdentifiedMessage permits SessionMessage, TickMessage {
   Codec<WorkloadMessage> CODEC = Codecs.forType(WorkloadMessage.class);
-
-  /** Returns the index of the sending node. */
-  int sender();
 
   /** Returns the addressed name, which the actor compares with its own. */
   long nameId();

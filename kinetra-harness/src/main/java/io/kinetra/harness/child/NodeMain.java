@@ -71,6 +71,7 @@ public final class NodeMain {
       builder.addObserver(channel, trace).addEventSink(channel, trace.getEvents());
     }
     builder.addEventSink(Channel.CONTROL, reporter).addObserver(Channel.DATA, reporter);
+    traces.get(Channel.DATA.ordinal()).getEvents().setViewSource(reporter::getView);
     workload =
         new Workload(
             scenario,
@@ -128,7 +129,7 @@ public final class NodeMain {
         .clock(clock)
         .wallClock(clock::getWallClockMillis)
         .addApplication(workload);
-    if (scenario.workload().durableShare() > 0) {
+    if (scenario.workload().needsStore()) {
       String url = System.getenv(JdbcCheckpointStore.URL_VARIABLE);
       builder.addApplication(
           url == null

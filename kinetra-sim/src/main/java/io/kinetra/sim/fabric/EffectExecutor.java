@@ -17,6 +17,7 @@ final class EffectExecutor {
   private static final long MEAN_EXTRA_DELAY_NANOS = 750_000;
 
   private final SimulatedNode node;
+  private final NodeSoftware software;
   private final ApplicationCatalog catalog;
   private final LoopDriver<DataLoop> dataLoop;
   private final SeededRandom random;
@@ -25,10 +26,12 @@ final class EffectExecutor {
 
   EffectExecutor(
       SimulatedNode node,
+      NodeSoftware software,
       ApplicationCatalog catalog,
       LoopDriver<DataLoop> dataLoop,
       SeededRandom random) {
     this.node = node;
+    this.software = software;
     this.catalog = catalog;
     this.dataLoop = dataLoop;
     this.random = random;
@@ -51,6 +54,12 @@ final class EffectExecutor {
   private void runHandler(long effectId, String effectName, byte[] input) {
     if (isPaused) {
       heldHandlers.add(() -> runHandler(effectId, effectName, input));
+      return;
+    }
+    long stallNanos = software.computeEffectStallNanos(node.getNowNanos(), effectName);
+    if (stallNanos > 0) {
+      node.schedule(
+          node.getNowNanos() + stallNanos, () -> startEffect(effectId, effectName, input));
       return;
     }
     catalog.executeEffect(effectName, input, result -> returnResult(effectId, result));

@@ -33,6 +33,14 @@ public interface NodeSoftware {
    */
   default void afterApplicationCode(SimulatedNode node) {}
 
+  /** Runs just before {@code process} exits at the end of a drain. */
+  default void onGracefulStop(SimulatedProcess process) {}
+
+  /** Returns how long a call of an effect's handler at run time {@code nowNanos} must wait. */
+  default long computeEffectStallNanos(long nowNanos, String effectName) {
+    return 0;
+  }
+
   /** Runs when the control loop of {@code node} publishes another view. */
   default void onView(SimulatedNode node, View view) {}
 

@@ -145,6 +145,7 @@ public final class SimulatedNode {
 
   void completeLeave(SimulatedProcess leaver) {
     if (process == leaver) {
+      fabric.getSoftware().onGracefulStop(leaver);
       endProcess(ProcessEvent.STOP);
       if (pendingRestart != null) {
         start(pendingRestart);

@@ -111,6 +111,7 @@ public final class SimulatedProcess {
 
   void start(NodeIdentity bareIdentity, Config config, byte[] hint, NodeSoftware software) {
     long localNanos = clock.read(node.getNowNanos());
+    dataTrace.setViewSource(() -> state.view());
     List<Application> applications = software.createApplications(this);
     data.getObjectGraph().addRoots(applications);
     ApplicationCatalog catalog = ApplicationCatalog.of(applications);
@@ -118,7 +119,11 @@ public final class SimulatedProcess {
         bareIdentity.withProfile(catalog.createProfile(software.getRoles(node.getIndex())));
     EffectExecutor executor =
         new EffectExecutor(
-            node, catalog, data, RandomStream.EFFECT.createRandom(identity.randomSeed(), 0));
+            node,
+            software,
+            catalog,
+            data,
+            RandomStream.EFFECT.createRandom(identity.randomSeed(), 0));
     effects = executor;
     observer = software.createObserver(this);
     control.setObserver(observer.getLoopObserver(Channel.CONTROL));

@@ -49,7 +49,7 @@ final class SetupGenerator {
         && draws.drawChance(25)) {
       scenario = scenario.withConfig(scenario.config().with(ControlConfig.POLICY, "available"));
     }
-    if (scenario.workload().actorCount() == 0) {
+    if (isWorkloadOpen(scenario)) {
       scenario = scenario.withWorkload(generateWorkload(scenario.cluster().nodeCount(), draws));
     }
     if (!scenario.config().getOverrides().containsKey(LinkConfig.ROUTER_THRESHOLD.name())
@@ -60,6 +60,10 @@ final class SetupGenerator {
     return draws.drawChance(20)
         ? scenario.withConfig(lowerLimits(scenario.config(), draws))
         : scenario;
+  }
+
+  static boolean isWorkloadOpen(Scenario base) {
+    return base.workload().actorCount() == 0 && base.workload().relay() == null;
   }
 
   private static Config lowerLimits(Config base, Draws draws) {
@@ -95,7 +99,7 @@ final class SetupGenerator {
   }
 
   /** Returns each node's share of a rate, in steps of 0.25. */
-  private static double computeNodeRate(int clusterRate, int nodeCount) {
+  static double computeNodeRate(int clusterRate, int nodeCount) {
     return Math.max(1, 4 * clusterRate / nodeCount) / 4.0;
   }
 

@@ -109,7 +109,9 @@ final class Simplifications {
             load.toBuilder().setZipfExponent(0),
             load.toBuilder().setPayloadBytes(WorkloadSpec.NONE.payloadBytes()).setFanOut(0),
             load.toBuilder().setLocalShare(0),
-            load.toBuilder().setDurableShare(0));
+            load.toBuilder().setDurableShare(0),
+            load.toBuilder().setRelay(null),
+            WorkloadSpec.NONE.toBuilder().setRelay(load.relay()));
     return Stream.concat(
             Stream.of(scenario.withNetwork(NetworkSpec.DEFAULT)),
             workloads.map(workload -> scenario.withWorkload(workload.build())))

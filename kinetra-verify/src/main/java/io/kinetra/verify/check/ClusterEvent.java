@@ -21,7 +21,7 @@ sealed interface ClusterEvent {
   record Gap(long timeNanos, int node) implements ClusterEvent {}
 
   /** The start or end of a fault, or of an operator's recovery. */
-  record Marker(long timeNanos, int node, boolean isRecovery) implements ClusterEvent {}
+  record Marker(long timeNanos, int node, Records.FaultMarker fault) implements ClusterEvent {}
 
   record Condition(long timeNanos, int node, Records.Condition condition) implements ClusterEvent {}
 

@@ -1,6 +1,8 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.scenario.FaultEffect;
 import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.Impairment;
 import io.kinetra.trace.ProcessEvent;
@@ -20,6 +22,7 @@ final class ClusterStage {
   private final ProcessTable processes;
   private final ViewHistory views;
   private final DiskHistory disks = new DiskHistory();
+  private final FailureHistory failures = new FailureHistory();
   private final GroundTruth truth;
   private final MemberTables tables;
   private final DetectionChecker detection;
@@ -75,6 +78,10 @@ final class ClusterStage {
     return truth;
   }
 
+  FailureHistory getFailures() {
+    return failures;
+  }
+
   DiskHistory getDisks() {
     return disks;
   }
@@ -123,6 +130,9 @@ final class ClusterStage {
     } else if (event instanceof ClusterEvent.View view) {
       convergence.onView(node, view.change().id());
       hasNewInstallation = true;
+      if (!measurement.hasEnded(nowNanos)) {
+        failures.onView(nowNanos, view.change());
+      }
       if (views.install(
           nowNanos,
           node,
@@ -156,12 +166,16 @@ final class ClusterStage {
     } else if (event instanceof ClusterEvent.Gap) {
       endObserver(event.timeNanos(), event.node());
       processes.beginGap(event.node());
+      failures.onGap(event.timeNanos(), event.node());
       truth.invalidate();
       truth.noteProcessEvent(ProcessEvent.CRASH);
     } else {
-      if (event instanceof ClusterEvent.Marker marker && marker.isRecovery()) {
+      Records.FaultMarker fault = ((ClusterEvent.Marker) event).fault();
+      if (fault.faultType().equals(FaultEffect.Recover.TYPE)) {
         disks.onOperator();
         truth.invalidate();
+      } else if (fault.faultType().equals(FaultEffect.StoreStall.TYPE)) {
+        failures.onStoreStall(event.timeNanos(), fault.isStart());
       }
       truth.disturb();
     }
@@ -207,6 +221,9 @@ final class ClusterStage {
       detection.onMembershipChange(nowNanos, observer, change.isLive());
     }
     falseDeaths.onMember(nowNanos, observer, change);
+    if (change.status() == MemberStatus.LEFT) {
+      failures.onLeft(nowNanos, change.member(), change.generation());
+    }
   }
 
   private void applyProcess(long nowNanos, int node, ProcessEvent event) {
@@ -228,6 +245,9 @@ final class ClusterStage {
     }
     if (event == ProcessEvent.START) {
       processes.setEarlierGeneration(node, views.getLatestGenerations()[node]);
+      failures.onStart(nowNanos, node, measurement.hasStarted(nowNanos - 1));
+    } else if (event != ProcessEvent.PAUSE && event != ProcessEvent.RESUME && !isShuttingDown) {
+      failures.onExit(nowNanos, node, generation, event == ProcessEvent.CRASH);
     }
     if (processes.apply(nowNanos, node, event)) {
       truth.invalidate();

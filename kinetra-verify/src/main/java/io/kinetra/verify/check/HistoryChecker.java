@@ -1,6 +1,5 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.scenario.FaultEffect;
 import io.kinetra.trace.EventType;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.Records;
@@ -105,9 +104,10 @@ final class HistoryChecker {
                 nowNanos, NodeAddresses.NO_NODE, Records.Condition.read(event)));
       } else if (event.getType() == EventType.FAULT) {
         context.getMeasurement().onFault(nowNanos);
-        boolean isRecovery =
-            Records.FaultMarker.read(event).faultType().equals(FaultEffect.Recover.TYPE);
-        events.add(new ClusterEvent.Marker(nowNanos, NodeAddresses.NO_NODE, isRecovery));
+
+        events.add(
+            new ClusterEvent.Marker(
+                nowNanos, NodeAddresses.NO_NODE, Records.FaultMarker.read(event)));
       } else if (event.getType() == EventType.FAILURE) {
         clusterStage.getViolations().addFailure(event);
       } else if (event.getNode() != NodeAddresses.NO_NODE) {

@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.StateChange;
@@ -66,6 +67,9 @@ sealed interface NameEvent {
   /** The failed requests to untraced names that began in the second from {@code startNanos}. */
   record UntracedFailures(long timeNanos, int node, long startNanos, long count)
       implements NameEvent {}
+
+  /** The start or end of a traced one-way message. */
+  record OneWay(long timeNanos, int node, OneWayStep step) implements NameEvent {}
 
   /** A restore or a durable save. */
   record Checkpoint(long timeNanos, int node, Activation activation, StateChange change)

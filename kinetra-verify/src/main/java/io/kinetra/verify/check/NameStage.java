@@ -20,6 +20,7 @@ final class NameStage {
   private final SettledFailures settledFailures;
   private final CheckpointChecker checkpoints;
   private final MoveChecker moves;
+  private final OneWayChecker oneWayMessages;
 
   /** The events that are judged once their causes on other machines' clocks must have appeared. */
   private final ArrayDeque<NameEvent> deferredEvents = new ArrayDeque<>();
@@ -38,6 +39,7 @@ final class NameStage {
     settledFailures = new SettledFailures(context, truth, names);
     checkpoints = new CheckpointChecker(context.getLimits(), violations);
     moves = new MoveChecker(context, truth, names, violations);
+    oneWayMessages = new OneWayChecker(context, cluster, names, new Violations());
   }
 
   void process(List<Outbox> outboxes, long endNanos, boolean isFinal) {
@@ -54,6 +56,9 @@ final class NameStage {
     judgeDeferred(isFinal ? Limits.NEVER : endNanos);
     duplicates.check(endNanos, isFinal);
     moves.check(endNanos);
+    if (isFinal) {
+      oneWayMessages.finish(endNanos);
+    }
     failover.expire(endNanos);
     reachability.expire(endNanos);
     names.expire(endNanos);
@@ -87,6 +92,10 @@ final class NameStage {
     return checkpoints;
   }
 
+  OneWayChecker getOneWayMessages() {
+    return oneWayMessages;
+  }
+
   MoveChecker getMoves() {
     return moves;
   }
@@ -108,6 +117,7 @@ final class NameStage {
       names.apply(transition);
       ownership.onTransition(transition);
       moves.onTransition(transition);
+      oneWayMessages.onTransition(transition.activation());
       ActorEvent kind = transition.event();
       if (kind == ActorEvent.STARTED || kind == ActorEvent.RESUMED) {
         failover.onAnswer(transition.activation().nameId, event.timeNanos(), true);
@@ -126,6 +136,8 @@ final class NameStage {
         reachability.onFailure(call);
         settledFailures.onFailure(call);
       }
+    } else if (event instanceof NameEvent.OneWay step) {
+      oneWayMessages.onStep(step);
     } else if (event instanceof NameEvent.Reply reply) {
       reachability.onAnswer(event.timeNanos(), event.node(), reply.nameId(), true);
     } else if (event instanceof NameEvent.UntracedFailures failures) {

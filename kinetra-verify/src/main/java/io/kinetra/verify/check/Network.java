@@ -112,6 +112,10 @@ final class Network {
     return starvedNodes.get(node);
   }
 
+  boolean hasSlowNode() {
+    return !slowNodes.isEmpty();
+  }
+
   boolean hasBandwidthLimit() {
     return hasBandwidthLimit;
   }

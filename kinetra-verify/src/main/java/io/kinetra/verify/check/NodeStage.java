@@ -6,6 +6,7 @@ import io.kinetra.trace.EventType;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.LocalViolation;
 import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RequestResult;
@@ -120,6 +121,8 @@ final class NodeStage {
       }
       case STATE -> onState(nowNanos, node, state);
       case LOAD -> onLoad(nowNanos, node);
+      case ONE_WAY -> onOneWay(nowNanos, node);
+      case LEDGER -> onLedger();
       case VIOLATION -> onViolation(nowNanos, node);
       case FAULT, PHASE, CONDITION, ROUTE, NOTE, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
     }
@@ -208,6 +211,20 @@ final class NodeStage {
     }
   }
 
+  private void onOneWay(long nowNanos, int node) {
+    OneWayStep step = OneWayStep.read(event);
+    if (context.getAssumedNodes().isEmpty()) {
+      outbox.add(step.target().id(), new NameEvent.OneWay(nowNanos, node, step));
+    } else {
+      statistics.getLedger().addStep(step);
+    }
+  }
+
+  private void onLedger() {
+    LoadSample sample = LoadSample.read(event);
+    statistics.getLedger().addCounters(sample.second(), sample.counters());
+  }
+
   private void onViolation(long nowNanos, int node) {
     LocalViolation found = LocalViolation.read(event);
     violations.add(
@@ -216,7 +233,7 @@ final class NodeStage {
             nowNanos,
             found.message(),
             node,
-            WorkloadNames.format(found.nameId())));
+            found.nameId() == WorkloadNames.NO_ID ? null : WorkloadNames.format(found.nameId())));
   }
 
   private void onHandled(long nowNanos, int node, NodeState state) {

@@ -4,7 +4,9 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeRanges;
 import io.kinetra.trace.RunManifest;
+import io.kinetra.verify.report.LedgerRow;
 import io.kinetra.verify.report.LoadFigures;
+import io.kinetra.verify.report.OneWayMessages;
 import io.kinetra.verify.report.Overlap;
 import io.kinetra.verify.report.PlacementFigures;
 import io.kinetra.verify.report.Report;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Combines the results of all stages. */
 final class ReportBuilder {
@@ -25,6 +28,8 @@ final class ReportBuilder {
   private final long globalEventCount;
   private final TrafficStatistics traffic;
   private final CallJudge calls;
+  private final List<LedgerRow> ledger;
+  private final boolean hasAllNodes;
   private final long runEndNanos;
   private final List<Violations> violations = new ArrayList<>();
 
@@ -53,6 +58,11 @@ final class ReportBuilder {
     senderStages.forEach(stage -> violations.add(stage.getViolations()));
     calls = new CallJudge(context, cluster.getTruth(), traffic.getCalls(), nameStages, runEndNanos);
     violations.add(calls.getViolations());
+    ledger =
+        traffic
+            .getLedger()
+            .createRows(context.getMeasurement(), new TransitBounds(context, cluster, runEndNanos));
+    hasAllNodes = context.getAssumedNodes().isEmpty();
   }
 
   List<Violation> listViolations() {
@@ -75,21 +85,13 @@ final class ReportBuilder {
     long rollbackNanos = cluster.getDisks().getQuorumRollbackNanos();
     if (!listed.isEmpty()
         && listed.stream().allMatch(violation -> isExplainedByRollback(violation, rollbackNanos))) {
-      Violation first = listed.get(0);
-      reasons =
-          List.of(
-              "a quorum of a view restarted with stale disks at time_ns="
-                  + rollbackNanos
-                  + ", which the promises exclude; afterwards "
-                  + first.invariant()
-                  + " did not hold: "
-                  + first.message());
+      reasons = List.of(describeRollback(listed.get(0), rollbackNanos));
       listed = List.of();
       violationCount = 0;
     }
     LoadFigures load = traffic.getLoad();
     Report.Requests requests = load.summarizeRequests(traffic.getRestartRefusalCount());
-    PlacementFigures placement = new PlacementFigures(load);
+    PlacementFigures placement = new PlacementFigures(load, hasAllNodes);
     return new Report(
         manifest.name(),
         manifest.transport(),
@@ -107,6 +109,7 @@ final class ReportBuilder {
             : null,
         load.getCount(LoadSample.HANDLED),
         requests,
+        countOneWayMessages(),
         load.summarizeMillis(LoadSample.LATENCY),
         placement.computeRemoteShare(),
         placement.summarizeLateness(),
@@ -128,7 +131,24 @@ final class ReportBuilder {
         summarizeCoverage(startNanos, endNanos),
         globalEventCount + traffic.getEventCount(),
         listWarnings(),
-        load);
+        load,
+        ledger);
+  }
+
+  private OneWayMessages countOneWayMessages() {
+    return Stream.concat(
+            nameStages.stream().map(stage -> stage.getOneWayMessages().getCounts()),
+            ledger.stream().map(row -> row.countMessages(hasAllNodes)))
+        .reduce(OneWayMessages.NONE, OneWayMessages::add);
+  }
+
+  private static String describeRollback(Violation first, long rollbackNanos) {
+    return "a quorum of a view restarted with stale disks at time_ns="
+        + rollbackNanos
+        + ", which the promises exclude; afterwards "
+        + first.invariant()
+        + " did not hold: "
+        + first.message();
   }
 
   /** These promises rest on numbers that only the disks remember. */

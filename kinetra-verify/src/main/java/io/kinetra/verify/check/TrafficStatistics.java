@@ -22,6 +22,7 @@ final class TrafficStatistics {
   private final Histogram latencyMicros = load.getHistogram(LoadSample.LATENCY);
   private final Int2LongOpenHashMap controlByteCounts = new Int2LongOpenHashMap();
   private final CallCounts calls = new CallCounts();
+  private final LedgerSums ledger = new LedgerSums();
   private final BitSet nodesWithGaps = new BitSet();
   private long eventCount;
   private long handledCount;
@@ -129,6 +130,10 @@ final class TrafficStatistics {
     calls.add(measurement.findSecond(nowNanos), CallCounts.Column.DROPPED, 1);
   }
 
+  LedgerSums getLedger() {
+    return ledger;
+  }
+
   CallCounts getCalls() {
     return calls;
   }
@@ -137,6 +142,7 @@ final class TrafficStatistics {
     load.add(other.load);
     controlByteCounts.putAll(other.controlByteCounts);
     calls.addAll(other.calls);
+    ledger.addAll(other.ledger);
     nodesWithGaps.or(other.nodesWithGaps);
     eventCount += other.eventCount;
     load.addCount(LoadSample.HANDLED, other.handledCount);

@@ -163,7 +163,17 @@ public final class IndexBuilder implements AutoCloseable {
           append(keys.getNodeKey(event.getNode()), event);
         }
       }
-      case LOOKUP, HANDLED, DATAGRAM, PROBE, ROUTE, TELL, STATE, LOAD, VIOLATION -> {}
+      case LOOKUP,
+          HANDLED,
+          DATAGRAM,
+          PROBE,
+          ROUTE,
+          TELL,
+          STATE,
+          LOAD,
+          VIOLATION,
+          ONE_WAY,
+          LEDGER -> {}
     }
   }
 

@@ -12,7 +12,14 @@ import org.jspecify.annotations.Nullable;
 public final class PlacementFigures {
   private final LoadFigures load;
 
-  public PlacementFigures(LoadFigures load) {
+  /** The inputs that all matches were to get, or 0 if the load is that of some nodes only. */
+  private final long scheduledInputCount;
+
+  /**
+   * A node counts the scheduled inputs of matches that run anywhere, so only their total is valid.
+   */
+  public PlacementFigures(LoadFigures load, boolean hasAllNodes) {
+    scheduledInputCount = hasAllNodes ? load.getCount(PlacementCounters.SCHEDULED_INPUTS) : 0;
     this.load = load;
   }
 
@@ -48,7 +55,7 @@ public final class PlacementFigures {
         load.getCount(PlacementCounters.UPDATES)
             + load.getHistogram(PlacementCounters.TICK_LATENESS).getTotalCount();
     return new Report.Placement(
-        divide((double) handledCount, 2.0 * load.getCount(PlacementCounters.SCHEDULED_INPUTS)),
+        divide((double) handledCount, 2.0 * scheduledInputCount),
         divide((double) load.getCount(PlacementCounters.FROM_SAME_NODE), (double) countMessages()),
         divide((double) loads.getMinValue(), loads.getMean()),
         divide((double) rates.getMinValue(), rates.getMean()),
@@ -67,9 +74,7 @@ public final class PlacementFigures {
 
   private double getLatenessMillis(double quantile) {
     Histogram micros = load.getHistogram(PlacementCounters.TICK_LATENESS);
-    double rank =
-        quantile
-            * Math.max(load.getCount(PlacementCounters.SCHEDULED_INPUTS), micros.getTotalCount());
+    double rank = quantile * Math.max(1, Math.max(scheduledInputCount, micros.getTotalCount()));
     return rank > micros.getTotalCount()
         ? Double.POSITIVE_INFINITY
         : LoadFigures.getMillis(micros, 100 * rank / micros.getTotalCount());

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param warnings the limits of this check, such as missing events
  * @param repliesPerCpuSecond null unless the CPU time is known for the interval of the figures
  * @param load the source of the load's figures, which only a {@link ReportFile} includes
+ * @param ledger what merged reports need to judge S6 and S10, also only in a {@link ReportFile}
  */
 public record Report(
     String name,
@@ -38,6 +40,7 @@ public record Report(
     @JsonProperty("replies_per_cpu_s") @Nullable Long repliesPerCpuSecond,
     long messageCount,
     Requests requests,
+    OneWayMessages oneWayMessages,
     @JsonProperty("latency_ms") Latency latency,
     @Nullable Double remoteMessageShare,
     @JsonProperty("tick_lateness_ms") @Nullable Lateness tickLateness,
@@ -56,10 +59,17 @@ public record Report(
     Coverage coverage,
     long eventCount,
     List<String> warnings,
-    LoadFigures load) {
+    LoadFigures load,
+    List<LedgerRow> ledger) {
 
   static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  /** A stored report of release 0.1.0 has no one-way messages and no ledger. */
+  public Report {
+    oneWayMessages = Objects.requireNonNullElse(oneWayMessages, OneWayMessages.NONE);
+    ledger = Objects.requireNonNullElse(ledger, List.of());
+  }
 
   /** Percentiles in milliseconds, which are infinite if too many inputs never arrived. */
   public record Lateness(
@@ -174,7 +184,7 @@ public record Report(
   /** Returns the report as one line of JSON, with {@code extraFields} at its end. */
   public String toJson(Map<String, ?> extraFields) {
     ObjectNode tree = MAPPER.valueToTree(this);
-    tree.remove("load");
+    tree.remove(List.of("load", "ledger"));
     extraFields.forEach((key, value) -> tree.set(key, MAPPER.valueToTree(value)));
     return tree.toString();
   }

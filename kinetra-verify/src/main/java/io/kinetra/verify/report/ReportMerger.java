@@ -21,10 +21,16 @@ import java.util.stream.Stream;
 public final class ReportMerger {
   private final List<Report> parts;
   private final Report first;
+  private final List<LedgerRow> ledger;
+
+  /** Whether the parts hold all nodes together, and none does by itself. */
+  private final boolean judgesLedger;
 
   private ReportMerger(List<Report> parts) {
     this.parts = parts;
     first = parts.get(0);
+    ledger = LedgerRow.mergeRows(collect(Report::ledger));
+    judgesLedger = parts.size() > 1 && hasAllNodes();
   }
 
   /** Throws {@link BadInputException} unless {@code parts} are different parts of one run. */
@@ -63,34 +69,25 @@ public final class ReportMerger {
     Report.Requests requests =
         load.summarizeRequests(sum(part -> part.requests().refusedByRestartingCaller()));
     double cpuSeconds = parts.stream().mapToDouble(Report::cpuSeconds).sum();
-    long violationCount = sum(Report::violationCount);
-    List<String> reasons =
-        new ArrayList<>(
-            collect(Report::inconclusiveReasons)
-                .distinct()
-                .limit(Violation.MAX_LISTED_COUNT)
-                .toList());
-    if (countCheckedNodes() < first.coverage().nodeCount()) {
-      reasons.add(
-          "the reports cover only "
-              + countCheckedNodes()
-              + " of "
-              + first.coverage().nodeCount()
-              + " nodes");
-    }
+    List<Violation> imbalances =
+        judgesLedger
+            ? ledger.stream().flatMap(row -> row.findViolations().stream()).toList()
+            : List.of();
+    long violationCount = sum(Report::violationCount) + imbalances.size();
+    List<String> reasons = listInconclusiveReasons();
     List<String> warnings = new ArrayList<>(collect(Report::warnings).distinct().toList());
     if (parts.size() > 1) {
       warnings.add(
           "S1, S4, S5 and P4 compare the activations of one machine only; check the traces together to compare all");
     }
-    PlacementFigures placement = new PlacementFigures(load);
+    PlacementFigures placement = new PlacementFigures(load, hasAllNodes());
     return new Report(
         first.name(),
         first.transport(),
         first.seed(),
         Verdict.of(violationCount, reasons),
         reasons,
-        Violation.selectEarliest(collect(Report::violations)),
+        Violation.selectEarliest(Stream.concat(collect(Report::violations), imbalances.stream())),
         violationCount,
         computeDigest(),
         findMax(Report::durationSeconds),
@@ -99,6 +96,7 @@ public final class ReportMerger {
         Report.computeRepliesPerCpuSecond(requests, cpuSeconds),
         load.getCount(LoadSample.HANDLED),
         requests,
+        mergeOneWayMessages(),
         load.summarizeMillis(LoadSample.LATENCY),
         placement.computeRemoteShare(),
         placement.summarizeLateness(),
@@ -123,7 +121,34 @@ public final class ReportMerger {
         mergeCoverage(),
         sum(Report::eventCount),
         warnings,
-        load);
+        load,
+        ledger);
+  }
+
+  private List<String> listInconclusiveReasons() {
+    List<String> reasons =
+        new ArrayList<>(
+            collect(Report::inconclusiveReasons)
+                .distinct()
+                .limit(Violation.MAX_LISTED_COUNT)
+                .toList());
+    if (!hasAllNodes()) {
+      reasons.add(
+          "the reports cover only "
+              + countCheckedNodes()
+              + " of "
+              + first.coverage().nodeCount()
+              + " nodes");
+    }
+    return reasons;
+  }
+
+  private OneWayMessages mergeOneWayMessages() {
+    Stream<OneWayMessages> counts =
+        judgesLedger
+            ? ledger.stream().map(row -> row.countMessages(true))
+            : parts.stream().map(Report::oneWayMessages);
+    return counts.reduce(OneWayMessages.NONE, OneWayMessages::add);
   }
 
   private Report.Actors mergeActors() {
@@ -162,7 +187,8 @@ public final class ReportMerger {
         findMin(part -> part.coverage().quorumShare()),
         sum(part -> part.coverage().settledCallCount()),
         sum(part -> part.coverage().restoreCount()),
-        sum(part -> part.coverage().moveCount()),
+        sum(part -> part.coverage().moveCount())
+            + (judgesLedger ? ledger.stream().mapToLong(LedgerRow::countJudgedMoves).sum() : 0),
         first.coverage().tracedShare(),
         first.coverage().nodeCount(),
         countCheckedNodes());
@@ -174,6 +200,10 @@ public final class ReportMerger {
     TraceDigest digest = new TraceDigest(1);
     digest.update(0, bytes, bytes.length);
     return digest.format();
+  }
+
+  private boolean hasAllNodes() {
+    return countCheckedNodes() == first.coverage().nodeCount();
   }
 
   private int countCheckedNodes() {

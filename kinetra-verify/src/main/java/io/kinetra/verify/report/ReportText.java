@@ -80,6 +80,7 @@ public final class ReportText {
           requests.ok() / report.durationSeconds(),
           report.repliesPerCpuSecond());
     }
+    addOneWayRow(report.oneWayMessages());
     addPlacementRows(report);
     Report.Lookups lookups = report.lookups();
     addRow(
@@ -88,6 +89,21 @@ public final class ReportText {
         lookups.owner(),
         lookups.notFound(),
         lookups.unavailable());
+  }
+
+  private void addOneWayRow(OneWayMessages messages) {
+    if (messages.accepted() > 0) {
+      addRow(
+          "one-way",
+          "%,d accepted: %,d handled, %,d dropped%s, %,d unknown, %,d pending, %,d lost",
+          messages.accepted(),
+          messages.handled(),
+          messages.countDropped(),
+          messages.dropped().isEmpty() ? "" : " " + messages.dropped(),
+          messages.unknown(),
+          messages.pending(),
+          messages.lost());
+    }
   }
 
   private void addFaults(Report report) {
@@ -160,7 +176,7 @@ public final class ReportText {
     }
     report.inconclusiveReasons().forEach(reason -> addRow("untested", "%s", reason));
     if (report.verdict() == Verdict.PASS) {
-      addRow("verdict", "PASS: no violation of P2 to P5 or S1 to S7");
+      addRow("verdict", "PASS: no violation of P2 to P5, S1 to S7 or S10");
     } else if (report.verdict() == Verdict.INCONCLUSIVE) {
       addRow("verdict", "INCONCLUSIVE: no violation, but the run could not test its promises");
     } else {
@@ -179,8 +195,10 @@ public final class ReportText {
     if (lateness != null) {
       addRow(
           "matches",
-          "%.3f%% handled, late by p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms",
-          100 * orZero(placement.matchHandledShare()),
+          "%slate by p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms",
+          placement.matchHandledShare() == null
+              ? ""
+              : String.format(Locale.ROOT, "%.3f%% handled, ", 100 * placement.matchHandledShare()),
           lateness.p50(),
           lateness.p99(),
           lateness.p999());

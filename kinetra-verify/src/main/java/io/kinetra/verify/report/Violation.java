@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One breach of a promise.
  *
- * @param invariant {@code P2} to {@code P5}, {@code S1} to {@code S7}, or {@code run} if the run
+ * @param invariant {@code P2} to {@code P5}, {@code S1} to {@code S10}, or {@code run} if the run
  *     itself failed
  * @param timeNanos the run time of the breach
  * @param node the node at which it showed, or -1

@@ -44,7 +44,7 @@ class StoredTraceTest {
       assertThat(report)
           .usingRecursiveComparison()
           .withEqualsForType(LoadFigures::equals, LoadFigures.class)
-          .ignoringFields("wallSeconds", "durationSeconds", "coverage")
+          .ignoringFields("wallSeconds", "durationSeconds", "coverage", "ledger")
           .isEqualTo(inMemory);
     }
     assertThat(createHistory(9.001).check(40).traceDigest()).isNotEqualTo(inMemory.traceDigest());

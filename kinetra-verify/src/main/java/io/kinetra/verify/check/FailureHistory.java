@@ -1,0 +1,133 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.trace.Records;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * When each node had failed, by a crash, an eviction or a gap in its events, and when the store
+ * stalled. The cluster stage writes it, and it is read at the end of the run.
+ */
+final class FailureHistory {
+  /** The time within which the nodes' data loops install a new view. */
+  private static final long VIEW_SPREAD_NANOS = Limits.SECOND;
+
+  /** The end of one generation, until the last node has installed a view without it. */
+  static final class Failure {
+    final int node;
+    long startNanos;
+    long endNanos = Limits.NEVER;
+    private int removingViewNumber = Integer.MAX_VALUE;
+    private boolean hasLeft;
+    private boolean hasCrashed;
+
+    private Failure(int node, long startNanos) {
+      this.node = node;
+      this.startNanos = startNanos;
+    }
+  }
+
+  /** A period in which the store did not answer. */
+  record Stall(long startNanos, long endNanos) {}
+
+  private record FirstInstallation(int viewNumber, long timeNanos) {}
+
+  private final List<Failure> failures = new ArrayList<>();
+  private final Long2ObjectOpenHashMap<Failure> failuresByGeneration =
+      new Long2ObjectOpenHashMap<>();
+  private final Map<Integer, Failure> openGapsByNode = new TreeMap<>();
+  private final Map<Long, FirstInstallation> installationsByViewId = new TreeMap<>();
+  private final BitSet startedNodes = new BitSet();
+  private final List<Stall> stalls = new ArrayList<>();
+  private int activeStallCount;
+
+  void onView(long nowNanos, Records.ViewChange view) {
+    installationsByViewId.putIfAbsent(view.id(), new FirstInstallation(view.number(), nowNanos));
+    for (int i = 0; i < view.removed().size(); i += 2) {
+      Failure failure =
+          getFailure(nowNanos, view.removed().getInt(i), view.removed().getInt(i + 1));
+      failure.endNanos = nowNanos;
+      failure.removingViewNumber = Math.min(failure.removingViewNumber, view.number());
+    }
+  }
+
+  /** Notes that the generation has left gracefully, which is no failure. */
+  void onLeft(long nowNanos, int node, int generation) {
+    getFailure(nowNanos, node, generation).hasLeft = true;
+  }
+
+  /** Notes the end of a process whose {@code generation} is 0 if it never joined. */
+  void onExit(long nowNanos, int node, int generation, boolean isCrash) {
+    Failure failure =
+        generation == 0 ? addFailure(node, nowNanos) : getFailure(nowNanos, node, generation);
+    failure.hasCrashed |= isCrash;
+    failure.hasLeft |= generation == 0;
+    if (generation == 0 || failure.endNanos != Limits.NEVER) {
+      failure.endNanos = nowNanos;
+    }
+  }
+
+  /** Notes a start. If a node's first one {@code isDuringLoad}, its earlier events are missing. */
+  void onStart(long nowNanos, int node, boolean isDuringLoad) {
+    if (isDuringLoad && !startedNodes.get(node)) {
+      onGap(Limits.LONG_AGO, node);
+    }
+    startedNodes.set(node);
+    Failure gap = openGapsByNode.remove(node);
+    if (gap != null) {
+      gap.endNanos = nowNanos;
+    }
+  }
+
+  void onGap(long nowNanos, int node) {
+    openGapsByNode.computeIfAbsent(node, unused -> addFailure(node, nowNanos));
+  }
+
+  void onStoreStall(long nowNanos, boolean isStart) {
+    activeStallCount = Math.max(0, activeStallCount + (isStart ? 1 : -1));
+    if (isStart && activeStallCount == 1) {
+      stalls.add(new Stall(nowNanos, Limits.NEVER));
+    } else if (activeStallCount == 0 && !stalls.isEmpty()) {
+      stalls.add(new Stall(stalls.remove(stalls.size() - 1).startNanos(), nowNanos));
+    }
+  }
+
+  List<Failure> listFailures() {
+    return failures.stream().filter(failure -> failure.hasCrashed || !failure.hasLeft).toList();
+  }
+
+  List<Stall> getStalls() {
+    return stalls;
+  }
+
+  /**
+   * Returns whether the failed node may have had other shards, between the two times, than in the
+   * view with {@code viewNumber}.
+   */
+  boolean mayHaveOtherShards(Failure failure, int viewNumber, long startNanos, long endNanos) {
+    return failure.removingViewNumber <= viewNumber
+        || installationsByViewId.values().stream()
+            .filter(
+                view ->
+                    view.viewNumber() < failure.removingViewNumber && view.timeNanos() <= endNanos)
+            .anyMatch(
+                view ->
+                    view.viewNumber() > viewNumber
+                        || view.timeNanos() > startNanos - VIEW_SPREAD_NANOS);
+  }
+
+  private Failure getFailure(long nowNanos, int node, int generation) {
+    return failuresByGeneration.computeIfAbsent(
+        ViewHistory.toKey(node, generation), unused -> addFailure(node, nowNanos));
+  }
+
+  private Failure addFailure(int node, long startNanos) {
+    Failure failure = new Failure(node, startNanos);
+    failures.add(failure);
+    return failure;
+  }
+}

@@ -1,0 +1,66 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.trace.LedgerCounters;
+import io.kinetra.trace.LedgerIds;
+import io.kinetra.trace.OneWayStep;
+import io.kinetra.verify.report.LedgerRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Adds up the {@link LedgerCounters} of some nodes, by the second in which a message was sent. */
+final class LedgerSums {
+  private final Map<Integer, SortedMap<String, Long>> countersBySecond = new TreeMap<>();
+
+  void addCounters(int second, SortedMap<String, Long> counters) {
+    counters.forEach((name, count) -> getCounters(second).merge(name, count, Long::sum));
+  }
+
+  void addAll(LedgerSums other) {
+    other.countersBySecond.forEach(this::addCounters);
+  }
+
+  /** Counts a step of a traced message, whose other end only another machine may know. */
+  void addStep(OneWayStep step) {
+    boolean isAccepted = step.detail() instanceof OneWayStep.Accepted;
+    String name = isAccepted ? LedgerCounters.ACCEPTED : LedgerCounters.HANDLED;
+    if (step.detail() instanceof OneWayStep.Dropped dropped) {
+      name = LedgerCounters.getDroppedName(dropped.reason());
+    }
+    long hash = LedgerIds.computeHash(step.sender(), step.id());
+    SortedMap<String, Long> counters = getCounters(LedgerIds.getSecond(step.id()));
+    counters.merge(name, 1L, Long::sum);
+    counters.merge(LedgerCounters.MESSAGE_HASH, isAccepted ? hash : -hash, Long::sum);
+  }
+
+  /** Returns a row for each second of the load, and for each later one that has counts. */
+  List<LedgerRow> createRows(Measurement measurement, TransitBounds bounds) {
+    List<LedgerRow> rows = new ArrayList<>();
+    for (int second = 0; second < bounds.getSecondCount(); second++) {
+      countersBySecond.putIfAbsent(second, new TreeMap<>());
+    }
+    if (bounds.getSecondCount() == 0) {
+      return rows;
+    }
+    countersBySecond.forEach(
+        (second, counters) -> {
+          long startNanos = measurement.getSecondNanos(second);
+          long deadlineNanos = bounds.findDeadline(startNanos + Limits.SECOND);
+          rows.add(
+              new LedgerRow(
+                  second,
+                  startNanos,
+                  counters,
+                  bounds.hasFailure(startNanos, deadlineNanos, failure -> true),
+                  bounds.isObserved(deadlineNanos),
+                  bounds.isUndisturbed(startNanos, deadlineNanos)));
+        });
+    return rows;
+  }
+
+  private SortedMap<String, Long> getCounters(int second) {
+    return countersBySecond.computeIfAbsent(second, unused -> new TreeMap<>());
+  }
+}

@@ -1,0 +1,239 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.trace.LedgerIds;
+import io.kinetra.trace.OneWayStep;
+import io.kinetra.trace.Records;
+import io.kinetra.verify.report.OneWayMessages;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * S10, for the traced one-way messages to one shard of names: each accepted message ends once, is
+ * dropped only for overload or in a disturbed cluster, and lacks an end only if a node on its path
+ * has failed. The two ends of a message may arrive in either order, since clocks differ.
+ */
+final class OneWayChecker {
+  private record MessageKey(int sender, long id) {}
+
+  /** The messages of one process to one name, which are delivered in order. */
+  private record StreamKey(int sender, int startIndex, long nameId) {
+    static StreamKey of(OneWayStep step) {
+      return new StreamKey(step.sender(), LedgerIds.getStartIndex(step.id()), step.target().id());
+    }
+  }
+
+  /** An accepted message without an end. */
+  private static final class OpenMessage {
+    final NameEvent.OneWay acceptance;
+
+    /** The first invocation for a later message of its stream. */
+    NameEvent.@Nullable OneWay overtaker;
+
+    OpenMessage(NameEvent.OneWay acceptance) {
+      this.acceptance = acceptance;
+    }
+  }
+
+  private record Drop(long sentNanos, NameEvent.OneWay event, OneWayStep.Dropped detail) {}
+
+  private final CheckContext context;
+  private final ClusterStage cluster;
+  private final NameTable names;
+  private final Violations violations;
+  private final Map<MessageKey, OpenMessage> openMessages = new LinkedHashMap<>();
+  private final Map<StreamKey, ArrayDeque<OpenMessage>> openMessagesByStream = new HashMap<>();
+  private final Map<MessageKey, NameEvent.OneWay> unmatchedEnds = new LinkedHashMap<>();
+  private final List<Drop> drops = new ArrayList<>();
+
+  /** The hashes of a name and a node that has hosted it, to which a cached route may still lead. */
+  private final LongOpenHashSet formerHosts = new LongOpenHashSet();
+
+  private final SortedMap<String, Long> droppedCounts = new TreeMap<>();
+  private long acceptedCount;
+  private long handledCount;
+  private long unknownCount;
+  private long pendingCount;
+  private long lostCount;
+
+  OneWayChecker(
+      CheckContext context, ClusterStage cluster, NameTable names, Violations violations) {
+    this.context = context;
+    this.cluster = cluster;
+    this.names = names;
+    this.violations = violations;
+  }
+
+  /** Runs when the name table has applied a transition of {@code activation}. */
+  void onTransition(Activation activation) {
+    Activation former = activation.hasEnded() ? activation : activation.previous;
+    if (former != null) {
+      formerHosts.add(hashHost(former.nameId, former.getHost()));
+    }
+  }
+
+  void onStep(NameEvent.OneWay event) {
+    OneWayStep step = event.step();
+    MessageKey key = new MessageKey(step.sender(), step.id());
+    if (step.detail() instanceof OneWayStep.Accepted) {
+      acceptedCount++;
+      OpenMessage message = new OpenMessage(event);
+      openMessages.put(key, message);
+      openMessagesByStream
+          .computeIfAbsent(StreamKey.of(step), unused -> new ArrayDeque<>(1))
+          .add(message);
+      NameEvent.OneWay earlyEnd = unmatchedEnds.remove(key);
+      if (earlyEnd != null) {
+        endMessage(key, earlyEnd);
+      }
+      return;
+    }
+    if (step.detail() instanceof OneWayStep.Dropped dropped) {
+      droppedCounts.merge(Records.formatConstant(dropped.reason()), 1L, Long::sum);
+    } else {
+      handledCount++;
+    }
+    endMessage(key, event);
+  }
+
+  /** Judges the drops and the messages without an end, now that all faults are known. */
+  void finish(long endNanos) {
+    TransitBounds bounds = new TransitBounds(context, cluster, endNanos);
+    openMessages.values().forEach(message -> judgeOpenMessage(message, bounds));
+    for (Drop drop : drops) {
+      if (bounds.isUndisturbed(drop.sentNanos(), drop.event().timeNanos())) {
+        report(
+            "S10",
+            drop.event(),
+            "was dropped by node="
+                + drop.event().node()
+                + " with reason="
+                + Records.formatConstant(drop.detail().reason())
+                + " ("
+                + drop.detail().text()
+                + "), which no fault explains");
+      }
+    }
+    for (NameEvent.OneWay end : unmatchedEnds.values()) {
+      if (!context.hasGap(end.step().sender())) {
+        report("S10", end, "ended twice, or was never accepted");
+      }
+    }
+  }
+
+  OneWayMessages getCounts() {
+    return new OneWayMessages(
+        acceptedCount, handledCount, droppedCounts, unknownCount, pendingCount, lostCount);
+  }
+
+  private void endMessage(MessageKey key, NameEvent.OneWay end) {
+    OpenMessage message = openMessages.remove(key);
+    if (message == null) {
+      if (unmatchedEnds.put(key, end) != null) {
+        report("S10", end, "ended twice");
+      }
+      return;
+    }
+    OneWayStep.Detail detail = end.step().detail();
+    if (detail instanceof OneWayStep.Dropped dropped && dropped.reason() != Refusal.OVERLOADED) {
+      drops.add(new Drop(message.acceptance.timeNanos(), end, dropped));
+    }
+    NameEvent.OneWay overtaker = message.overtaker;
+    if (overtaker == null) {
+      removeFromStream(message, end);
+    } else if (overtaker.node() == end.node() && overtaker.step().detail().equals(detail)) {
+      report("S3", end, "was handled after the later message_id=" + overtaker.step().formatId());
+    }
+  }
+
+  private void removeFromStream(OpenMessage message, NameEvent.OneWay end) {
+    StreamKey key = StreamKey.of(message.acceptance.step());
+    ArrayDeque<OpenMessage> stream = Objects.requireNonNull(openMessagesByStream.get(key));
+    while (end.step().detail() instanceof OneWayStep.Handled && stream.getFirst() != message) {
+      stream.removeFirst().overtaker = end;
+    }
+    stream.remove(message);
+    if (stream.isEmpty()) {
+      openMessagesByStream.remove(key);
+    }
+  }
+
+  /** A message that a later one has overtaken was lost before that, so no later failure counts. */
+  private void judgeOpenMessage(OpenMessage message, TransitBounds bounds) {
+    long sentNanos = message.acceptance.timeNanos();
+    NameEvent.OneWay overtaker = message.overtaker;
+    long lastNanos = overtaker == null ? bounds.findDeadline(sentNanos) : overtaker.timeNanos();
+    if (bounds.hasFailure(
+        sentNanos, lastNanos, failure -> mayBeOnPath(failure, message.acceptance, lastNanos))) {
+      unknownCount++;
+    } else if (!bounds.isObserved(
+        overtaker == null ? lastNanos : lastNanos + TransitBounds.TRANSIT_NANOS)) {
+      pendingCount++;
+    } else {
+      lostCount++;
+      report(
+          "S10",
+          message.acceptance,
+          "was neither handled nor dropped, and no node on its path had failed by time_ns="
+              + lastNanos
+              + (overtaker == null
+                  ? ""
+                  : ", when the later message_id=" + overtaker.step().formatId() + " was handled"));
+    }
+  }
+
+  /**
+   * The path holds the sender, the primary and backup of the name, and its present and former
+   * hosts. Unless one activation ran throughout, it may also hold any node that was to start one.
+   */
+  private boolean mayBeOnPath(
+      FailureHistory.Failure failure, NameEvent.OneWay acceptance, long lastNanos) {
+    OneWayStep.Accepted route = (OneWayStep.Accepted) acceptance.step().detail();
+    long nameId = acceptance.step().target().id();
+    int node = failure.node;
+    if (node == acceptance.node()
+        || node == route.primary()
+        || node == route.backup()
+        || formerHosts.contains(hashHost(nameId, node))) {
+      return true;
+    }
+    Activation owner = names.findNewest(nameId);
+    while (owner != null && owner.startNanos > lastNanos) {
+      owner = owner.previous;
+    }
+    return owner == null
+        || owner.getHost() == node
+        || owner.startNanos > acceptance.timeNanos()
+        || (owner.hasEnded() && owner.stateNanos <= lastNanos)
+        || cluster
+            .getFailures()
+            .mayHaveOtherShards(failure, route.viewNumber(), acceptance.timeNanos(), lastNanos);
+  }
+
+  private static long hashHost(long nameId, int host) {
+    return HashCommon.murmurHash3(nameId) + host;
+  }
+
+  private void report(String invariant, NameEvent.OneWay event, String problem) {
+    String name = event.step().target().format();
+    violations.addForName(
+        invariant,
+        event.timeNanos(),
+        event.node(),
+        name,
+        "the one-way message_id=%s to name=%s %s",
+        event.step().formatId(),
+        name,
+        problem);
+  }
+}

@@ -1,0 +1,108 @@
+package io.kinetra.verify.check;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * How long a one-way message may be in transit, and when it may be dropped, by the faults of a run.
+ * A second of the load is <i>disturbed</i> by a failed node, a pause above the bound, a bad link, a
+ * missing quorum, limited bandwidth, a slowed node or a failed store.
+ */
+final class TransitBounds {
+  /** The longest transit in an undisturbed cluster. */
+  static final long TRANSIT_NANOS = 10 * Limits.SECOND;
+
+  /** A store that stalls for longer has failed. */
+  private static final long MAX_STALL_NANOS = 4 * Limits.SECOND;
+
+  private final Measurement measurement;
+  private final long loadEndNanos;
+  private final long slackNanos;
+  private final List<FailureHistory.Failure> failures;
+  private final BitSet disturbedSeconds = new BitSet();
+
+  TransitBounds(CheckContext context, ClusterStage cluster, long runEndNanos) {
+    measurement = context.getMeasurement();
+    loadEndNanos = measurement.getLoadEndNanos(runEndNanos);
+    slackNanos = context.getLimits().clockErrorNanos() + context.getLimits().timerSlackNanos();
+    failures = cluster.getFailures().listFailures();
+    for (int second = 0; second < getSecondCount(); second++) {
+      long startNanos = measurement.getSecondNanos(second);
+      disturbedSeconds.set(
+          second,
+          !cluster
+              .getTruth()
+              .holdsThroughout(
+                  startNanos,
+                  Math.min(loadEndNanos, startNanos + Limits.SECOND) - 1,
+                  TransitBounds::isHealthy));
+    }
+    failures.forEach(failure -> markDisturbed(failure.startNanos, failure.endNanos));
+    for (FailureHistory.Stall stall : cluster.getFailures().getStalls()) {
+      if (stall.endNanos() - stall.startNanos() > MAX_STALL_NANOS) {
+        markDisturbed(stall.startNanos(), stall.endNanos());
+      }
+    }
+  }
+
+  /** Returns the number of seconds of the load. */
+  int getSecondCount() {
+    return measurement.findSecond(loadEndNanos - 1) + 1;
+  }
+
+  /** Returns whether the load lasted until {@code timeNanos}. */
+  boolean isObserved(long timeNanos) {
+    return timeNanos <= loadEndNanos;
+  }
+
+  /**
+   * Returns the time by which a message from {@code sentNanos} must have ended: the first that is
+   * {@link #TRANSIT_NANOS} later and follows 30 undisturbed seconds.
+   */
+  long findDeadline(long sentNanos) {
+    long deadlineNanos = sentNanos + TRANSIT_NANOS;
+    while (isObserved(deadlineNanos) && !isUndisturbed(deadlineNanos, deadlineNanos)) {
+      int lastSecond = disturbedSeconds.previousSetBit(toSecond(deadlineNanos));
+      deadlineNanos = measurement.getSecondNanos(lastSecond + 1) + Limits.CONVERGENCE_NANOS;
+    }
+    return deadlineNanos;
+  }
+
+  /** Returns whether no second from 30 s before {@code startNanos} to the end is disturbed. */
+  boolean isUndisturbed(long startNanos, long endNanos) {
+    return isObserved(endNanos)
+        && disturbedSeconds.previousSetBit(toSecond(endNanos))
+            < toSecond(startNanos - Limits.CONVERGENCE_NANOS);
+  }
+
+  /** Returns whether {@code test} accepts a failure that overlaps the two times. */
+  boolean hasFailure(long startNanos, long endNanos, Predicate<FailureHistory.Failure> test) {
+    for (FailureHistory.Failure failure : failures) {
+      if (failure.startNanos <= endNanos + slackNanos
+          && failure.endNanos >= startNanos - slackNanos
+          && test.test(failure)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isHealthy(Situation situation) {
+    return situation.isCoreComplete()
+        && !situation.hosts().isEmpty()
+        && !situation.network().hasBandwidthLimit()
+        && !situation.network().hasSlowNode();
+  }
+
+  private void markDisturbed(long startNanos, long endNanos) {
+    if (isObserved(startNanos)) {
+      disturbedSeconds.set(toSecond(startNanos), toSecond(endNanos) + 1);
+    }
+  }
+
+  /** Returns the second of the load that is nearest to {@code timeNanos}. */
+  private int toSecond(long timeNanos) {
+    return Math.max(0, measurement.findSecond(Math.min(timeNanos, loadEndNanos - 1)));
+  }
+}

@@ -1,0 +1,131 @@
+package io.kinetra.verify.report;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.kinetra.api.Refusal;
+import io.kinetra.trace.LedgerCounters;
+import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.Records;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The untraced one-way messages and the moved states that were sent in one second of the load. The
+ * rows of several machines add up, and the row of all nodes is judged against S6 and S10.
+ *
+ * @param startNanos the run time at which the second begins
+ * @param counters see {@link LedgerCounters}
+ * @param hasFailure whether a node failed while they may have been in transit
+ * @param isDue whether they had to end before the run did
+ * @param isUndisturbed whether no fault allowed a drop for another reason than overload
+ */
+public record LedgerRow(
+    int second,
+    long startNanos,
+    SortedMap<String, Long> counters,
+    boolean hasFailure,
+    @JsonProperty("is_due") boolean isDue,
+    @JsonProperty("is_undisturbed") boolean isUndisturbed) {
+
+  /** Returns one row for each second, which is the sum of its {@code rows}. */
+  static List<LedgerRow> mergeRows(Stream<LedgerRow> rows) {
+    return List.copyOf(
+        rows.collect(Collectors.toMap(LedgerRow::second, row -> row, LedgerRow::add, TreeMap::new))
+            .values());
+  }
+
+  /** Returns the fates; only a row that {@code hasAllNodes} knows of messages without an end. */
+  public OneWayMessages countMessages(boolean hasAllNodes) {
+    SortedMap<String, Long> dropped = new TreeMap<>();
+    long openCount = getCount(LedgerCounters.ACCEPTED) - getCount(LedgerCounters.HANDLED);
+    for (Refusal reason : Refusal.values()) {
+      long count = getCount(LedgerCounters.getDroppedName(reason));
+      if (count > 0) {
+        dropped.put(Records.formatConstant(reason), count);
+        openCount -= count;
+      }
+    }
+    openCount = hasAllNodes ? openCount : 0;
+    // A killed sender loses its last counts, and the surplus of ends shows that it had accepted
+    // more.
+    long unrecordedCount = hasFailure ? Math.max(0, -openCount) : 0;
+    openCount = Math.max(0, openCount);
+    return new OneWayMessages(
+        getCount(LedgerCounters.ACCEPTED) + unrecordedCount,
+        getCount(LedgerCounters.HANDLED),
+        dropped,
+        hasFailure ? openCount : 0,
+        !hasFailure && !isDue ? openCount : 0,
+        !hasFailure && isDue ? openCount : 0);
+  }
+
+  /** Returns the number of moves that {@link #findViolations} judges. */
+  long countJudgedMoves() {
+    return isUndisturbed ? getCount(LedgerCounters.HANDED_OVER) : 0;
+  }
+
+  /** Judges a row that holds the counters of all nodes. */
+  public List<Violation> findViolations() {
+    List<Violation> violations = new ArrayList<>();
+    OneWayMessages messages = countMessages(true);
+    long endedCount = messages.handled() + messages.countDropped();
+    if (isDue
+        && !hasFailure
+        && (messages.accepted() != endedCount || !isZeroHash(LedgerCounters.MESSAGE_HASH))) {
+      violations.add(
+          createViolation(
+              "S10",
+              messages.accepted()
+                  + " one-way messages were accepted in this second and no node failed, but "
+                  + endedCount
+                  + " were handled or dropped"
+                  + (messages.accepted() == endedCount ? ", with other ids" : "")));
+    }
+    if (isUndisturbed
+        && messages.countDropped() > getCount(LedgerCounters.getDroppedName(Refusal.OVERLOADED))) {
+      violations.add(
+          createViolation(
+              "S10",
+              "no fault explains that one-way messages of this second were dropped: "
+                  + messages.dropped()));
+    }
+    long inheritedCount = getCount(LedgerCounters.INHERITED);
+    if (isUndisturbed
+        && (countJudgedMoves() != inheritedCount || !isZeroHash(LedgerCounters.STATE_HASH))) {
+      violations.add(
+          createViolation(
+              "S6",
+              countJudgedMoves()
+                  + " actors handed over their state in this second, but "
+                  + inheritedCount
+                  + " began with one"
+                  + (countJudgedMoves() == inheritedCount ? ", and the states differ" : "")));
+    }
+    return violations;
+  }
+
+  private LedgerRow add(LedgerRow other) {
+    return new LedgerRow(
+        second,
+        startNanos,
+        OneWayMessages.addCounts(counters, other.counters),
+        hasFailure || other.hasFailure,
+        isDue && other.isDue,
+        isUndisturbed && other.isUndisturbed);
+  }
+
+  private long getCount(String counterName) {
+    return counters.getOrDefault(counterName, 0L);
+  }
+
+  private boolean isZeroHash(String counterName) {
+    return (int) getCount(counterName) == 0;
+  }
+
+  private Violation createViolation(String invariant, String message) {
+    return new Violation(invariant, startNanos, message, NodeAddresses.NO_NODE, null);
+  }
+}
