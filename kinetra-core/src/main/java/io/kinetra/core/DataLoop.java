@@ -165,7 +165,7 @@ public final class DataLoop implements Loop {
   @Override
   public void poll(long nowNanos) {
     advanceTime(nowNanos);
-    if (progress.recordPoll(nowNanos)) {
+    if (progress.recordPoll(nowNanos, links.getInputDelayNanos())) {
       output.sendCommand(new ControlCommand.ReportProgress());
     }
     router.expireRequests();

@@ -1,13 +1,14 @@
 package io.kinetra.core;
 
 /**
- * Decides when the data loop reports progress: once per interval, unless it spent most of that
- * interval in long turns. An overloaded loop still turns around quickly and refuses what it cannot
- * serve, while a starved one answers nothing in time, however short an occasional turn is.
+ * Decides when the data loop reports progress: once per interval, unless it cannot answer in time
+ * however little it admits. Turns are bounded, so load does not lengthen them; a loop that spends
+ * most of an interval in long ones is starved. So is one whose input stays old while it sheds.
  */
 final class ProgressReporter {
   private static final long INTERVAL_NANOS = 1_000_000_000;
-  private static final long LONG_TURN_NANOS = 200_000_000;
+  private static final long LONG_TURN_NANOS = 400_000_000;
+  private static final long MAX_INPUT_DELAY_NANOS = 1_500_000_000;
 
   private long intervalStartNanos;
   private long turnStartNanos;
@@ -28,14 +29,16 @@ final class ProgressReporter {
   }
 
   /** Records a poll, and returns whether to report progress. */
-  boolean recordPoll(long nowNanos) {
+  boolean recordPoll(long nowNanos, long inputDelayNanos) {
     long turnNanos = nowNanos - turnStartNanos;
     longTurnNanos += turnNanos >= LONG_TURN_NANOS ? turnNanos : 0;
     turnStartNanos = nowNanos;
     if (nowNanos < getDeadlineNanos()) {
       return false;
     }
-    boolean hasProgress = 2 * longTurnNanos < nowNanos - intervalStartNanos;
+    boolean hasProgress =
+        2 * longTurnNanos < nowNanos - intervalStartNanos
+            && inputDelayNanos <= MAX_INPUT_DELAY_NANOS;
     intervalStartNanos = nowNanos;
     longTurnNanos = 0;
     return hasProgress;

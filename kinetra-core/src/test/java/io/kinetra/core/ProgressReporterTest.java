@@ -23,16 +23,22 @@ class ProgressReporterTest {
     assertThat(countReports(0, 400, 30, 400, 10)).isZero();
   }
 
+  @Test
+  void reportsNothingWhileInputIsTooOldToBeAnswered() {
+    assertThat(new ProgressReporter(0).recordPoll(0, 1_000 * MILLISECOND)).isTrue();
+    assertThat(new ProgressReporter(0).recordPoll(0, 2_000 * MILLISECOND)).isFalse();
+  }
+
   /** Polls for 10 s at the repeating {@code gapMillis}, of which the loop may sleep a part. */
   private static int countReports(int sleepMillis, int... gapMillis) {
     ProgressReporter reporter = new ProgressReporter(0);
-    assertThat(reporter.recordPoll(0)).isTrue();
+    assertThat(reporter.recordPoll(0, 0)).isTrue();
     int reportCount = 0;
     long nowNanos = 0;
     for (int i = 0; nowNanos < 10_000 * MILLISECOND; i++) {
       reporter.recordSleep(nowNanos + sleepMillis * MILLISECOND);
       nowNanos += gapMillis[i % gapMillis.length] * MILLISECOND;
-      reportCount += reporter.recordPoll(nowNanos) ? 1 : 0;
+      reportCount += reporter.recordPoll(nowNanos, 0) ? 1 : 0;
     }
     return reportCount;
   }

@@ -67,7 +67,7 @@ public final class ClusterContext {
 
   /** Returns whether the member in {@code slot}, which may be this node, admits only some calls. */
   public boolean isShedding(int slot) {
-    return links.isStalled(slot);
+    return links.isShedding(slot);
   }
 
   /** Returns the {@code host:port} of the member in {@code slot}. */

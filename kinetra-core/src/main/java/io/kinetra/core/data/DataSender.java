@@ -37,7 +37,10 @@ public final class DataSender {
   /** Queues a new message to a name if the link admits it. */
   public boolean trySendRequest(int slot, Envelope envelope) {
     int length = encode(envelope);
-    boolean isAdmitted = links.tryAdmitRequest(slot, length, envelope.key().getHash());
+    boolean isAdmitted =
+        envelope.type() == DataMessageType.TELL
+            ? links.tryAdmitOneWay(slot, length)
+            : links.tryAdmitRequest(slot, length, envelope.key().getHash());
     if (isAdmitted) {
       links.send(slot, writer.getBuffer(), 0, length);
     }

@@ -19,6 +19,11 @@ public interface Transport {
    */
   void send(NodeAddress destination, byte[] buffer, int offset, int length);
 
+  /** Returns whether the driver left datagrams unread to bound the loop's present turn. */
+  default boolean hasUnreadInput() {
+    return false;
+  }
+
   /** Returns whether datagrams to {@code peer} pass through memory that both nodes share. */
   default boolean isSharingMemory(NodeAddress peer) {
     return false;

@@ -143,6 +143,11 @@ public final class ChannelStack {
       public boolean isSharingMemory(NodeAddress peer) {
         return socket.isSharingMemory(peer);
       }
+
+      @Override
+      public boolean hasUnreadInput() {
+        return eventLoop.hasUnreadInput();
+      }
     };
   }
 

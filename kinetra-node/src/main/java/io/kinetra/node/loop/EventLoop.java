@@ -55,6 +55,7 @@ public final class EventLoop {
   private final AtomicLong iterationCount = new AtomicLong();
   private final byte[] datagram = new byte[UdpSocket.BUFFER_LENGTH];
   private long receiveStartNanos;
+  private boolean isSocketEmpty = true;
   private LongConsumer interleavedWork = nowNanos -> {};
 
   /** The loop's thread while it sleeps without watching the socket. */
@@ -113,6 +114,11 @@ public final class EventLoop {
     batchPolicy.setNodesPerCore(ratio);
   }
 
+  /** Returns whether the present iteration has left datagrams unread. */
+  boolean hasUnreadInput() {
+    return !isSocketEmpty;
+  }
+
   /** Drives {@code loop} on the calling thread until {@link #stop}. */
   public void run(Loop loop) throws IOException {
     while (!isStopped) {
@@ -123,7 +129,7 @@ public final class EventLoop {
   /** A method of its own, because the JVM interprets a loop's body for 60,000 iterations. */
   private void runIteration(Loop loop) throws IOException {
     runQueuedInputs();
-    boolean isSocketEmpty = receiveDatagrams(loop);
+    isSocketEmpty = receiveDatagrams(loop);
     long nowNanos = clock.getAsLong();
     if (nowNanos - receiveStartNanos > PAUSE_THRESHOLD_NANOS) {
       isSocketEmpty = receiveDatagrams(loop);

@@ -32,8 +32,8 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   /** What the kernel charges a buffer for each datagram beyond its payload. */
   private static final int BUFFER_OVERHEAD_BYTES = 768;
 
-  /** The datagrams that a data loop handles between two polls, except after a pause. */
-  private static final int DATA_BATCH_SIZE = 256;
+  /** The time for which a data loop reads datagrams between two polls, as on a real node. */
+  private static final long MAX_DATA_RECEIVE_NANOS = 3_000_000;
 
   private final SimulatedNode node;
   private final Socket socket;
@@ -52,7 +52,6 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   private long busyUntilNanos;
   private long totalCpuNanos;
   private boolean isRunnable = true;
-  private boolean isResuming;
 
   LoopDriver(SimulatedNode node, Socket socket, ProcessClock clock) {
     super(node);
@@ -141,7 +140,6 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
 
   void resume() {
     isRunnable = true;
-    isResuming = true;
     wakeAt(partition.getNowNanos());
   }
 
@@ -193,6 +191,11 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   }
 
   @Override
+  public boolean hasUnreadInput() {
+    return !receiveBuffer.isEmpty();
+  }
+
+  @Override
   protected void fire(long nowNanos) {
     runPass(nowNanos, null);
   }
@@ -234,12 +237,9 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   }
 
   private void deliverBuffered(L target, long nowNanos, long localNanos) {
-    int count = receiveBuffer.size();
-    if (channel == Channel.DATA && !isResuming) {
-      count = Math.min(count, DATA_BATCH_SIZE);
-    }
-    isResuming = false;
-    for (; count > 0; count--) {
+    long endNanos =
+        channel == Channel.DATA ? busyUntilNanos + MAX_DATA_RECEIVE_NANOS : Long.MAX_VALUE;
+    while (!receiveBuffer.isEmpty() && busyUntilNanos <= endNanos) {
       Datagram datagram = receiveBuffer.remove();
       bufferedBytes -= getBufferSize(datagram);
       deliver(target, nowNanos, localNanos, datagram);

@@ -210,6 +210,10 @@ final class DatagramAssembler {
   private int sendDatagram(long nowNanos, Link link, AckMode ackMode) {
     header.ackMode = link.needsRepeat ? AckMode.PROBE : ackMode;
     link.needsRepeat = false;
+    header.hasReordering = link.hasReordering;
+    link.hasReordering = false;
+    header.nodeLevel = table.backlog.node.share.getLevel(nowNanos);
+    header.networkLevel = table.backlog.network.share.getLevel(nowNanos);
     header.ackSequence = link.nextReceiveSequence;
     header.endSequence = link.getEndSequence();
     header.timestamp = StreamHeader.toTicks(nowNanos);

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class DatagramReceiver {
   private static final int NO_RELAY = -1;
 
+  /**
+   * The datagrams in one full queue can be further apart than a sender's allowance for reordering.
+   */
+  private static final int MIN_REORDERING_TICKS = StreamHeader.toTicks(5_000_000);
+
   private final LinkTable table;
   private final IncomingStreams incoming;
   private final OutgoingStreams outgoing;
@@ -153,12 +158,33 @@ final class DatagramReceiver {
     streamHeader.read(reader);
     incoming.validate(link, streamHeader, reader);
     link.peerRefutation = datagramHeader.getRefutation();
-    if (relaySlot != NO_RELAY && (link.isStalled || streamHeader.ackMode == AckMode.PROBE)) {
-      router.adoptRelay(link, relaySlot);
+    if (relaySlot == NO_RELAY) {
+      link.hasReordering |=
+          link.hasGap() && link.directTimestamp - streamHeader.timestamp > MIN_REORDERING_TICKS;
+      link.directTimestamp = streamHeader.timestamp;
+    } else {
+      router.handleRelayedStream(link, relaySlot, streamHeader);
     }
+    handleShares(nowNanos, link);
     outgoing.handleAck(nowNanos, link, streamHeader);
     table.scheduleFlush(link);
     incoming.handleSegments(nowNanos, link, streamHeader, reader);
+  }
+
+  private void handleShares(long nowNanos, Link link) {
+    // The echo is unset until the peer has received something.
+    int rttTicks = StreamHeader.toTicks(nowNanos) - streamHeader.echo;
+    if (streamHeader.echo != streamHeader.timestamp && rttTicks >= 0) {
+      table.backlog.addRoundTrip(
+          nowNanos, StreamHeader.toNanos(rttTicks), link.isRemote, streamHeader.nodeLevel > 0);
+    }
+    boolean isShedding = streamHeader.nodeLevel + streamHeader.networkLevel > 0;
+    if (isShedding || link.peerNetworkShare != null) {
+      table.setPeerLevel(link.slot, streamHeader.nodeLevel);
+      AdmitShare share = link.peerNetworkShare == null ? new AdmitShare() : link.peerNetworkShare;
+      share.setLevel(nowNanos, streamHeader.networkLevel);
+      link.peerNetworkShare = isShedding ? share : null;
+    }
   }
 
   private @Nullable RejectReason handleRouting(

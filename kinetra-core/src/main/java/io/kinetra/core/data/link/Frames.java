@@ -10,8 +10,9 @@ package io.kinetra.core.data.link;
  *   <li>{@link #ADDRESSED}: the source and the destination (endpoints), then the body.
  *   <li>{@link #DEFINITION}: an alias (uint8) and the endpoint that it means on this link from now
  *       on. Aliases of destinations begin at {@link #ALIAS_COUNT}.
- *   <li>{@link #DELAY_NOTICE}: a machine id (int32), the round-trip time to that machine in
- *       nanoseconds (varint) and how many of 32 requests to refuse (uint8).
+ *   <li>{@link #NODE_SHARES}: any number of slots (varint), each with the level of its member's
+ *       {@link AdmitShare} (uint8).
+ *   <li>{@link #TRUNK_SHARES}: the same, for the trunk to each slot's machine.
  * </ul>
  *
  * <p>An endpoint (int64) holds a slot, its generation and, in a source, its refutation. Routers do
@@ -21,7 +22,10 @@ final class Frames {
   static final int ALIAS_COUNT = 64;
   static final int ADDRESSED = 0x80;
   static final int DEFINITION = 0x81;
-  static final int DELAY_NOTICE = 0x82;
+  static final int NODE_SHARES = 0x83;
+  static final int TRUNK_SHARES = 0x84;
+
+  static final byte[] NO_BYTES = {};
 
   /** A body with a sequence number (varint) and a message. */
   static final int MESSAGE = 0;

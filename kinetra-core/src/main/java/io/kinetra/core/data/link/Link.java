@@ -8,7 +8,17 @@ import org.jspecify.annotations.Nullable;
 final class Link {
   static final long NEVER = DeadlineHeap.NEVER;
 
+  /** The wait for the window from which requests are shed; a lost datagram costs less. */
+  private static final long TOLERATED_WAIT_NANOS = 150_000_000;
+
+  private static final long WAIT_NANOS_PER_LEVEL = 6_000_000;
+  private static final int LOCAL_HOP_WINDOW_BYTES = 56 << 10;
+
   final int slot;
+
+  /** Whether the peer runs on another machine. */
+  final boolean isRemote;
+
   final PathEstimator path;
 
   /** Shared by all links to the peer's machine. */
@@ -22,6 +32,18 @@ final class Link {
 
   /** Whether the link has carried frames to or from a router. */
   boolean isHop;
+
+  /** Until then the peer is told the admit shares behind this router; 0 if it is not. */
+  long subscriptionEndNanos;
+
+  /** Until then the peer is this node's router only as a last resort. */
+  long avoidanceEndNanos;
+
+  /** Present while the peer fails as a router. */
+  RouterSelector.@Nullable Trial trial;
+
+  /** The share of the peer's network queue; null while the peer admits everything. */
+  @Nullable AdmitShare peerNetworkShare;
 
   boolean isDropped;
   boolean isFlushScheduled;
@@ -57,6 +79,17 @@ final class Link {
   /** The peer's last timestamp less the local time of its arrival. */
   int echoOffsetTicks;
 
+  /** The timestamp of the last datagram that arrived on the direct path. */
+  int directTimestamp;
+
+  /**
+   * The relay that also gets the next datagram, in case the direct path fails in that direction.
+   */
+  int copyRelaySlot = PathCondition.NO_RELAY;
+
+  /** See {@link StreamHeader#hasReordering}. */
+  boolean hasReordering;
+
   long ackDeadlineNanos = NEVER;
   long gapReportDeadlineNanos = NEVER;
 
@@ -75,7 +108,8 @@ final class Link {
 
   @Nullable Half pendingHalf;
 
-  Link(int slot, PathEstimator path, RetryBudget budget) {
+  Link(int slot, boolean isRemote, PathEstimator path, RetryBudget budget) {
+    this.isRemote = isRemote;
     this.budget = budget;
     this.slot = slot;
     this.path = path;
@@ -93,6 +127,32 @@ final class Link {
   /** Returns the number of bytes that were ever queued. */
   long getEndPosition() {
     return ackedBytes + getQueuedBytes();
+  }
+
+  /** A hop within a machine must not overflow its ring, because the socket costs far more. */
+  int getWindowBytes() {
+    return Math.min(
+        path.getWindowBytes(), isHop && !isRemote ? LOCAL_HOP_WINDOW_BYTES : Integer.MAX_VALUE);
+  }
+
+  /** Returns how long a new record would wait for the window; a silent peer's pause is left out. */
+  long estimateWaitNanos(long nowNanos) {
+    return isWindowLimited && queue != null ? queue.estimateWaitNanos(nowNanos) : 0;
+  }
+
+  /** Returns whether this hop's router sheds, or its ends wait long for a core of their machine. */
+  boolean isLocalHopSlow(long nowNanos) {
+    return (peerNetworkShare != null && peerNetworkShare.isShedding(nowNanos))
+        || (queue != null
+            && StreamHeader.toNanos(path.getSmoothedRttTicks()) > ShareController.TARGET_NANOS);
+  }
+
+  /** Returns the level of the {@link AdmitShare} of the unsent records. */
+  int getLevel(long nowNanos) {
+    long excessNanos = estimateWaitNanos(nowNanos) - TOLERATED_WAIT_NANOS;
+    return excessNanos <= 0
+        ? 0
+        : (int) Math.min(excessNanos / WAIT_NANOS_PER_LEVEL, AdmitShare.MAX_LEVEL);
   }
 
   Trunk getOrCreateTrunk() {

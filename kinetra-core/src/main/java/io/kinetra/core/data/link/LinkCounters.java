@@ -19,11 +19,12 @@ final class LinkCounters {
   long droppedFrameCount;
   long stallChangeCount;
 
-  LinkStatus toStatus() {
+  LinkStatus toStatus(double admitShare) {
     return new LinkStatus(
         linkCount,
         stalledLinkCount,
         queuedBytes,
+        admitShare,
         sentMessageCount,
         receivedMessageCount,
         sentDatagramCount,

@@ -85,8 +85,8 @@ public final class LinkDescriber {
 
   private void describeFrame(WireReader frame, Map<String, Object> fields) {
     int code = frame.readUnsignedByte();
-    if (code == Frames.DEFINITION || code == Frames.DELAY_NOTICE) {
-      fields.put("type", code == Frames.DEFINITION ? "router_alias" : "router_delay_notice");
+    if (code >= Frames.DEFINITION) {
+      fields.put("type", code == Frames.DEFINITION ? "router_alias" : "router_shares");
       return;
     }
     fields.put("type", "routed_ack");

@@ -23,22 +23,19 @@ public final class LinkLayer implements Loop {
   /** The limit on the length of one message. */
   public static final int MAX_MESSAGE_LENGTH = (16 << 20) + 1_024;
 
-  /** A link with at most this many queued bytes counts as empty: lazy acks leave some behind. */
-  private static final int EMPTY_QUEUE_BYTES = 16 << 10;
-
-  private static final int PEER_BACKLOG_FACTOR = 8;
-  private static final int TOTAL_BACKLOG_FACTOR = 4;
   private static final long RANDOM_STREAM_LABEL = 0x6C696E6BL;
 
   private final LinkTable table = new LinkTable();
-  private final LinkConfig config;
+  private final Transport transport;
   private final EventSink events;
   private final Loopback loopback;
   private final OutgoingStreams outgoing;
   private final IncomingStreams incoming;
   private final DatagramAssembler assembler;
   private final DatagramReceiver receiver;
+  private final RouterSelector selector;
   private final RoutedStreams routed;
+  private final AdmissionGate gate;
 
   public LinkLayer(
       NodeIdentity identity,
@@ -46,24 +43,27 @@ public final class LinkLayer implements Loop {
       Transport transport,
       LinkListener listener,
       EventSink events) {
-    this.config = LinkConfig.from(config);
+    this.transport = transport;
+    LinkConfig linkConfig = LinkConfig.from(config);
     this.events = events;
     SeededRandom random =
         new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
     PathRouter router =
-        new PathRouter(table, transport, events, random, this.config.isRelayEnabled());
+        new PathRouter(table, transport, events, random, linkConfig.isRelayEnabled());
     loopback = new Loopback(listener);
     outgoing =
         new OutgoingStreams(
             table,
-            this.config,
+            linkConfig,
             slot -> {
               if (isStalled(slot)) {
                 listener.onStalled(slot);
               }
             });
-    routed = new RoutedStreams(table, outgoing, transport, this.config, listener);
-    incoming = new IncomingStreams(table, this.config, listener, routed.getRouter());
+    selector = new RouterSelector(table, outgoing, transport, linkConfig);
+    routed = new RoutedStreams(table, outgoing, selector, linkConfig, listener);
+    gate = new AdmissionGate(table, linkConfig, loopback, routed, selector);
+    incoming = new IncomingStreams(table, linkConfig, listener, routed.getRouter());
     assembler = new DatagramAssembler(table, outgoing, router);
     receiver = new DatagramReceiver(table, incoming, outgoing, router);
   }
@@ -73,7 +73,7 @@ public final class LinkLayer implements Loop {
     table.nowNanos = nowNanos;
     ClusterState previous = table.getState();
     table.setState(state);
-    routed.handleClusterState();
+    selector.handleClusterState();
     boolean isNewGeneration =
         state.generation() != previous.generation() || state.clusterId() != previous.clusterId();
     if (isNewGeneration) {
@@ -125,58 +125,42 @@ public final class LinkLayer implements Loop {
     }
   }
 
-  /**
-   * Returns whether a new request of {@code length} bytes should be admitted. An empty link admits
-   * any length, except a large message while the whole node is backlogged.
-   */
+  /** Returns whether the queue for {@code slot} has room for {@code length} more bytes. */
   public boolean hasCapacity(int slot, int length) {
-    long queuedBytes = getQueuedBytes(slot);
-    if (queuedBytes <= EMPTY_QUEUE_BYTES) {
-      return length <= EMPTY_QUEUE_BYTES || !isNodeBacklogged();
-    }
-    return queuedBytes + length <= config.peerQueueBytes()
-        && table.counters.queuedBytes + length <= config.totalQueueBytes();
+    return gate.hasCapacity(slot, length);
   }
 
   /**
-   * Applies {@link #hasCapacity} and a limit on the queueing delay to a new request. The limit is
-   * lower for a {@code flow}, such as one actor's messages, that makes up most of the link's
-   * requests.
+   * Returns whether a request may be sent. A {@code flow}, such as one actor's requests, that makes
+   * up most of those to its peer is refused first.
    */
   public boolean tryAdmitRequest(int slot, int length, long flow) {
-    boolean isAdmitted =
-        routed.willRoute(slot, length)
-            ? routed.tryAdmitRequest(slot) && !isNodeBacklogged()
-            : tryAdmitDirectRequest(slot, length, flow);
-    if (!isAdmitted) {
-      routed.handleRefusal(slot);
-    }
-    return isAdmitted;
+    return gate.tryAdmit(slot, length, flow, /* isOneWay= */ false);
   }
 
-  private boolean tryAdmitDirectRequest(int slot, int length, long flow) {
-    Link link = table.findLink(slot);
-    SendQueue queue = link == null ? null : link.queue;
-    if (link != null && queue != null && link.isProbePending && queue.probeCount > 1) {
-      return false; // The peer's machine has used up its retry budget.
-    }
-    if (link != null && queue != null && queue.getQueuedBytes() > EMPTY_QUEUE_BYTES) {
-      if (queue.pressure == null) {
-        queue.pressure = new QueuePressure();
-      }
-      if (!queue.pressure.tryAdmit(table.nowNanos, link, flow)) {
-        return false;
-      }
-    }
-    return hasCapacity(slot, length)
-        && (link == null || link.budget.shedder.tryAdmit(table.nowNanos));
+  /** Returns whether a new one-way message may be sent. Those to a silent peer are queued. */
+  public boolean tryAdmitOneWay(int slot, int length) {
+    return gate.tryAdmit(slot, length, 0, /* isOneWay= */ true);
+  }
+
+  /** Returns whether the member in {@code slot} is known to be offered more than it can handle. */
+  public boolean isShedding(int slot) {
+    return table.isShedding(slot) || selector.isMachineBehind(slot);
+  }
+
+  /** Returns whether this node has been shedding for several seconds. */
+  public boolean isOverloaded() {
+    return table.isOverloaded(table.getState().selfSlot());
+  }
+
+  /** Returns how long all of this node's recent input has waited to be read. */
+  public long getInputDelayNanos() {
+    return table.backlog.node.getDelayNanos();
   }
 
   /** Returns whether the queue is so long that even replies and updates should be dropped. */
   public boolean isBacklogged(int slot) {
-    long queuedBytes = getQueuedBytes(slot);
-    return queuedBytes > EMPTY_QUEUE_BYTES
-        && (queuedBytes > PEER_BACKLOG_FACTOR * config.peerQueueBytes() || isNodeBacklogged());
+    return gate.isBacklogged(slot);
   }
 
   /** Returns whether sent data has had no ack for {@code link.stall_timeout} and three probes. */
@@ -221,10 +205,12 @@ public final class LinkLayer implements Loop {
   @Override
   public void poll(long nowNanos) {
     table.nowNanos = nowNanos;
+    table.backlog.addTurn(nowNanos, transport.hasUnreadInput());
     if (!table.getState().isLeased(nowNanos)) {
       return;
     }
     loopback.deliverMessages(table.getState(), table.counters);
+    selector.poll();
     routed.poll();
     table.scheduleDueFlushes();
     while (table.hasScheduledFlush()) {
@@ -248,7 +234,8 @@ public final class LinkLayer implements Loop {
   }
 
   public LinkStatus getStatus() {
-    return table.counters.toStatus();
+    return table.counters.toStatus(
+        AdmitShare.toShare(table.backlog.node.share.getLevel(table.nowNanos)));
   }
 
   OutgoingStreams getOutgoing() {
@@ -257,18 +244,6 @@ public final class LinkLayer implements Loop {
 
   LinkTable getTable() {
     return table;
-  }
-
-  private long getQueuedBytes(int slot) {
-    Link link = table.findLink(slot);
-    if (link != null) {
-      return link.getQueuedBytes();
-    }
-    return slot == table.getState().selfSlot() ? loopback.getQueuedBytes() : 0;
-  }
-
-  private boolean isNodeBacklogged() {
-    return table.counters.queuedBytes > TOTAL_BACKLOG_FACTOR * config.totalQueueBytes();
   }
 
   private void dropLinks(View previousView, View view) {

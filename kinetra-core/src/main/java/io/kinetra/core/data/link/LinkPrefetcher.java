@@ -74,9 +74,7 @@ public final class LinkPrefetcher {
     }
     for (int i = 0; i < count; i++) {
       SendQueue queue = queues[i];
-      Link link = links[i];
       checksum += queue == null ? 0 : queue.prefetchArrays();
-      checksum += link == null ? 0 : link.budget.shedder.prefetchFields();
     }
     Arrays.fill(links, 0, count, null);
     Arrays.fill(queues, 0, count, null);

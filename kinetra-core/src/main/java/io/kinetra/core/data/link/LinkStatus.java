@@ -1,9 +1,10 @@
 package io.kinetra.core.data.link;
 
 /**
- * The counters of a {@link LinkLayer}: three current values, then totals since the process started.
+ * The counters of a {@link LinkLayer}: four current values, then totals since the process started.
  *
  * @param queuedBytes the outgoing bytes that are not yet acknowledged
+ * @param admitShare the share of their new requests that this node asks the members to send it
  * @param ackOnlyDatagramCount sent datagrams that carried no stream bytes
  * @param forwardedDatagramCount datagrams passed on between two other members
  * @param routedMessageCount the sent messages that went through routers
@@ -14,6 +15,7 @@ public record LinkStatus(
     int linkCount,
     int stalledLinkCount,
     long queuedBytes,
+    double admitShare,
     long sentMessageCount,
     long receivedMessageCount,
     long sentDatagramCount,

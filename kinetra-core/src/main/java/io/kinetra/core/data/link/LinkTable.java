@@ -6,6 +6,7 @@ import io.kinetra.core.timer.DeadlineHeap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The links of one node by slot, the cluster state that they belong to, and their pending work. */
@@ -13,9 +14,12 @@ final class LinkTable {
   /** Separates retransmission timers and prompt acks from lazy acks and backed-off probes. */
   private static final long NEAR_HORIZON_NANOS = 64_000_000;
 
+  private static final long LASTING_NANOS = 5_000_000_000L;
+
   final LinkCounters counters = new LinkCounters();
 
   final BufferPool pool = new BufferPool();
+  final BacklogMonitor backlog = new BacklogMonitor(counters);
 
   /** The time of the latest input. */
   long nowNanos;
@@ -30,6 +34,13 @@ final class LinkTable {
 
   private final ArrayDeque<Link> flushQueue = new ArrayDeque<>();
   private @Nullable Link[] links = new Link[0];
+
+  /** Empty until something sheds. */
+  private @Nullable PeerGate[] gates = new PeerGate[0];
+
+  /** Spares the requests to other members a look at their gates. */
+  private final BitSet sheddingSlots = new BitSet(0);
+
   private final Int2ObjectOpenHashMap<RetryBudget> budgetsByMachine = new Int2ObjectOpenHashMap<>();
   private ClusterState state = ClusterState.INITIAL;
 
@@ -119,11 +130,76 @@ final class LinkTable {
   Link getOrCreateLink(int slot) {
     Link link = links[slot];
     if (link == null) {
-      link = new Link(slot, new PathEstimator(averagePath), getBudget(slot));
+      link = new Link(slot, isRemote(slot), new PathEstimator(averagePath), getBudget(slot));
       links[slot] = link;
       counters.linkCount++;
     }
     return link;
+  }
+
+  boolean isRemote(int slot) {
+    return state.view().getMachineId(slot) != state.view().getMachineId(state.selfSlot());
+  }
+
+  PeerGate getGate(int slot) {
+    if (slot >= gates.length) {
+      gates = Arrays.copyOf(gates, links.length);
+    }
+    PeerGate gate = gates[slot];
+    if (gate == null) {
+      gate = new PeerGate();
+      gates[slot] = gate;
+    }
+    return gate;
+  }
+
+  void setPeerLevel(int slot, int level) {
+    getGate(slot).share.setLevel(nowNanos, level);
+    sheddingSlots.set(slot);
+  }
+
+  /** Returns the level of the admit share of another member, as far as it is known. */
+  int getPeerLevel(int slot) {
+    if (!sheddingSlots.get(slot)) {
+      return 0;
+    }
+    AdmitShare share = getGate(slot).share;
+    int level = share.getLevel(nowNanos);
+    sheddingSlots.set(slot, level > 0 || share.isShedding(nowNanos));
+    return level;
+  }
+
+  /** Returns the highest level of {@code link} itself and of the network queues at its ends. */
+  int getPathLevel(Link link) {
+    int ownLevel = link.isRemote ? backlog.network.share.getLevel(nowNanos) : 0;
+    int peerLevel = link.peerNetworkShare == null ? 0 : link.peerNetworkShare.getLevel(nowNanos);
+    // If a router is itself hot, its own share empties the trunk.
+    int linkLevel =
+        link.trunk != null && peerLevel == 0 && isShedding(link.slot) ? 0 : link.getLevel(nowNanos);
+    return Math.max(linkLevel, Math.max(ownLevel, peerLevel));
+  }
+
+  boolean isShedding(int slot) {
+    AdmitShare share = findShare(slot);
+    return share != null && share.isShedding(nowNanos);
+  }
+
+  /** Returns whether the member in {@code slot} has shed for longer than a burst explains. */
+  boolean isOverloaded(int slot) {
+    AdmitShare share = findShare(slot);
+    return share != null && share.getSheddingNanos(nowNanos) > LASTING_NANOS;
+  }
+
+  /** Returns whether a late ack from {@code slot} has probably waited in a queue of either end. */
+  boolean isEitherEndSlow(int slot) {
+    return backlog.isSlow(nowNanos) || isShedding(slot);
+  }
+
+  private @Nullable AdmitShare findShare(int slot) {
+    if (slot == state.selfSlot()) {
+      return backlog.node.share;
+    }
+    return slot >= 0 && sheddingSlots.get(slot) ? getGate(slot).share : null;
   }
 
   /** Returns whether the link to {@code slot} has delivered its first {@code position} bytes. */

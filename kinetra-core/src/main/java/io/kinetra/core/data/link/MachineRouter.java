@@ -16,32 +16,23 @@ final class MachineRouter {
   /** Receives the frames that end at this node. */
   interface Listener {
     void onFrame(Link lastHop, long source, WireReader body);
-
-    void onDelayNotice(int machineId, long roundTripNanos, int refusedShare);
   }
-
-  private static final int MAX_HOP_QUEUE_BYTES = 1 << 20;
-
-  /** Only the last hop is used while it is stalled, and its peer is often just slow. */
-  private static final int MAX_STALLED_QUEUE_BYTES = 256 << 10;
-
-  static final long DELAY_CHECK_INTERVAL_NANOS = 50_000_000;
-
-  /** Longer than a collector's pause, and below a routed stream's timeout. */
-  private static final long MAX_QUEUEING_NANOS = 120_000_000;
-
-  /** A routed stream's timeout has room for a shorter round trip. */
-  private static final long REPORTED_ROUND_TRIP_NANOS = 25_000_000;
 
   private final LinkTable table;
   private final OutgoingStreams outgoing;
   private final RouterSelector selector;
+  private final ShareRelay shares;
   private final Listener listener;
 
   private final WireWriter header = new WireWriter(64);
 
   MachineRouter(
-      LinkTable table, OutgoingStreams outgoing, RouterSelector selector, Listener listener) {
+      LinkTable table,
+      OutgoingStreams outgoing,
+      RouterSelector selector,
+      ShareRelay shares,
+      Listener listener) {
+    this.shares = shares;
 
     this.table = table;
     this.outgoing = outgoing;
@@ -61,17 +52,11 @@ final class MachineRouter {
     } else if (code == Frames.DEFINITION) {
       int alias = frame.readUnsignedByte() % (2 * Frames.ALIAS_COUNT);
       link.getOrCreateTrunk().receivedEndpoints[alias] = frame.readLong();
-    } else if (code == Frames.DELAY_NOTICE) {
-      listener.onDelayNotice(frame.readInt(), frame.readVarLong(), frame.readUnsignedByte());
+    } else if (code == Frames.NODE_SHARES || code == Frames.TRUNK_SHARES) {
+      shares.handleShares(link, code, frame);
     } else {
       throw new MalformedMessageException("frame code=" + code + " is unknown");
     }
-  }
-
-  /** Returns whether a frame that is given to {@code hop} will probably leave soon. */
-  static boolean isOpen(@Nullable Link hop) {
-    return hop != null
-        && hop.getQueuedBytes() < (hop.isStalled ? MAX_STALLED_QUEUE_BYTES : MAX_HOP_QUEUE_BYTES);
   }
 
   /**
@@ -80,7 +65,7 @@ final class MachineRouter {
    */
   WireWriter beginFrame(Link hop, long source, long destination) {
     hop.isHop = true;
-    if (selector.isOnOwnMachine(hop.slot)) {
+    if (!hop.isRemote) {
       return beginAddressedFrame(source, destination);
     }
     Trunk trunk = hop.getOrCreateTrunk();
@@ -88,13 +73,6 @@ final class MachineRouter {
     int destinationAlias = selector.getMachines().getAlias(Frames.getSlot(destination));
     defineAlias(hop, trunk, sourceAlias, source);
     defineAlias(hop, trunk, Frames.ALIAS_COUNT + destinationAlias, destination);
-    if (table.nowNanos >= trunk.nextDelayCheckNanos) {
-      checkDelay(hop, trunk);
-    }
-    if ((trunk.uninformedAliases >>> sourceAlias & 1) != 0) {
-      trunk.uninformedAliases &= ~(1L << sourceAlias);
-      sendDelayNotice(hop, trunk, Frames.getSlot(source));
-    }
     return header.clear().writeByte(sourceAlias).writeByte(destinationAlias);
   }
 
@@ -118,6 +96,7 @@ final class MachineRouter {
     } else if (slot == state.selfSlot()) {
       listener.onFrame(link, source, body);
     } else {
+      shares.subscribe(link);
       forwardFrame(findNextHop(link, slot), source, destination, body);
     }
   }
@@ -126,11 +105,13 @@ final class MachineRouter {
     if (selector.isOnOwnMachine(slot)) {
       return table.getOrCreateLink(slot);
     }
-    return selector.isOnOwnMachine(lastHop.slot) ? selector.findTrunk(slot) : null;
+    return lastHop.isRemote ? null : selector.findTrunk(slot);
   }
 
   private void forwardFrame(@Nullable Link hop, long source, long destination, WireReader body) {
-    if (hop == null || !isOpen(hop) || body.getRemaining() > Frames.MAX_BODY_LENGTH) {
+    if (hop == null
+        || !outgoing.hasRoomForFrame(hop)
+        || body.getRemaining() > Frames.MAX_BODY_LENGTH) {
       table.counters.droppedFrameCount++;
       return;
     }
@@ -144,38 +125,6 @@ final class MachineRouter {
       trunk.sentEndpoints[alias] = endpoint;
       header.clear().writeByte(Frames.DEFINITION).writeByte(alias).writeLong(endpoint);
       outgoing.enqueueFrame(hop, header, header.getBuffer(), 0, 0, /* canWait= */ true);
-    }
-  }
-
-  private void checkDelay(Link hop, Trunk trunk) {
-    long roundTripNanos = StreamHeader.toNanos(hop.path.getSmoothedRttTicks());
-    long unsentBytes = hop.queue == null ? 0 : hop.queue.getUnsentBytes();
-    trunk.nextDelayCheckNanos = table.nowNanos + DELAY_CHECK_INTERVAL_NANOS;
-    boolean isBacklogged =
-        unsentBytes * roundTripNanos / outgoing.getWindowBytes(hop) > MAX_QUEUEING_NANOS
-            || unsentBytes > MAX_HOP_QUEUE_BYTES / 2;
-    trunk.refusedShare =
-        isBacklogged ? LoadShedder.SHARE_COUNT : hop.budget.shedder.getRefusedShare(table.nowNanos);
-    trunk.uninformedAliases =
-        trunk.refusedShare > 0 || roundTripNanos > REPORTED_ROUND_TRIP_NANOS ? -1 : 0;
-  }
-
-  private void sendDelayNotice(Link hop, Trunk trunk, int sourceSlot) {
-    ClusterState state = table.getState();
-    int machineId = state.view().getMachineId(hop.slot);
-    long roundTripNanos = StreamHeader.toNanos(hop.path.getSmoothedRttTicks());
-    if (sourceSlot == state.selfSlot()) {
-      listener.onDelayNotice(machineId, roundTripNanos, trunk.refusedShare);
-    } else if (selector.isOnOwnMachine(sourceSlot)) {
-      header.clear().writeByte(Frames.DELAY_NOTICE).writeInt(machineId);
-      header.writeVarLong(roundTripNanos).writeByte(trunk.refusedShare);
-      outgoing.enqueueFrame(
-          table.getOrCreateLink(sourceSlot),
-          header,
-          header.getBuffer(),
-          0,
-          0,
-          /* canWait= */ false);
     }
   }
 }

@@ -14,6 +14,7 @@ final class OutgoingStreams {
   /** The number of unanswered probes after which a link sends nothing but probes. */
   private static final int SILENT_PROBE_COUNT = 3;
 
+  private static final int PROBED_SEGMENT_COUNT = 4;
   private static final long MAX_PROBE_INTERVAL_NANOS = 1_000_000_000L;
   private static final long STALL_REPORT_INTERVAL_NANOS = 1_000_000_000L;
 
@@ -22,6 +23,9 @@ final class OutgoingStreams {
    * core.
    */
   private static final long MIN_HOP_TIMEOUT_NANOS = 40_000_000;
+
+  /** While either end sheds, silence usually means that the data or its ack waits in a queue. */
+  private static final long MIN_SHEDDING_TIMEOUT_NANOS = 6 * ShareController.TARGET_NANOS;
 
   private static final int MAX_SPARE_QUEUE_COUNT = 64;
 
@@ -48,6 +52,11 @@ final class OutgoingStreams {
     queue.canWait = false;
     link.messageEndPosition = link.getEndPosition();
     table.scheduleFlush(link);
+  }
+
+  /** Large messages leave part of a link's queue free, so they do not displace frames. */
+  boolean hasRoomForFrame(Link hop) {
+    return hop.getQueuedBytes() < config.peerQueueBytes();
   }
 
   /** Queues a frame, which on a trunk may wait for others to fill its datagram. */
@@ -129,6 +138,9 @@ final class OutgoingStreams {
 
   /** Applies the acknowledgement in a validated header. */
   void handleAck(long nowNanos, Link link, StreamHeader header) {
+    if (header.hasReordering) {
+      link.path.handleSpuriousLoss();
+    }
     SendQueue queue = link.queue;
     int ackedCount = header.ackSequence - link.firstUnackedSequence;
     if (queue == null || ackedCount < 0) {
@@ -136,11 +148,6 @@ final class OutgoingStreams {
     }
     if (ackedCount > 0) {
       int nowTicks = StreamHeader.toTicks(nowNanos);
-      if (link.isHop) {
-        link.budget.shedder.addHopSample(nowNanos, nowTicks - header.echo);
-      } else if (queue.getQueuedBytes() <= LoadShedder.MAX_SPARSE_BYTES) {
-        link.budget.shedder.addRttSample(nowNanos, nowTicks - header.echo);
-      }
       removeAckedSegments(nowNanos, link, queue, ackedCount);
       link.path.addRttSample(nowTicks, nowTicks - header.echo);
       table.averagePath.addRttSample(nowTicks, nowTicks - header.echo);
@@ -224,7 +231,7 @@ final class OutgoingStreams {
   /** Returns the smaller of the link's congestion window and its fair share. */
   int getWindowBytes(Link link) {
     int shareBytes = SHARED_WINDOW_BYTES / Math.max(1, windowLimitedLinkCount);
-    return Math.min(link.path.getWindowBytes(), Math.max(shareBytes, Records.MAX_SEGMENT_LENGTH));
+    return Math.min(link.getWindowBytes(), Math.max(shareBytes, Records.MAX_SEGMENT_LENGTH));
   }
 
   /** Returns whether unsent records exist and the window admits another segment. */
@@ -241,10 +248,16 @@ final class OutgoingStreams {
     setWindowLimited(
         link,
         queue != null && queue.getUnsentBytes() > 0 && !isSilent(queue) && !isHeld(link, queue));
+    if (queue != null && !link.isWindowLimited) {
+      queue.forgetDrainRate();
+    }
   }
 
   private long getTimeoutNanos(Link link) {
     long timeoutNanos = link.path.getRetransmissionTimeoutNanos(config.ackDelayNanos());
+    if (table.isEitherEndSlow(link.slot)) {
+      return Math.max(timeoutNanos, MIN_SHEDDING_TIMEOUT_NANOS);
+    }
     return link.isHop ? Math.max(timeoutNanos, MIN_HOP_TIMEOUT_NANOS) : timeoutNanos;
   }
 
@@ -279,7 +292,11 @@ final class OutgoingStreams {
             : StreamHeader.toTicks(nowNanos) - link.path.getSmoothedRttTicks();
     int lostBeforeTicks = reportTicks - link.path.getReorderTicks();
     int lostCount = 0;
-    for (int index = 0; index < queue.getSegmentCount(); index++) {
+    // A peer that probes may only be slow to read. If it has lost more, it will report the gap.
+    int count =
+        Math.min(
+            queue.getSegmentCount(), header.isGapReport ? Integer.MAX_VALUE : PROBED_SEGMENT_COUNT);
+    for (int index = 0; index < count; index++) {
       if (header.isBuffered(index)) {
         queue.markBuffered(index);
       } else if (queue.tryMarkLost(index, lostBeforeTicks)) {

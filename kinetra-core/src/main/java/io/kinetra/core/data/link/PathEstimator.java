@@ -8,7 +8,7 @@ package io.kinetra.core.data.link;
  * delay.
  */
 final class PathEstimator {
-  static final int MIN_WINDOW_BYTES = 4 * Records.MAX_SEGMENT_LENGTH;
+  private static final int MIN_WINDOW_BYTES = 4 * Records.MAX_SEGMENT_LENGTH;
   private static final int INITIAL_WINDOW_BYTES = 16 * Records.MAX_SEGMENT_LENGTH;
   private static final int MAX_WINDOW_BYTES =
       StreamHeader.MAX_WINDOW_SEGMENT_COUNT * Records.MAX_SEGMENT_LENGTH;
@@ -29,8 +29,13 @@ final class PathEstimator {
   private int minRttTicks = MAX_RTT_TICKS;
   private int windowBytes = INITIAL_WINDOW_BYTES;
   private int slowStartLimitBytes = MAX_WINDOW_BYTES;
+
+  /** The window before the reductions since it last grew, or 0. */
+  private int priorWindowBytes;
+
   private short roundAckedCount;
   private short roundLostCount;
+  private boolean isRoundReordered;
 
   /** Whether the smallest window has not removed a delay, which may then be mere jitter. */
   private boolean isDelayForeign;
@@ -100,7 +105,8 @@ final class PathEstimator {
     }
     boolean isLossHigh = roundLostCount > 2 + outcomeCount / 8;
     boolean isQueueing = smoothedRttTicks > minRttTicks + minRttTicks / 4 + QUEUEING_DELAY_TICKS;
-    if (isLossHigh || (isQueueing && roundLostCount > 0)) {
+    if (!isRoundReordered && (isLossHigh || (isQueueing && roundLostCount > 0))) {
+      priorWindowBytes = Math.max(priorWindowBytes, windowBytes);
       windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 3 * 2);
       slowStartLimitBytes = windowBytes;
       if (windowBytes == MIN_WINDOW_BYTES) {
@@ -113,9 +119,20 @@ final class PathEstimator {
               ? windowBytes
               : windowBytes / 16 + Records.MAX_SEGMENT_LENGTH;
       windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + growthBytes);
+      priorWindowBytes = 0;
     }
     roundAckedCount = 0;
     roundLostCount = 0;
+    isRoundReordered = false;
+  }
+
+  /** Undoes the last reductions, because a segment that was taken for lost had been overtaken. */
+  void handleSpuriousLoss() {
+    isRoundReordered = true;
+    if (priorWindowBytes > windowBytes) {
+      windowBytes = priorWindowBytes;
+      slowStartLimitBytes = MAX_WINDOW_BYTES;
+    }
   }
 
   /** Restarts slow start after repeated timeouts. */

@@ -74,6 +74,12 @@ final class PathRouter {
   }
 
   void sendStream(long nowNanos, Link link) {
+    if (link.copyRelaySlot != PathCondition.NO_RELAY) {
+      if (table.getState().view().isOccupied(link.copyRelaySlot)) {
+        sendStreamThrough(link.copyRelaySlot, link);
+      }
+      link.copyRelaySlot = PathCondition.NO_RELAY;
+    }
     PathCondition condition = link.condition;
     if (condition == null) {
       transmit(link.slot, streamWriter);
@@ -122,8 +128,19 @@ final class PathRouter {
     }
   }
 
-  /** Makes {@code link} send through the member in {@code relaySlot}. */
-  void adoptRelay(Link link, int relaySlot) {
+  /**
+   * Adopts the relay that has delivered a probe or ended a stall. If the same probe has also
+   * arrived directly, this node may only have been slow. It then answers on both paths, and the
+   * peer chooses.
+   */
+  void handleRelayedStream(Link link, int relaySlot, StreamHeader header) {
+    if (!link.isStalled && header.ackMode != AckMode.PROBE) {
+      return;
+    }
+    if (!link.isStalled && header.timestamp == link.directTimestamp) {
+      link.copyRelaySlot = relaySlot;
+      return;
+    }
     lastAdoptedRelaySlot = relaySlot;
     if (link.condition == null || !link.condition.hasRelay()) {
       link.condition = new PathCondition();

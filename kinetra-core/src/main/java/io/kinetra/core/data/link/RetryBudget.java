@@ -22,9 +22,6 @@ final class RetryBudget {
   private static final long MIN_BURST_NANOS = 200_000_000;
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
-  /** The other state that the links to this machine share. */
-  final LoadShedder shedder = new LoadShedder();
-
   private final ArrayDeque<Link> waitingLinks = new ArrayDeque<>(2);
 
   /** The head of {@link #waitingLinks}, so that an ack reads neither the deque nor its array. */

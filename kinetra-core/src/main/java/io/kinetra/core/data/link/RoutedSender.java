@@ -3,9 +3,10 @@ package io.kinetra.core.data.link;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.ClusterState;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +17,14 @@ import org.jspecify.annotations.Nullable;
  * returns to the routers only when that link has delivered everything.
  */
 final class RoutedSender {
-  private static final byte[] NO_BYTES = new byte[0];
 
   /** A stream that retains more messages can fill datagrams by itself, and needs a window. */
   private static final int MAX_RETAINED_COUNT = 128;
 
+  /** The bound for a stream that retains many only because its peer is slow. */
+  private static final int MAX_OVERDUE_COUNT = 1_024;
+
   private static final long DIRECT_HOLD_NANOS = 1_000_000_000;
-  private static final long LONG_HOLD_NANOS = 20_000_000_000L;
-  private static final int MAX_LONG_HOLD_COUNT = 32;
-  private static final int MEMBERS_PER_RECOVERY_SCALE = 50;
 
   final SendLog log = new SendLog();
 
@@ -33,7 +33,6 @@ final class RoutedSender {
 
   private BitSet dueAckSlots = new BitSet();
   private final ObjectArrayList<RoutedStream> returningStreams = new ObjectArrayList<>();
-  private long longHoldEndNanos;
   private final LinkTable table;
   private final OutgoingStreams outgoing;
   private final RouterSelector selector;
@@ -59,7 +58,7 @@ final class RoutedSender {
    * return.
    */
   boolean canRoute(RoutedStream stream) {
-    if (!stream.isDirect || stream.recovery != null) {
+    if (!stream.isDirect || stream.oldMessages != null) {
       return true;
     }
     Link link = table.findLink(stream.getSlot());
@@ -74,18 +73,21 @@ final class RoutedSender {
     if (!canRoute(stream)) {
       return false;
     }
-    if (stream.nextSendSequence - stream.getFirstRetainedSequence() >= MAX_RETAINED_COUNT) {
-      holdDirect(stream);
+    if (stream.nextSendSequence - stream.getFirstRetainedSequence()
+        >= (stream.recovery == null ? MAX_RETAINED_COUNT : MAX_OVERDUE_COUNT)) {
+      switchToDirect(stream);
+      stream.directEndNanos = table.nowNanos + DIRECT_HOLD_NANOS;
       return false;
     }
-    if (stream.isDirect && stream.recovery == null) {
+    if (stream.isDirect && stream.oldMessages == null) {
       startReturn(stream);
     }
     long sequence = stream.nextSendSequence++;
-    if (stream.recovery == null) {
-      transmitMessage(stream, sequence, buffer, offset, length);
+    if (stream.isDirect) {
+      stream.addOldMessage(
+          new RoutedStream.Message(sequence, Arrays.copyOfRange(buffer, offset, offset + length)));
     } else {
-      stream.recovery.messages.add(Arrays.copyOfRange(buffer, offset, offset + length));
+      transmitMessage(stream, sequence, buffer, offset, length);
     }
     return true;
   }
@@ -97,10 +99,9 @@ final class RoutedSender {
       WireWriter header =
           beginBody(router.beginFrame(hop, getSource(), stream.endpoint), stream, type);
       if (type == Frames.PROBE) {
-        header.writeVarLong(
-            stream.recovery == null ? stream.nextSendSequence : stream.recovery.sentEndSequence);
+        header.writeVarLong(stream.isDirect ? stream.ackedSequence : stream.nextSendSequence);
       }
-      router.finishFrame(hop, NO_BYTES, 0, 0);
+      router.finishFrame(hop, Frames.NO_BYTES, 0, 0);
     }
   }
 
@@ -108,77 +109,32 @@ final class RoutedSender {
   long testDirectLink(RoutedStream stream) {
     Link link = table.getOrCreateLink(stream.getSlot());
     beginBody(router.beginAddressedFrame(getSource(), stream.endpoint), stream, Frames.ACK);
-    router.finishFrame(link, NO_BYTES, 0, 0);
+    router.finishFrame(link, Frames.NO_BYTES, 0, 0);
     return link.getEndPosition();
-  }
-
-  /** Stops sending messages on {@code stream}, and returns what it retains. */
-  RoutedStream.Recovery startRecovery(RoutedStream stream) {
-    RoutedStream.Recovery recovery = stream.recovery;
-    if (recovery == null) {
-      recovery = new RoutedStream.Recovery();
-      recovery.sentEndSequence = stream.nextSendSequence;
-      log.extractMessages(stream, recovery.messages);
-      stream.recovery = recovery;
-    }
-    return recovery;
   }
 
   /** Sends every unacknowledged message through the routers again, which ends a recovery. */
   void repeatMessages(RoutedStream stream) {
-    ArrayDeque<byte[]> messages = takeRetainedMessages(stream);
-    long sequence = stream.nextSendSequence - messages.size();
-    for (byte[] message : messages) {
-      transmitMessage(stream, sequence++, message, 0, message.length);
+    for (RoutedStream.Message message : takeRetainedMessages(stream)) {
+      transmitMessage(stream, message.sequence(), message.bytes(), 0, message.bytes().length);
     }
   }
 
   /** Gives every unacknowledged message to the stream's own link, which ends a recovery. */
   void switchToDirect(RoutedStream stream) {
     stream.isDirect = true;
-    if (stream.recovery == null && stream.getFirstRetainedSequence() == stream.nextSendSequence) {
+    if (stream.getFirstRetainedSequence() == stream.nextSendSequence) {
       return;
     }
     Link link = table.getOrCreateLink(stream.getSlot());
-    ArrayDeque<byte[]> messages = takeRetainedMessages(stream);
-    long sequence = stream.nextSendSequence - messages.size();
-    for (byte[] message : messages) {
+    for (RoutedStream.Message message : takeRetainedMessages(stream)) {
       beginBody(router.beginAddressedFrame(getSource(), stream.endpoint), stream, Frames.MESSAGE)
-          .writeVarLong(sequence++);
-      router.finishFrame(link, message, 0, message.length);
+          .writeVarLong(message.sequence());
+      router.finishFrame(link, message.bytes(), 0, message.bytes().length);
     }
     stream.takeoverEndSequence = stream.nextSendSequence;
     stream.takeoverEndPosition = link.getEndPosition();
     link.messageEndPosition = link.getEndPosition();
-  }
-
-  /** Like {@link #switchToDirect}, and keeps the stream there for a while. */
-  private void holdDirect(RoutedStream stream) {
-    switchToDirect(stream);
-    stream.directEndNanos = table.nowNanos + DIRECT_HOLD_NANOS;
-  }
-
-  /**
-   * Moves a stream that the routers have failed to its own link. If that has happened lately it
-   * stays for longer, which only so many streams may do that they cannot flood the network.
-   */
-  void avoidRouters(RoutedStream stream) {
-    boolean isRepeated =
-        stream.directEndNanos > 0 && table.nowNanos - stream.directEndNanos < LONG_HOLD_NANOS;
-    holdDirect(stream);
-    longHoldEndNanos = Math.max(longHoldEndNanos, table.nowNanos);
-    if (isRepeated && longHoldEndNanos < table.nowNanos + LONG_HOLD_NANOS) {
-      longHoldEndNanos += LONG_HOLD_NANOS * getRecoveryScale() / MAX_LONG_HOLD_COUNT;
-      stream.directEndNanos = table.nowNanos + LONG_HOLD_NANOS;
-    }
-  }
-
-  /**
-   * Returns the factor by which this node slows its probes and its moves to direct links. Every
-   * member reacts to one slow machine, and their sum must not overload that machine for good.
-   */
-  int getRecoveryScale() {
-    return Math.max(1, table.getState().view().getMemberCount() / MEMBERS_PER_RECOVERY_SCALE);
   }
 
   void oweAck(int slot) {
@@ -207,7 +163,7 @@ final class RoutedSender {
   void finishReturns() {
     for (int index = returningStreams.size() - 1; index >= 0; index--) {
       RoutedStream stream = returningStreams.get(index);
-      boolean isWaiting = stream.isDirect && stream.recovery != null && !stream.isDropped;
+      boolean isWaiting = stream.isDirect && stream.oldMessages != null && !stream.isDropped;
       if (isWaiting && !table.hasDeliveredMessages(stream.getSlot())) {
         continue;
       }
@@ -225,17 +181,19 @@ final class RoutedSender {
       return;
     }
     stream.nextReturnNanos = table.nowNanos + DIRECT_HOLD_NANOS;
-    stream.recovery = new RoutedStream.Recovery();
     returningStreams.add(stream);
     outgoing.hurryAck(table.getOrCreateLink(stream.getSlot()));
   }
 
-  private ArrayDeque<byte[]> takeRetainedMessages(RoutedStream stream) {
-    ArrayDeque<byte[]> messages = startRecovery(stream).messages;
-    stream.recovery = null;
-    while (messages.size() > stream.nextSendSequence - stream.ackedSequence) {
-      messages.removeFirst();
+  private Collection<RoutedStream.Message> takeRetainedMessages(RoutedStream stream) {
+    if (stream.oldMessages == null
+        || stream.oldMessages.getLast().sequence() + 1 < stream.nextSendSequence) {
+      log.extractMessages(stream);
     }
+    Collection<RoutedStream.Message> messages =
+        stream.oldMessages == null ? List.of() : stream.oldMessages;
+    stream.oldMessages = null;
+    stream.recovery = null;
     return messages;
   }
 
@@ -253,7 +211,7 @@ final class RoutedSender {
 
   private @Nullable Link findOpenHop(RoutedStream stream) {
     Link hop = selector.findFirstHop(stream.getSlot());
-    return MachineRouter.isOpen(hop) ? hop : null;
+    return hop != null && outgoing.hasRoomForFrame(hop) ? hop : null;
   }
 
   private WireWriter beginBody(WireWriter header, RoutedStream stream, int type) {

@@ -27,8 +27,17 @@ final class RoutedStream {
 
   boolean isDropped;
 
-  /** Present from a timeout until the peer answers, and while messages wait for direct ones. */
+  /** Present while an ack is overdue. */
   @Nullable Recovery recovery;
+
+  /**
+   * The oldest retained messages, which the log does not hold: those whose ack is overdue, or those
+   * that wait for direct ones.
+   */
+  @Nullable ArrayDeque<Message> oldMessages;
+
+  /** The first message of the last repetition, which further requests for it do not cause again. */
+  long repeatedSequence = -1;
 
   /** The time before which the stream stays direct, because routers have failed it. */
   long directEndNanos;
@@ -55,14 +64,25 @@ final class RoutedStream {
     return Math.max(ackedSequence, takeoverEndSequence);
   }
 
-  /** The retained messages of a stream that sends nothing but probes. */
+  void addOldMessage(Message message) {
+    oldMessages = oldMessages == null ? new ArrayDeque<>(2) : oldMessages;
+    oldMessages.add(message);
+  }
+
+  /** Applies an ack of further messages; the wait for the next overdue one starts anew. */
+  void advanceAck(long ackSequence, int probeTickCount) {
+    ackedSequence = ackSequence;
+    if (oldMessages != null) {
+      oldMessages.removeIf(message -> message.sequence() < ackSequence);
+      oldMessages = oldMessages.isEmpty() ? null : oldMessages;
+      recovery = oldMessages == null || recovery == null ? null : new Recovery(probeTickCount);
+    }
+  }
+
+  record Message(long sequence, byte[] bytes) {}
+
+  /** The wait for an overdue ack. */
   static final class Recovery {
-    /** The messages up to {@code nextSendSequence}, oldest first. */
-    final ArrayDeque<byte[]> messages = new ArrayDeque<>();
-
-    /** The first message that was never sent. */
-    long sentEndSequence;
-
     int tickCount;
     int nextProbeTick;
     boolean isStalled;
@@ -72,5 +92,9 @@ final class RoutedStream {
 
     /** The ticks for which the link has been known to work. */
     int workingLinkTickCount;
+
+    Recovery(int firstProbeTick) {
+      nextProbeTick = firstProbeTick;
+    }
   }
 }

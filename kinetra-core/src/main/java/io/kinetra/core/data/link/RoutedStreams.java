@@ -3,9 +3,6 @@ package io.kinetra.core.data.link;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.model.ClusterState;
-import io.kinetra.core.model.View;
-import io.kinetra.core.transport.Transport;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * deduplication and retention are end to end, so a router that fails costs only time.
  *
  * <p>Time advances in ticks, at most one in each poll, so this node's own pause times out nothing.
- * A stream whose ack is overdue sends only probes, and repeats what the answer shows to be missing.
- * If its own link works while the routers stay silent, it continues there.
+ * A stream whose ack is overdue probes, and repeats only what the answer shows to be missing. If
+ * its own link works while the routers stay silent, it continues there.
  */
 final class RoutedStreams implements MachineRouter.Listener {
   private static final long TICK_NANOS = 25_000_000;
@@ -26,58 +23,57 @@ final class RoutedStreams implements MachineRouter.Listener {
   private static final int ACK_SWEEP_TICK_COUNT = 3;
 
   /** Exceeds the longest ack delay, and the stall timeout after which a router is replaced. */
-  private static final int TIMEOUT_TICK_COUNT = 10;
+  private static final int TIMEOUT_TICK_COUNT = 12;
 
-  private static final int MAX_TIMEOUT_TICK_COUNT = 16;
-  private static final int PROBE_TICK_COUNT = 2;
+  private static final int MIN_PROBE_TICK_COUNT = 3;
 
   /** Covers the replacement of a router that failed just before it would have carried an ack. */
-  private static final int STALL_TICK_COUNT = 7;
+  private static final int STALL_TICK_COUNT = 12;
 
-  private static final int MAX_PROBE_TICK_COUNT = 16;
+  private static final int MAX_PROBE_TICK_COUNT = 32;
   private static final int TICKS_PER_SECOND = 40;
 
-  private record Congestion(int refusedShare, long endNanos) {}
+  /**
+   * While the path is slow, an ack is probably queued, and a recovery advances this much slower.
+   */
+  private static final int SLOW_TICK_DIVISOR = 8;
+
+  /** Bounds the direct links that all members together open to a silent machine. */
+  private static final int CLUSTER_LINK_TESTS_PER_TICK = 25;
+
+  /** How long a stream that the routers have failed stays on its own link. */
+  private static final long DIRECT_NANOS = 10_000_000_000L;
 
   private final LinkTable table;
   private final LinkListener listener;
   private final RouterSelector selector;
+  private final ShareRelay shares;
   private final RouterDemand demand;
   private final MachineRouter router;
   private final RoutedSender sender;
   private final BitSet recoveringSlots = new BitSet();
-  private final Int2ObjectOpenHashMap<Congestion> congestionsByMachineId =
-      new Int2ObjectOpenHashMap<>(0);
   private @Nullable RoutedStream[] streams = new RoutedStream[0];
   private long nextTickNanos = Link.NEVER;
   private long tickCount;
   private long nextLinkTestTick;
 
-  private long lastCongestionEndNanos;
-
-  /** What the longest round trip that a router has lately reported adds to each wait. */
-  private int extraTickCount;
-
   RoutedStreams(
       LinkTable table,
       OutgoingStreams outgoing,
-      Transport transport,
+      RouterSelector selector,
       LinkConfig config,
       LinkListener listener) {
     this.table = table;
     this.listener = listener;
-    selector = new RouterSelector(table, transport, config);
+    this.selector = selector;
+    shares = new ShareRelay(table, outgoing, selector);
     demand = new RouterDemand(table, selector, config);
-    router = new MachineRouter(table, outgoing, selector, this);
+    router = new MachineRouter(table, outgoing, selector, shares, this);
     sender = new RoutedSender(table, outgoing, selector, router, this::startTicks);
   }
 
   MachineRouter getRouter() {
     return router;
-  }
-
-  void handleClusterState() {
-    selector.handleClusterState();
   }
 
   /** Asks at once which messages were lost with a member that has left {@code machineIds}. */
@@ -104,7 +100,7 @@ final class RoutedStreams implements MachineRouter.Listener {
 
   /** Sends a message to another member through routers, unless its own link is the better path. */
   boolean trySend(int slot, byte[] buffer, int offset, int length) {
-    if (isRemote(slot)) {
+    if (table.isRemote(slot)) {
       demand.addMessage();
       if (isRoutable(length)
           && sender.trySendMessage(getOrCreateStream(slot), buffer, offset, length)) {
@@ -123,30 +119,13 @@ final class RoutedStreams implements MachineRouter.Listener {
   boolean willRoute(int slot, int length) {
     return isRoutable(length)
         && table.getState().view().isOccupied(slot)
-        && isRemote(slot)
+        && table.isRemote(slot)
         && sender.canRoute(getOrCreateStream(slot));
-  }
-
-  /** Returns whether the routers on the way to {@code slot} can take a new request. */
-  boolean tryAdmitRequest(int slot) {
-    Link hop = selector.findFirstHop(slot);
-    if (hop == null || !MachineRouter.isOpen(hop)) {
-      return false;
-    }
-    int refusedShare = hop.budget.shedder.getRefusedShare(table.nowNanos);
-    Congestion congestion =
-        table.nowNanos < lastCongestionEndNanos
-            ? congestionsByMachineId.get(table.getState().view().getMachineId(slot))
-            : null;
-    if (congestion != null && table.nowNanos < congestion.endNanos()) {
-      refusedShare = Math.max(refusedShare, congestion.refusedShare());
-    }
-    return hop.budget.shedder.tryAdmitShare(refusedShare);
   }
 
   /** Counts a refused request as demand; otherwise shedding would turn the routers off. */
   void handleRefusal(int slot) {
-    if (table.getState().view().isOccupied(slot) && isRemote(slot)) {
+    if (table.getState().view().isOccupied(slot) && table.isRemote(slot)) {
       demand.addMessage();
     }
   }
@@ -187,15 +166,15 @@ final class RoutedStreams implements MachineRouter.Listener {
   }
 
   void poll() {
+    shares.poll();
     sender.finishReturns();
     if (table.nowNanos < nextTickNanos) {
       return;
     }
     tickCount++;
-    sender.log.advanceTick(TIMEOUT_TICK_COUNT + extraTickCount, this::handleTimeout);
+    sender.log.advanceTick(TIMEOUT_TICK_COUNT, this::handleTimeout);
     if (tickCount % ACK_SWEEP_TICK_COUNT == 0) {
       sender.sweepAcks(streams);
-      extraTickCount -= Integer.signum(extraTickCount);
       if (demand.isActive()) {
         table.addRetryTokens();
       }
@@ -214,7 +193,7 @@ final class RoutedStreams implements MachineRouter.Listener {
     int refutation = lastHop.slot == slot ? lastHop.peerRefutation : Frames.getRefutation(source);
     if (generation == 0
         || generation != state.view().getGeneration(slot)
-        || !isRemote(slot)
+        || !table.isRemote(slot)
         || state.isDead(slot, refutation)) {
       table.counters.droppedFrameCount++;
       return;
@@ -233,24 +212,6 @@ final class RoutedStreams implements MachineRouter.Listener {
     }
   }
 
-  @Override
-  public void onDelayNotice(int machineId, long roundTripNanos, int refusedShare) {
-    boolean isCongested = refusedShare > 0;
-    long delayTickCount =
-        Math.min(2 * (roundTripNanos / TICK_NANOS) + (isCongested ? 8 : 0), MAX_TIMEOUT_TICK_COUNT);
-    extraTickCount = Math.max(extraTickCount, (int) delayTickCount);
-    if (isCongested) {
-      demand.handleCongestion();
-      if (table.nowNanos >= lastCongestionEndNanos) {
-        congestionsByMachineId.clear();
-      }
-      lastCongestionEndNanos = table.nowNanos + 2 * MachineRouter.DELAY_CHECK_INTERVAL_NANOS;
-      congestionsByMachineId.put(
-          machineId,
-          new Congestion(Math.min(refusedShare, LoadShedder.SHARE_COUNT), lastCongestionEndNanos));
-    }
-  }
-
   private void handleAck(RoutedStream stream, long ackSequence, boolean isRepeatRequest) {
     if (ackSequence > stream.nextSendSequence) {
       throw new MalformedMessageException(
@@ -259,10 +220,13 @@ final class RoutedStreams implements MachineRouter.Listener {
     if (ackSequence < stream.ackedSequence) {
       return;
     }
-    stream.ackedSequence = ackSequence;
-    if (!stream.isDirect
-        && (isRepeatRequest
-            || (stream.recovery != null && ackSequence >= stream.recovery.sentEndSequence))) {
+    if (ackSequence > stream.ackedSequence) {
+      stream.advanceAck(ackSequence, 2 * ACK_SWEEP_TICK_COUNT);
+    }
+    if (isRepeatRequest
+        && !stream.isDirect
+        && (ackSequence != stream.repeatedSequence || stream.recovery != null)) {
+      stream.repeatedSequence = ackSequence;
       sender.repeatMessages(stream);
     }
   }
@@ -286,58 +250,57 @@ final class RoutedStreams implements MachineRouter.Listener {
   }
 
   private void handleTimeout(RoutedStream stream) {
-    table.counters.routedTimeoutCount++;
-    sender.startRecovery(stream);
-    recoveringSlots.set(stream.getSlot());
+    if (stream.recovery == null) {
+      table.counters.routedTimeoutCount++;
+      stream.recovery =
+          new RoutedStream.Recovery(
+              selector.isPathSlow(stream.getSlot()) ? MIN_PROBE_TICK_COUNT : 0);
+      recoveringSlots.set(stream.getSlot());
+    }
   }
 
   private void advanceRecoveries() {
-    int scale = sender.getRecoveryScale();
-
     for (int slot = recoveringSlots.nextSetBit(0);
         slot >= 0;
         slot = recoveringSlots.nextSetBit(slot + 1)) {
       RoutedStream stream = streams[slot];
       RoutedStream.Recovery recovery = stream == null ? null : stream.recovery;
-      if (stream == null || recovery == null || stream.isDirect) {
+      if (stream == null || recovery == null) {
         recoveringSlots.clear(slot);
-        continue;
+      } else if (tickCount % SLOW_TICK_DIVISOR == 0 || !selector.isPathSlow(slot)) {
+        advanceRecovery(stream, recovery);
       }
-      if (recovery.testEndPosition == 0
-          && recovery.tickCount >= MAX_PROBE_TICK_COUNT
-          && tickCount >= nextLinkTestTick) {
-        nextLinkTestTick = tickCount + scale;
-
-        recovery.testEndPosition = sender.testDirectLink(stream);
-      }
-      advanceRecovery(stream, recovery, scale);
     }
   }
 
-  private void advanceRecovery(RoutedStream stream, RoutedStream.Recovery recovery, int scale) {
-    int waitTickCount = STALL_TICK_COUNT + extraTickCount;
+  private void advanceRecovery(RoutedStream stream, RoutedStream.Recovery recovery) {
     if (recovery.testEndPosition > 0
         && table.hasDelivered(stream.getSlot(), recovery.testEndPosition)) {
       if (recovery.workingLinkTickCount++ == 0) {
         recovery.nextProbeTick = recovery.tickCount;
-      } else if (recovery.workingLinkTickCount > waitTickCount) {
-        sender.avoidRouters(stream);
+      } else if (recovery.workingLinkTickCount > STALL_TICK_COUNT) {
+        sender.switchToDirect(stream);
+        stream.directEndNanos = table.nowNanos + DIRECT_NANOS;
         return;
       }
     }
     if (recovery.tickCount >= recovery.nextProbeTick) {
-      int backoffTickCount =
-          Math.min(Math.max(recovery.tickCount / 4, PROBE_TICK_COUNT), MAX_PROBE_TICK_COUNT);
-      recovery.nextProbeTick = recovery.tickCount + Math.max(backoffTickCount, scale);
-
+      recovery.nextProbeTick =
+          recovery.tickCount
+              + Math.min(2 * recovery.tickCount + MIN_PROBE_TICK_COUNT, MAX_PROBE_TICK_COUNT);
       sender.sendControlFrame(stream, Frames.PROBE);
     }
-    int elapsedTickCount = recovery.tickCount++;
-    if (recovery.isStalled
-        ? elapsedTickCount % TICKS_PER_SECOND == 0
-        : elapsedTickCount >= waitTickCount) {
+    if (recovery.tickCount++ % TICKS_PER_SECOND == STALL_TICK_COUNT) {
       recovery.isStalled = true;
       listener.onStalled(stream.getSlot());
+    }
+    if (recovery.isStalled
+        && recovery.testEndPosition == 0
+        && tickCount >= nextLinkTestTick
+        && !table.getState().deadSlots().contains(stream.getSlot())) {
+      nextLinkTestTick =
+          tickCount + table.getState().view().getMemberCount() / CLUSTER_LINK_TESTS_PER_TICK;
+      recovery.testEndPosition = sender.testDirectLink(stream);
     }
   }
 
@@ -356,11 +319,6 @@ final class RoutedStreams implements MachineRouter.Listener {
 
   private boolean isRoutable(int length) {
     return demand.isActive() && length <= Frames.MAX_MESSAGE_LENGTH;
-  }
-
-  private boolean isRemote(int slot) {
-    View view = table.getState().view();
-    return view.getMachineId(slot) != view.getMachineId(table.getState().selfSlot());
   }
 
   private void startTicks() {

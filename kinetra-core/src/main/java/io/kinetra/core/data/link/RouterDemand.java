@@ -3,12 +3,14 @@ package io.kinetra.core.data.link;
 /**
  * Decides whether this node sends through routers. They add two hops, so they pay only on a machine
  * whose nodes together send many messages, each too few to any one peer to fill a datagram.
+ *
+ * <p>Busy epochs earn credit and quiet ones spend it. An epoch begins only with a message, so a
+ * node that pauses or falls behind keeps its routers, without which it would need more datagrams.
  */
 final class RouterDemand {
   private static final int EPOCHS_PER_SECOND = 10;
   private static final long EPOCH_NANOS = 1_000_000_000 / EPOCHS_PER_SECOND;
-  private static final long ACTIVE_NANOS = 2 * EPOCH_NANOS;
-  private static final long CONGESTED_ACTIVE_NANOS = 2_000_000_000;
+  private static final int MAX_CREDIT = 10 * EPOCHS_PER_SECOND;
   private static final int MIN_LOCAL_MEMBER_COUNT = 4;
 
   /** One message to each peer in each millisecond, which its own link begins to batch. */
@@ -18,7 +20,7 @@ final class RouterDemand {
   private final RouterSelector selector;
   private final int threshold;
   private long epochEndNanos;
-  private long activeEndNanos;
+  private int credit;
   private int messageCount;
 
   /** The count at which this epoch's demand is next examined. */
@@ -31,15 +33,7 @@ final class RouterDemand {
   }
 
   boolean isActive() {
-    return table.nowNanos < activeEndNanos;
-  }
-
-  /** Stays active, because direct links would need even more datagrams than the routers. */
-  void handleCongestion() {
-    activeEndNanos =
-        isActive()
-            ? Math.max(activeEndNanos, table.nowNanos + CONGESTED_ACTIVE_NANOS)
-            : activeEndNanos;
+    return credit > 0;
   }
 
   /** Counts a message to another machine, whether it is sent or refused. */
@@ -55,9 +49,8 @@ final class RouterDemand {
   private void startEpoch() {
     int memberCount = table.getState().view().getMemberCount();
     boolean isDense = threshold > 0 && messageCount > DENSE_MESSAGES_PER_EPOCH * memberCount;
-    activeEndNanos = isDense ? 0 : activeEndNanos;
+    credit = isDense ? credit / 2 : Math.max(0, credit - 1);
     // Few machines have more members than this, so a lower count needs no look at the view.
-
     int maxLocalCount = Math.min(memberCount, Frames.ALIAS_COUNT);
     decisionCount = isDense ? 0 : getRequiredCount(maxLocalCount);
     epochEndNanos = table.nowNanos + EPOCH_NANOS;
@@ -71,11 +64,12 @@ final class RouterDemand {
     }
     decisionCount = getRequiredCount(localCount);
     if (messageCount >= decisionCount) {
-      activeEndNanos = Math.max(activeEndNanos, table.nowNanos + ACTIVE_NANOS);
+      credit = Math.min(credit + 2, MAX_CREDIT);
     }
   }
 
+  /** Half the threshold keeps the routers in use, so that a load near it does not alternate. */
   private int getRequiredCount(int localCount) {
-    return Math.max(1, threshold / EPOCHS_PER_SECOND / localCount);
+    return Math.max(1, threshold / EPOCHS_PER_SECOND / localCount / (isActive() ? 2 : 1));
   }
 }

@@ -30,6 +30,13 @@ final class SendLog {
           ? stream
           : null;
     }
+
+    void extractMessage(int index, RoutedStream stream) {
+      int start = index == 0 ? 0 : endOffsets.getInt(index - 1);
+      byte[] message = Arrays.copyOfRange(bytes.getBuffer(), start, endOffsets.getInt(index));
+      stream.addOldMessage(new RoutedStream.Message(sequences.getLong(index), message));
+      streams.set(index, null);
+    }
   }
 
   /** Oldest first; the last one is {@link #newest}. */
@@ -53,23 +60,21 @@ final class SendLog {
     messageCount++;
   }
 
-  /** Moves the unacknowledged messages of {@code stream} to {@code messages}, oldest first. */
-  void extractMessages(RoutedStream stream, ArrayDeque<byte[]> messages) {
+  /** Moves the unacknowledged messages of {@code stream} to its own queue. */
+  void extractMessages(RoutedStream stream) {
     for (Chunk chunk : chunks) {
       for (int index = 0; index < chunk.streams.size(); index++) {
         if (chunk.streams.get(index) == stream && chunk.findWaitingStream(index) != null) {
-          int start = index == 0 ? 0 : chunk.endOffsets.getInt(index - 1);
-          messages.add(
-              Arrays.copyOfRange(chunk.bytes.getBuffer(), start, chunk.endOffsets.getInt(index)));
-          chunk.streams.set(index, null);
+          chunk.extractMessage(index, stream);
         }
       }
     }
   }
 
   /**
-   * Starts a chunk, and discards those that are more than {@code maxTickCount} ticks old. {@code
-   * timeoutHandler} must first extract each stream that still waits for a message in them.
+   * Starts a chunk, and discards those that are more than {@code maxTickCount} ticks old. A message
+   * in them that is still unacknowledged moves to its stream, which {@code timeoutHandler}
+   * receives.
    */
   void advanceTick(int maxTickCount, Consumer<RoutedStream> timeoutHandler) {
     Chunk spare = null;
@@ -78,6 +83,7 @@ final class SendLog {
       for (int index = 0; index < oldest.streams.size(); index++) {
         RoutedStream stream = oldest.findWaitingStream(index);
         if (stream != null) {
+          oldest.extractMessage(index, stream);
           timeoutHandler.accept(stream);
         }
       }

@@ -1,7 +1,6 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The unacknowledged records of one link: first the segments in flight, then unsent records. A link
@@ -54,9 +53,6 @@ final class SendQueue {
   /** Whether something since the last probe suggests that the next one will be answered. */
   boolean isBackoffSuspended;
 
-  /** Created when the queue first becomes long. */
-  @Nullable QueuePressure pressure;
-
   private final BufferPool pool;
   private byte[] buffer;
   private int headOffset;
@@ -73,6 +69,15 @@ final class SendQueue {
   private int bufferedBytes;
   private boolean hasFragments;
 
+  /** The stream position that ended the {@link #markerBytes} unsent at {@link #markerNanos}. */
+  private int markerPosition;
+
+  private int markerBytes;
+  private long markerNanos;
+
+  /** How slowly the records before the previous marker were sent. */
+  private float nanosPerByte;
+
   SendQueue(BufferPool pool) {
     this.pool = pool;
     buffer = pool.acquire(BufferPool.MIN_LENGTH);
@@ -80,7 +85,7 @@ final class SendQueue {
 
   /** Reads the first and the last field; see {@link LinkPrefetcher}. */
   int prefetchFields() {
-    return probeCount + (pressure == null ? 0 : 1);
+    return probeCount + bufferedBytes;
   }
 
   /**
@@ -105,6 +110,25 @@ final class SendQueue {
   /** Returns the bytes that were sent and are not known to have arrived. */
   int getFlightBytes() {
     return unsentOffset - headOffset - bufferedBytes;
+  }
+
+  /** Returns how long the unsent records need to leave, by their age and the recent rate. */
+  long estimateWaitNanos(long nowNanos) {
+    if (getUnsentBytes() <= AdmissionGate.EMPTY_QUEUE_BYTES) {
+      forgetDrainRate();
+      return 0;
+    }
+    if (markerBytes == 0 || basePosition + unsentOffset - markerPosition >= 0) {
+      nanosPerByte = markerBytes == 0 ? 0 : (float) (nowNanos - markerNanos) / markerBytes;
+      markerPosition = basePosition + tailOffset;
+      markerBytes = getUnsentBytes();
+      markerNanos = nowNanos;
+    }
+    return Math.max(nowNanos - markerNanos, (long) (nanosPerByte * getUnsentBytes()));
+  }
+
+  void forgetDrainRate() {
+    markerBytes = 0;
   }
 
   int getSegmentCount() {
@@ -233,7 +257,7 @@ final class SendQueue {
     urgentSegmentCount = 0;
     isFenced = false;
     isAckHurried = false;
-    pressure = null;
+    forgetDrainRate();
   }
 
   private int findSegmentEnd(int maxLength) {

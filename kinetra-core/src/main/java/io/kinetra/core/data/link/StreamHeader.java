@@ -7,25 +7,35 @@ import io.kinetra.core.codec.WireWriter;
 /**
  * The reusable codec for the fields between the envelope and the segments of a stream datagram.
  *
- * <p>Layout: flags (uint8: the ack mode in bits 0 and 1, a gap report in bit 2), {@link
- * #ackSequence}, {@link #endSequence}, {@link #timestamp} and {@link #echo} (int32 each), and in a
- * gap report a length-prefixed bitmap whose bit i says that segment {@code ackSequence + i} is
- * buffered. Sequence numbers and timestamps wrap around, so they are compared by subtraction.
+ * <p>Layout: flags (uint8: the ack mode in bits 0 and 1, a gap report in bit 2, reordering in bit
+ * 3), {@link #nodeLevel} and {@link #networkLevel} (uint8 each), {@link #ackSequence}, {@link
+ * #endSequence}, {@link #timestamp} and {@link #echo} (int32 each), and in a gap report a
+ * length-prefixed bitmap whose bit i says that segment {@code ackSequence + i} is buffered.
+ * Sequence numbers and timestamps wrap around, so they are compared by subtraction.
  */
 final class StreamHeader {
-  static final int FIXED_LENGTH = 1 + 4 * Integer.BYTES;
+  static final int FIXED_LENGTH = 3 + 4 * Integer.BYTES;
 
   /** The limit on the unacknowledged segments of one link. */
   static final int MAX_WINDOW_SEGMENT_COUNT = 512;
 
   private static final int ACK_MODE_MASK = 3;
   private static final int GAP_FLAG = 4;
+  private static final int REORDERING_FLAG = 8;
   private static final int TICK_SHIFT = 10;
 
   AckMode ackMode = AckMode.LAZY;
 
   /** Whether the sender knows of segments that it has not received. */
   boolean isGapReport;
+
+  /** Whether the sender has received a datagram so late that it was probably taken for lost. */
+  boolean hasReordering;
+
+  /** The levels of the sender's admit shares; see {@link BacklogMonitor}. */
+  int nodeLevel;
+
+  int networkLevel;
 
   /** The first segment that the sender has not delivered to its listener. */
   int ackSequence;
@@ -68,7 +78,11 @@ final class StreamHeader {
   }
 
   void write(WireWriter writer) {
-    writer.writeByte(AckMode.ALL.indexOf(ackMode) | (isGapReport ? GAP_FLAG : 0));
+    writer.writeByte(
+        AckMode.ALL.indexOf(ackMode)
+            | (isGapReport ? GAP_FLAG : 0)
+            | (hasReordering ? REORDERING_FLAG : 0));
+    writer.writeByte(nodeLevel).writeByte(networkLevel);
     writer.writeInt(ackSequence).writeInt(endSequence).writeInt(timestamp).writeInt(echo);
     if (isGapReport) {
       writer.writeByte(bitmapLength).writeRawBytes(bitmap, 0, bitmapLength);
@@ -79,12 +93,15 @@ final class StreamHeader {
     int flags = reader.readUnsignedByte();
     ackMode = AckMode.ALL.get(flags & ACK_MODE_MASK);
     isGapReport = (flags & GAP_FLAG) != 0;
+    hasReordering = (flags & REORDERING_FLAG) != 0;
+    nodeLevel = reader.readUnsignedByte();
+    networkLevel = reader.readUnsignedByte();
     ackSequence = reader.readInt();
     endSequence = reader.readInt();
     timestamp = reader.readInt();
     echo = reader.readInt();
     bitmapLength = isGapReport ? reader.readUnsignedByte() : 0;
-    if (flags > (ACK_MODE_MASK | GAP_FLAG) || bitmapLength > bitmap.length) {
+    if (flags > (ACK_MODE_MASK | GAP_FLAG | REORDERING_FLAG) || bitmapLength > bitmap.length) {
       throw new MalformedMessageException(
           "invalid flags=" + flags + " or bitmapLength=" + bitmapLength);
     }

@@ -10,12 +10,4 @@ final class Trunk {
 
   /** The endpoints that the peer has defined, by alias; 0 names no member. */
   final long[] receivedEndpoints = new long[2 * Frames.ALIAS_COUNT];
-
-  long nextDelayCheckNanos;
-
-  /** See {@link LoadShedder#getRefusedShare}. */
-  int refusedShare;
-
-  /** One bit for the alias of each source that has not heard of the delay since the last check. */
-  long uninformedAliases;
 }

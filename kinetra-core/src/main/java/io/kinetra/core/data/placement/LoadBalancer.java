@@ -136,7 +136,7 @@ final class LoadBalancer {
    * Notes that this node cannot keep up. It then handles fewer messages than it gets, and so must
    * not take that as a reason to ask for more.
    */
-  void noteCongestion(long nowNanos) {
+  void noteShedding(long nowNanos) {
     congestionEndNanos = nowNanos + CONGESTION_NANOS;
   }
 

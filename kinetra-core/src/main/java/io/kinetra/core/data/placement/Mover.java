@@ -78,6 +78,7 @@ final class Mover {
         && slot != cluster.getSelfSlot()
         && hosts.canHost(slot, kindId)
         && !cluster.isUnresponsive(slot)
+        && !cluster.isShedding(slot)
         && view.getProfile(slot)
             .getApplicationVersion()
             .equals(view.getProfile(cluster.getSelfSlot()).getApplicationVersion());

@@ -41,11 +41,8 @@ public final class PlacementPolicy implements Drain.Planner {
    */
   private static final long IDLE_ROUND_NANOS = 900_000_000;
 
-  /** The loop wakes at least every second, so a longer interval shows a lack of CPU time. */
-  private static final long MAX_ROUND_INTERVAL_NANOS = 2_000_000_000;
-
-  /** More of its own messages refused in one round show that this node's links are congested. */
-  private static final int MAX_SHED_COUNT = 8;
+  /** A node whose overload lasts gives this part of its load away in each round. */
+  private static final int RELIEF_DIVISOR = 100;
 
   /** Both sides of a pair may propose, and the first proposal may only start a measurement. */
   private static final int PROPOSALS_PER_MOVE = 4;
@@ -55,7 +52,6 @@ public final class PlacementPolicy implements Drain.Planner {
   private final DataSender sender;
   private final EventSink events;
   private final Registrar<? extends PlacedActor> registrar;
-  private final Router router;
   private final HostSelector hosts;
   private final Counters counters;
   private final boolean isEnabled;
@@ -71,7 +67,6 @@ public final class PlacementPolicy implements Drain.Planner {
   private final Donor donor;
   private long lastRoundNanos;
   private long lastMoveCount;
-  private long lastShedCount;
 
   public PlacementPolicy(
       Config config,
@@ -90,7 +85,6 @@ public final class PlacementPolicy implements Drain.Planner {
     this.events = events;
     this.sender = sender;
     this.registrar = registrar;
-    this.router = router;
     this.hosts = hosts;
     this.counters = counters;
     lastRoundNanos = time.getNowNanos();
@@ -115,7 +109,7 @@ public final class PlacementPolicy implements Drain.Planner {
             tracker,
             mover,
             proposalBudget,
-            balancer::hasRoom);
+            () -> !cluster.isShedding(cluster.getSelfSlot()) && balancer.hasRoom());
     donor = new Donor(cluster, time, random, registrar, meter, mover, colocation::isHeldByMachine);
   }
 
@@ -182,11 +176,9 @@ public final class PlacementPolicy implements Drain.Planner {
         || (nowNanos - lastRoundNanos < IDLE_ROUND_NANOS && !isBusy())) {
       return;
     }
-    boolean isLate = nowNanos - lastRoundNanos > MAX_ROUND_INTERVAL_NANOS;
-    if (router.getShedCount() - lastShedCount > MAX_SHED_COUNT || isLate) {
-      balancer.noteCongestion(nowNanos);
+    if (cluster.isShedding(cluster.getSelfSlot())) {
+      balancer.noteShedding(nowNanos);
     }
-    lastShedCount = router.getShedCount();
     lastRoundNanos = nowNanos;
     int actorCount = registrar.getCount();
     WorkCounters work = counters.sumWork();
@@ -207,6 +199,16 @@ public final class PlacementPolicy implements Drain.Planner {
     if (mover.isClusterStable()) {
       balancer.runRound(nowNanos);
       colocation.checkAnchors();
+      relieveOverload(nowNanos);
+    }
+  }
+
+  /** A node that sheds is full however few messages it handles, so no peer would ask for any. */
+  private void relieveOverload(long nowNanos) {
+    int slot = sender.getLinks().isOverloaded() ? exchange.drawSlot(false) : -1;
+    if (slot >= 0) {
+      Load moved = donor.donate(slot, meter.getLoad().cost() / RELIEF_DIVISOR, 0);
+      balancer.handleDonation(nowNanos, slot, moved);
     }
   }
 

@@ -41,7 +41,6 @@ public final class Router {
   private final boolean isForwarding;
   private @Nullable LocalReceiver localReceiver;
   private boolean isLeaving;
-  private long shedCount;
 
   public Router(
       Config config, ClusterContext cluster, LoopTime time, DataSender sender, EventSink events) {
@@ -136,13 +135,6 @@ public final class Router {
         && slots
             .intStream()
             .noneMatch(slot -> cluster.getView().isOccupied(slot) && cluster.isUnresponsive(slot));
-  }
-
-  /**
-   * Returns the number of this node's messages that it has refused because a link was congested.
-   */
-  public long getShedCount() {
-    return shedCount;
   }
 
   /** Returns the member to which the last message for {@code key} went, or -1. */
@@ -376,11 +368,7 @@ public final class Router {
     if (sender.trySendRequest(slot, envelope)) {
       return null;
     }
-    if (cluster.isUnresponsive(slot)) {
-      return Refusal.UNAVAILABLE;
-    }
-    shedCount++;
-    return Refusal.OVERLOADED;
+    return cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
   }
 
   /**

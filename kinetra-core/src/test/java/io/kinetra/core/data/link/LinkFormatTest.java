@@ -19,11 +19,13 @@ class LinkFormatTest {
 
     String datagram = captureFirstDatagram(network, 0, 1);
 
-    // A delayed ack, ack 0, end 1, timestamp and echo; a segment of 4 bytes, number 0; a record.
+    // A delayed ack, two full shares, ack 0, end 1, timestamp and echo; a segment of 4 bytes,
+    // number 0; a record.
     assertThat(datagram)
         .isEqualTo(
             ENVELOPE
                 + "01"
+                + "0000"
                 + "00000000"
                 + "01000000"
                 + "b2e60e00"

@@ -1,0 +1,144 @@
+package io.kinetra.core.data.link;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one decision whether this node sends a new message to a name on another node. It applies the
+ * lowest admit share on the message's path, and the bounds on the queues in bytes. Replies, acks
+ * and the registry's messages do not pass here.
+ */
+final class AdmissionGate {
+  /** A link with at most this many queued bytes counts as empty: lazy acks leave some behind. */
+  static final int EMPTY_QUEUE_BYTES = 16 << 10;
+
+  private static final int PEER_BACKLOG_FACTOR = 8;
+  private static final int TOTAL_BACKLOG_FACTOR = 4;
+
+  /** One-way messages get four times the share of requests, whose callers can try again. */
+  private static final int ONE_WAY_LEVEL_OFFSET = 2 * AdmitShare.LEVELS_PER_HALVING;
+
+  /** The wait in a link from which a dominant flow gives way. */
+  private static final long FAIR_DELAY_NANOS = 25_000_000;
+
+  /** How long beyond its round trip a busy link may be silent and still take requests. */
+  private static final long MAX_SILENCE_NANOS = 250_000_000;
+
+  private final LinkTable table;
+  private final LinkConfig config;
+  private final Loopback loopback;
+  private final RoutedStreams routed;
+  private final RouterSelector selector;
+
+  AdmissionGate(
+      LinkTable table,
+      LinkConfig config,
+      Loopback loopback,
+      RoutedStreams routed,
+      RouterSelector selector) {
+    this.table = table;
+    this.config = config;
+    this.loopback = loopback;
+    this.routed = routed;
+    this.selector = selector;
+  }
+
+  boolean tryAdmit(int slot, int length, long flow, boolean isOneWay) {
+    if (slot == table.getState().selfSlot() || !table.getState().view().isOccupied(slot)) {
+      return hasCapacity(slot, length);
+    }
+    boolean isAdmitted;
+    if (routed.willRoute(slot, length)) {
+      Link hop = selector.findFirstHop(slot);
+      int level =
+          Math.max(getLevel(slot, hop), selector.getTrunkShare(slot).getLevel(table.nowNanos));
+      isAdmitted =
+          !isNodeBacklogged()
+              && (isOneWay
+                  || (hop != null && hasCapacity(hop.slot, length) && !routed.isStalled(slot)))
+              && tryAdmitShare(slot, level, length, flow, isOneWay, /* isLinkQueued= */ false);
+    } else {
+      Link link = table.findLink(slot);
+      boolean isLinkQueued =
+          link != null && link.estimateWaitNanos(table.nowNanos) > FAIR_DELAY_NANOS;
+      // A large message without room still earns the credit that admits small ones.
+      isAdmitted =
+          tryAdmitShare(slot, getLevel(slot, link), length, flow, isOneWay, isLinkQueued)
+              && hasCapacity(slot, length)
+              && (isOneWay || link == null || !isSilent(link));
+    }
+    if (!isAdmitted) {
+      routed.handleRefusal(slot);
+    }
+    return isAdmitted;
+  }
+
+  /**
+   * An empty link takes any length, except a large message while the whole node is backlogged.
+   * Small messages have some further room, so that large ones cannot keep them out.
+   */
+  boolean hasCapacity(int slot, int length) {
+    long queuedBytes = getQueuedBytes(slot);
+    if (queuedBytes <= EMPTY_QUEUE_BYTES) {
+      return length <= EMPTY_QUEUE_BYTES || !isNodeBacklogged();
+    }
+    long reservedBytes = length <= EMPTY_QUEUE_BYTES ? 0 : config.peerQueueBytes() / 8;
+    return queuedBytes + length + reservedBytes <= config.peerQueueBytes()
+        && table.counters.queuedBytes + length + reservedBytes <= config.totalQueueBytes();
+  }
+
+  boolean isBacklogged(int slot) {
+    long queuedBytes = getQueuedBytes(slot);
+    return queuedBytes > EMPTY_QUEUE_BYTES
+        && (queuedBytes > PEER_BACKLOG_FACTOR * config.peerQueueBytes() || isNodeBacklogged());
+  }
+
+  private int getLevel(int slot, @Nullable Link firstLink) {
+    int level =
+        Math.max(table.backlog.node.share.getLevel(table.nowNanos), table.getPeerLevel(slot));
+    if (firstLink == null) {
+      return level;
+    }
+    boolean staysOnMachine = !firstLink.isRemote && firstLink.slot == slot;
+    return Math.max(
+        level, staysOnMachine ? firstLink.getLevel(table.nowNanos) : table.getPathLevel(firstLink));
+  }
+
+  private boolean tryAdmitShare(
+      int slot, int level, int length, long flow, boolean isOneWay, boolean isLinkQueued) {
+    if (!isOneWay) {
+      return (level == 0 && !isLinkQueued && length <= EMPTY_QUEUE_BYTES)
+          || table.getGate(slot).tryAdmitRequest(table.nowNanos, level, length, flow, isLinkQueued);
+    }
+    if (level <= ONE_WAY_LEVEL_OFFSET) {
+      return true;
+    }
+    long burstBytes = config.peerQueueBytes() / table.getState().view().getMemberCount();
+    return table
+        .getGate(slot)
+        .tryAdmitOneWay(table.nowNanos, level - ONE_WAY_LEVEL_OFFSET, length, burstBytes);
+  }
+
+  /** A peer that sends nothing cannot report its share. */
+  private boolean isSilent(Link link) {
+    SendQueue queue = link.queue;
+    if (queue == null || queue.probeCount <= 1) {
+      return false;
+    }
+    long roundTripNanos = StreamHeader.toNanos(link.path.getSmoothedRttTicks());
+    return link.isProbePending // The peer's machine has used up its retry budget.
+        || (queue.getQueuedBytes() > EMPTY_QUEUE_BYTES
+            && table.nowNanos - queue.waitStartNanos > MAX_SILENCE_NANOS + 2 * roundTripNanos);
+  }
+
+  private long getQueuedBytes(int slot) {
+    Link link = table.findLink(slot);
+    if (link != null) {
+      return link.getQueuedBytes();
+    }
+    return slot == table.getState().selfSlot() ? loopback.getQueuedBytes() : 0;
+  }
+
+  private boolean isNodeBacklogged() {
+    return table.counters.queuedBytes > TOTAL_BACKLOG_FACTOR * config.totalQueueBytes();
+  }
+}

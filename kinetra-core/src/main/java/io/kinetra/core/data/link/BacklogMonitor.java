@@ -1,0 +1,112 @@
+package io.kinetra.core.data.link;
+
+/**
+ * Measures the two queues in front of this node, and holds their admit shares.
+ *
+ * <p>The <em>node's</em> queue is its unread input. Each round trip includes the wait there, and no
+ * datagram has waited since before the input was last empty; under overload both bounds are tight,
+ * and otherwise one of them is small. So a long path is never taken for this queue, and this queue
+ * never for a long path.
+ *
+ * <p>The <em>network's</em> queue is that of the machine's interface. It lengthens the round trips
+ * to all other machines at once. Its share also applies to what this node forwards as a router.
+ */
+final class BacklogMonitor {
+  /** Fewer datagrams than this in the time below cause no queue, and do not reveal one. */
+  private static final int NETWORK_SAMPLE_COUNT = 8;
+
+  private static final long NETWORK_SAMPLE_NANOS = 100_000_000;
+
+  /** A network delay that outlasts this much shedding is the length of the paths. */
+  private static final long MAX_NETWORK_QUEUE_NANOS = 2_000_000_000;
+
+  /** Handling one message costs about as much as forwarding this many. */
+  private static final int FRAMES_PER_MESSAGE = 3;
+
+  private static final long UNKNOWN = Long.MAX_VALUE / 4;
+
+  final ShareController node = new ShareController();
+  final ShareController network = new ShareController();
+
+  private final LinkCounters counters;
+  private boolean hadUnreadInput;
+  private long emptyNanos;
+  private long delayNanos;
+
+  /** Shared memory and the socket are separate queues, so each has its own last round trip. */
+  private long localRttNanos;
+
+  private long remoteRttNanos;
+  private long forwardingLead;
+  private long baseRttNanos = UNKNOWN;
+  private long promptNanos;
+  private long sampleStartNanos;
+  private long minSampleNanos = UNKNOWN;
+  private int sampleCount;
+
+  BacklogMonitor(LinkCounters counters) {
+    this.counters = counters;
+  }
+
+  void addRoundTrip(long nowNanos, long rttNanos, boolean isRemote, boolean isPeerShedding) {
+    if (!isRemote) {
+      localRttNanos = rttNanos;
+      return;
+    }
+    remoteRttNanos = rttNanos;
+    if (isPeerShedding) {
+      return; // Its own queue explains the delay.
+    }
+    minSampleNanos = Math.min(minSampleNanos, rttNanos);
+    sampleStartNanos = sampleCount++ == 0 ? nowNanos : sampleStartNanos;
+  }
+
+  /** Ends a turn of the data loop. */
+  void addTurn(long nowNanos, boolean hasUnreadInput) {
+    // Input that took several turns to read has been refilled meanwhile.
+    boolean isBehind = hasUnreadInput || hadUnreadInput;
+    hadUnreadInput = hasUnreadInput;
+    if (!isBehind) {
+      emptyNanos = nowNanos;
+      localRttNanos = 0;
+      remoteRttNanos = 0;
+      forwardingLead = computeForwardingLead();
+    }
+    delayNanos = Math.min(nowNanos - emptyNanos, Math.max(localRttNanos, remoteRttNanos));
+    node.addDelay(nowNanos, delayNanos);
+    if (isBehind) {
+      // A hot node must not close its machine, so it limits others only if they are its load.
+      network.addDelay(nowNanos, computeForwardingLead() > forwardingLead ? delayNanos : 0);
+    } else if (sampleCount >= NETWORK_SAMPLE_COUNT) {
+      network.addDelay(nowNanos, computeNetworkDelayNanos(nowNanos));
+    } else {
+      if (nowNanos - sampleStartNanos > NETWORK_SAMPLE_NANOS) {
+        network.addDelay(nowNanos, 0);
+      }
+      return;
+    }
+    sampleCount = 0;
+    minSampleNanos = UNKNOWN;
+  }
+
+  /** Returns whether this node reads its input late, or has lately done so. */
+  boolean isSlow(long nowNanos) {
+    return delayNanos > ShareController.TARGET_NANOS || node.share.isShedding(nowNanos);
+  }
+
+  private long computeForwardingLead() {
+    return counters.forwardedFrameCount - FRAMES_PER_MESSAGE * counters.receivedMessageCount;
+  }
+
+  private long computeNetworkDelayNanos(long nowNanos) {
+    // The jitter of a long path is of the order of its length.
+    long queueNanos = Math.max(0, minSampleNanos - 2 * baseRttNanos);
+    promptNanos = queueNanos <= ShareController.TARGET_NANOS ? nowNanos : promptNanos;
+    if (baseRttNanos == UNKNOWN || nowNanos - promptNanos > MAX_NETWORK_QUEUE_NANOS) {
+      baseRttNanos = minSampleNanos;
+      return 0;
+    }
+    baseRttNanos += Math.min(0, minSampleNanos - baseRttNanos) / 8;
+    return nowNanos - sampleStartNanos <= NETWORK_SAMPLE_NANOS ? queueNanos : 0;
+  }
+}

@@ -1,0 +1,70 @@
+package io.kinetra.core.data.link;
+
+/**
+ * Derives the admit share of a queue from its least delay in each interval, which a burst does not
+ * raise. The share follows the delay that the present trend predicts, so a queue that drains after
+ * a pause refuses nothing. journal/admit-share.md compares the alternatives.
+ */
+final class ShareController {
+  static final long INTERVAL_NANOS = 50_000_000;
+  static final long TARGET_NANOS = 50_000_000;
+
+  /** The time that a new share needs to reach the senders and change the delay. */
+  private static final long REACTION_NANOS = 150_000_000;
+
+  /** How far ahead the delay is predicted. */
+  private static final long HORIZON_NANOS = 400_000_000;
+
+  /** Below the horizon, so that a queue of any length that drains quickly lowers no share. */
+  private static final long MAX_COUNTED_NANOS = 300_000_000;
+
+  /** The levels added for a prediction that exceeds the target by one horizon. */
+  private static final double GAIN = 8;
+
+  /** After this many intervals without a queue, the share rises by ever larger steps. */
+  private static final int CAUTIOUS_INTERVAL_COUNT = 3;
+
+  /** In levels. A faster rise overshoots the capacity so far that the queue oscillates. */
+  private static final int MAX_RISE = 4;
+
+  final AdmitShare share = new AdmitShare();
+
+  private long intervalStartNanos;
+  private long minDelayNanos;
+  private long lastDelayNanos;
+  private long referenceDelayNanos;
+  private int emptyIntervalCount;
+
+  /** Returns the least delay of the last complete interval. */
+  long getDelayNanos() {
+    return lastDelayNanos;
+  }
+
+  void addDelay(long nowNanos, long delayNanos) {
+    minDelayNanos = Math.min(minDelayNanos, delayNanos);
+    if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
+      share.setLevel(
+          nowNanos, share.getExactLevel(nowNanos) + computeStep(nowNanos - intervalStartNanos));
+      // A queue that has appeared at once, as after a pause, shows no trend yet.
+      referenceDelayNanos = minDelayNanos == 0 ? delayNanos : minDelayNanos;
+      lastDelayNanos = minDelayNanos;
+      minDelayNanos = delayNanos;
+      intervalStartNanos = nowNanos;
+    }
+  }
+
+  private double computeStep(long elapsedNanos) {
+    if (minDelayNanos == 0) {
+      emptyIntervalCount = Math.min(emptyIntervalCount + 1, CAUTIOUS_INTERVAL_COUNT + MAX_RISE);
+      return -Math.max(1, emptyIntervalCount - CAUTIOUS_INTERVAL_COUNT);
+    }
+    emptyIntervalCount = 0;
+    double trend = (double) (minDelayNanos - referenceDelayNanos) / elapsedNanos;
+    double predictedNanos =
+        Math.min(minDelayNanos, MAX_COUNTED_NANOS)
+            + Math.max(-1, Math.min(trend, 1)) * HORIZON_NANOS;
+    // The head of a long queue was admitted before the latest steps, and says little about them.
+    double weight = Math.min(1, (double) REACTION_NANOS / minDelayNanos);
+    return weight * GAIN * (predictedNanos - TARGET_NANOS) / HORIZON_NANOS;
+  }
+}

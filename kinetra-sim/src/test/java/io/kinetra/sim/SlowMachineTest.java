@@ -1,0 +1,89 @@
+package io.kinetra.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.verify.report.Report;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Overload stays on the host that has it, and ends with the excess. */
+class SlowMachineTest {
+  private static final int[] SLOW_NODES = {12, 13, 14, 15};
+
+  private SimulatedCluster cluster;
+
+  private void startCluster(boolean isRouted) {
+    cluster =
+        SimulatedCluster.builder(1, SlowMachineLoad.NODE_COUNT)
+            .setMachineCount(4)
+            .setConfig("link.router_threshold", isRouted ? "0" : "1000000000")
+            .addApplication(builder -> builder.addKind(SlowMachineLoad.KIND))
+            .start();
+  }
+
+  @AfterEach
+  void checkInvariants() {
+    cluster.close();
+  }
+
+  @ParameterizedTest(name = "isRouted={0}, excess={1}")
+  @CsvSource({"true, 2", "true, 4", "true, 10", "false, 2", "false, 4", "false, 10"})
+  void answersMostOfItsCapacityAndEverythingAfterwards(boolean isRouted, int excess) {
+    startCluster(isRouted);
+    SlowMachineLoad slow = new SlowMachineLoad(cluster, 900, SLOW_NODES);
+    SlowMachineLoad others = new SlowMachineLoad(cluster, 100, 4, 9);
+    slowDown(SLOW_NODES);
+    double capacity = slow.measureCapacity(isRouted ? 24 : 64);
+
+    others.setRate(500);
+    slow.setRate(excess * capacity);
+    double answeredPerSecond = slow.measure(Duration.ofSeconds(20)).answeredPerSecond();
+    slow.setRate(capacity / 3);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(answeredPerSecond).isGreaterThan(0.7 * capacity);
+    assertThat(slow.measure(Duration.ofSeconds(5)).answeredShare()).isGreaterThan(0.999);
+    assertThat(others.getAnsweredShare()).isGreaterThan(0.999);
+    Report report = cluster.finish();
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.membership().evictionCount() + report.falseDeathCount()).isZero();
+  }
+
+  @ParameterizedTest(name = "hotNode={0}")
+  @ValueSource(ints = {12, 15})
+  void oneHotNodeDoesNotCloseItsMachineEvenIfItIsTheRouter(int hotNode) {
+    startCluster(true);
+    SlowMachineLoad hot = new SlowMachineLoad(cluster, 900, hotNode);
+    SlowMachineLoad neighbours = new SlowMachineLoad(cluster, 100, 13, 14);
+    slowDown(hotNode);
+
+    hot.setRate(3 * hot.measureCapacity(16));
+    neighbours.setRate(100);
+
+    assertThat(hot.measure(Duration.ofSeconds(10)).answeredShare()).isBetween(0.2, 0.5);
+    assertThat(neighbours.getAnsweredShare()).isGreaterThan(0.999);
+  }
+
+  @ParameterizedTest(name = "isRouted={0}")
+  @ValueSource(booleans = {true, false})
+  void largeMessagesDoNotStarveSmallOnes(boolean isRouted) {
+    startCluster(isRouted);
+    SlowMachineLoad large = new SlowMachineLoad(cluster, 1 << 20, 12);
+    SlowMachineLoad small = new SlowMachineLoad(cluster, 100, 12);
+
+    large.setRate(300);
+    small.setRate(2_000);
+
+    assertThat(large.measure(Duration.ofSeconds(3)).answeredShare()).isBetween(0.2, 0.5);
+    assertThat(small.getAnsweredShare()).isGreaterThan(0.999);
+  }
+
+  private void slowDown(int... nodes) {
+    for (int node : nodes) {
+      cluster.setCpuFactor(node, 300);
+    }
+  }
+}
