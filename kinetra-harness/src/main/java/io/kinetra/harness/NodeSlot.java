@@ -33,6 +33,7 @@ final class NodeSlot {
   private int nextProcessIndex;
   private boolean isLeaving;
   private boolean isPaused;
+  private boolean isRestarting;
   private long endedCpuNanos;
 
   NodeSlot(int node, int firstProcessIndex, RunFiles files, Spawner spawner, RunJournal journal) {
@@ -69,7 +70,8 @@ final class NodeSlot {
     NodeProcess process = standbys.remove();
     current = process;
     journal.recordProcess(node, ProcessEvent.START);
-    if (journal.isScheduled()) {
+    isRestarting = journal.isScheduled();
+    if (isRestarting) {
       process.send(ChildCommand.SCHEDULE, journal.getStartNanos());
     }
     process.send(ChildCommand.START);
@@ -149,6 +151,10 @@ final class NodeSlot {
   void poll(boolean isExitExpected) throws IOException, InterruptedException {
     if (current == null) {
       return;
+    }
+    if (isRestarting && current.getReport().hasReached(NodeReport.Stage.STARTED)) {
+      isRestarting = false;
+      journal.recordSocketsOpen(node);
     }
     if (isLeaving && current.getReport().hasReached(NodeReport.Stage.STOPPED)) {
       current.kill();

@@ -1,5 +1,6 @@
 package io.kinetra.harness;
 
+import io.kinetra.trace.Records;
 import io.kinetra.harness.hosts.Coordination;
 import io.kinetra.scenario.FaultTimeline;
 import io.kinetra.scenario.Scenario;
@@ -63,6 +64,12 @@ final class RunJournal implements Closeable {
   void recordProcessAt(long scenarioNanos, int node, ProcessEvent event) {
     recordFaultsUntil(scenarioNanos);
     stream.getWriter().recordProcess(getStartNanos() + scenarioNanos, node, event);
+  }
+
+  void recordSocketsOpen(int node) {
+    long scenarioNanos = getScenarioNanos();
+    recordFaultsUntil(scenarioNanos);
+    stream.getWriter().recordNote(getStartNanos() + scenarioNanos, node, Records.SOCKETS_OPEN_NOTE);
   }
 
   /** Records something that the scenario did not ask for, which makes the run fail. */

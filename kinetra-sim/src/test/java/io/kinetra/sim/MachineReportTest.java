@@ -64,6 +64,14 @@ class MachineReportTest {
             "membership.evictionCount",
             "actors.startedCount")
         .isEqualTo(whole);
+    assertThat(whole.faults().failovers()).hasSize(2);
+    // With few traced requests, a machine has yet to learn the hosts of most names.
+    double toleranceSeconds = tracedShare.equals("1") ? 0.5 : 2.5;
+    assertThat(merged.faults().failovers())
+        .usingRecursiveComparison()
+        .withEqualsForType((left, right) -> Math.abs(left - right) < toleranceSeconds, Double.class)
+        .isEqualTo(whole.faults().failovers());
+    assertThat(merged.warnings()).anyMatch(warning -> warning.contains("a sample of 500 names"));
     assertThat(merged.coverage().settledCallCount())
         .isEqualTo(whole.coverage().settledCallCount())
         .isPositive();

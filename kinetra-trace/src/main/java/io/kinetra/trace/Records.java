@@ -61,6 +61,9 @@ public final class Records {
     return event.openBody().readChoice(PHASES);
   }
 
+  /** The text of the note that a restarted real process has opened its sockets. */
+  public static final String SOCKETS_OPEN_NOTE = "opened its sockets";
+
   public static String readNote(TraceEvent event) {
     return event.openBody().readString();
   }

@@ -148,7 +148,25 @@ public final class ScheduleGenerator {
     if (draws.drawChance(8)) {
       faults.addAll(factory.createWireUpgrade(drawStartNanos()));
     }
+    List.copyOf(faults).forEach(this::addColdStart);
     return addFaults(setup, faults);
+  }
+
+  /** Sometimes slows the nodes that {@code fault} restarts, as their JVMs would be at first. */
+  private void addColdStart(Fault fault) {
+    Selection nodes;
+    if (fault.effect() instanceof FaultEffect.Crash crash) {
+      nodes = crash.nodes();
+    } else if (fault.effect() instanceof FaultEffect.Leave leave) {
+      nodes = leave.nodes();
+    } else {
+      return;
+    }
+    long restartNanos = getLastChangeNanos(fault);
+    if (fault.everyNanos() == 0 && restartNanos > fault.atNanos() && draws.drawChance(20)) {
+      FaultEffect slow = new FaultEffect.Slow(nodes, draws.drawLogUniform(10, 300));
+      faults.add(new Fault(restartNanos, draws.drawMillis(5_000, 30_000), 0, slow));
+    }
   }
 
   private Fault generateFault(FaultKind kind) {

@@ -18,6 +18,9 @@ sealed interface ClusterEvent {
 
   record Lifecycle(long timeNanos, int node, ProcessEvent event) implements ClusterEvent {}
 
+  /** A real process has opened its sockets. */
+  record SocketsOpen(long timeNanos, int node) implements ClusterEvent {}
+
   record Gap(long timeNanos, int node) implements ClusterEvent {}
 
   /** The start or end of a fault, or of an operator's recovery. */

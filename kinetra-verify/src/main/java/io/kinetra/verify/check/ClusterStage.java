@@ -24,6 +24,9 @@ final class ClusterStage {
   private final DiskHistory disks = new DiskHistory();
   private final FailureHistory failures = new FailureHistory();
   private final GroundTruth truth;
+  private final HostChanges changes;
+  private final NodeRoles roles;
+  private final OverloadJudge overload;
   private final MemberTables tables;
   private final DetectionChecker detection;
   private final FalseDeathChecker falseDeaths;
@@ -45,6 +48,9 @@ final class ClusterStage {
         new ProcessTable(nodeCount, context.getLimits().pauseNanos(), context.getAssumedNodes());
     views = new ViewHistory(manifest, violations);
     truth = new GroundTruth(manifest, processes, views, disks);
+    changes = new HostChanges(measurement, truth, nodeCount);
+    roles = new NodeRoles(measurement, truth, changes, nodeCount);
+    overload = new OverloadJudge(context, truth, roles, violations);
     tables = new MemberTables(nodeCount);
     detection = new DetectionChecker(nodeCount, truth, tables, violations);
     falseDeaths =
@@ -80,6 +86,14 @@ final class ClusterStage {
 
   FailureHistory getFailures() {
     return failures;
+  }
+
+  HostChanges getChanges() {
+    return changes;
+  }
+
+  NodeRoles getRoles() {
+    return roles;
   }
 
   DiskHistory getDisks() {
@@ -118,6 +132,7 @@ final class ClusterStage {
       convergence.sample(nextSampleNanos, measurement.hasStarted(nextSampleNanos));
     }
     truth.advance(timeNanos);
+    roles.advance(timeNanos);
   }
 
   private void apply(ClusterEvent event) {
@@ -139,9 +154,10 @@ final class ClusterStage {
           view.change(),
           2 * view.change().memberCount() >= processes.countRunning())) {
         processes.assumeGenerations(views.getLatestGenerations(), disks::onAdmission);
+        changes.onLatestView(nowNanos, views.getLatestGenerations());
         truth.invalidate();
       }
-      views.drainRemovals(falseDeaths::onRemoval);
+      views.drainRemovals(this::applyRemoval);
     } else if (event instanceof ClusterEvent.Suspension suspension) {
       convergence.onSuspension(node, suspension.hasSuspended());
     } else if (event instanceof ClusterEvent.ReusedGeneration reuse) {
@@ -155,6 +171,15 @@ final class ClusterStage {
     }
   }
 
+  private void applyRemoval(ViewHistory.Removal removal) {
+    falseDeaths.onRemoval(removal);
+    if (processes.isStaying(removal.node())
+        && processes.getGeneration(removal.node()) == removal.generation()) {
+      changes.onRemoval(removal);
+      overload.judgeRemoval(removal);
+    }
+  }
+
   private void applyFault(ClusterEvent event) {
     if (event instanceof ClusterEvent.Lifecycle process) {
 
@@ -163,6 +188,9 @@ final class ClusterStage {
       applyCondition(event.timeNanos(), condition.condition());
     } else if (event instanceof ClusterEvent.Congestion) {
       truth.noteCongestion();
+    } else if (event instanceof ClusterEvent.SocketsOpen) {
+      changes.onSocketsOpen(event.timeNanos(), event.node());
+      truth.disturb();
     } else if (event instanceof ClusterEvent.Gap) {
       endObserver(event.timeNanos(), event.node());
       processes.beginGap(event.node());
@@ -242,8 +270,10 @@ final class ClusterStage {
             : views.getLatestGenerations()[node];
     if (event == ProcessEvent.CRASH && generation != 0 && !isShuttingDown) {
       detection.onCrash(nowNanos, node, generation);
+      changes.onCrash(nowNanos, node, generation);
     }
     if (event == ProcessEvent.START) {
+      changes.onStart(nowNanos, node);
       processes.setEarlierGeneration(node, views.getLatestGenerations()[node]);
       failures.onStart(nowNanos, node, measurement.hasStarted(nowNanos - 1));
     } else if (event != ProcessEvent.PAUSE && event != ProcessEvent.RESUME && !isShuttingDown) {

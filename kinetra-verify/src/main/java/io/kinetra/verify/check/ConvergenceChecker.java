@@ -151,7 +151,8 @@ final class ConvergenceChecker {
     long expectedHash = 0;
     for (int node = 0; node < generations.length; node++) {
       int expected = core.get(node) ? processes.getGeneration(node) : 0;
-      if (core.get(node) && expected == 0) {
+      // Only its own machine knows when a process opened its sockets, and judges its joining.
+      if (core.get(node) && expected == 0 && !processes.isAssumed(node)) {
         return "node=" + node + " has not joined";
       }
       if (generations[node] != expected) {

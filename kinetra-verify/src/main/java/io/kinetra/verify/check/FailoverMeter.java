@@ -1,93 +1,71 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
-import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.RequestResult;
+import io.kinetra.verify.check.HostChanges.Loss;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Measures, for one shard of names, the longest time from a fault until a name answers again. */
+/** Measures, for one shard of names, the time from each loss of hosts until their names answer. */
 final class FailoverMeter {
   /** A name counts as in demand while its failed calls are at most this far apart. */
   private static final long DEMAND_NANOS = 3 * Limits.SECOND;
 
-  /**
-   * An answer later than this after the last failure measures the callers' rate, not the failover.
-   */
+  /** An answer later than this after the last failure measures the callers' rate. */
   private static final long RETRY_NANOS = Limits.SECOND / 2;
 
-  /** A fault this soon after the start of a call may have hit it in flight. */
-  private static final long FLIGHT_NANOS = Limits.SECOND;
-
-  /**
-   * From this long after an eviction, a later fault is the cause of new failures of the host's
-   * names.
-   */
+  /** From this long after an eviction, a later fault is the cause of new failures. */
   private static final long AFTERMATH_NANOS = 5 * Limits.SECOND;
 
   /** Consecutive failed calls to one name. */
-  private static final class Outage {
-    long faultNanos;
-    long lastNanos;
-    @Nullable Activation owner;
-    int ownerHandledCount;
-  }
+  private record Outage(Loss loss, long lastNanos) {}
 
-  private final CheckContext context;
+  private final Measurement measurement;
   private final GroundTruth truth;
-  private final ViewHistory views;
-  private final NameTable names;
+  private final HostChanges changes;
+  private final NameHosts hosts;
   private final Long2ObjectLinkedOpenHashMap<Outage> outages = new Long2ObjectLinkedOpenHashMap<>();
 
-  private long failoverNanos;
+  /** By the time of a loss, the last time at which one of its names did not answer. */
+  private final Long2LongOpenHashMap unansweredNanos = new Long2LongOpenHashMap();
 
-  FailoverMeter(CheckContext context, GroundTruth truth, ViewHistory views, NameTable names) {
-    this.context = context;
+  FailoverMeter(CheckContext context, GroundTruth truth, HostChanges changes, NameHosts hosts) {
+    measurement = context.getMeasurement();
     this.truth = truth;
-    this.views = views;
-    this.names = names;
+    this.changes = changes;
+    this.hosts = hosts;
   }
 
   void onCall(NameEvent.Call call) {
-    Activation newest = names.findNewest(call.nameId());
-    if (!call.isLeased()
+    long hostKey = hosts.findHostKey(call);
+    Loss loss = changes.findLoss(hostKey);
+    if (loss == null
+        || !call.isLeased()
         || call.refusal() == Refusal.OVERLOADED
-        || !context.getMeasurement().contains(call.startNanos())
+        || !measurement.contains(call.startNanos())
         || !truth.holdsThroughout(
-            call.startNanos(),
-            call.timeNanos(),
-            situation -> situation.healthy().get(call.node()))) {
+            call.startNanos(), call.timeNanos(), situation -> situation.healthy().get(call.node()))) {
       return;
     }
     Outage outage = findOutage(call.nameId(), call.timeNanos());
-    boolean isContinued =
-        outage != null
-            && outage.faultNanos != Limits.NEVER
-            && outage.owner == newest
-            && (newest == null || newest.handledCount == outage.ownerHandledCount);
-    long faultNanos = outage != null && isContinued ? outage.faultNanos : findFault(newest, call);
-    // A request that timed out shows only that the name did not answer when it was sent.
-    noteUnanswered(
-        faultNanos, call.result() == RequestResult.UNKNOWN ? call.startNanos() : call.timeNanos());
-    if (call.result() == RequestResult.OK) {
-      return;
+    if ((outage != null && outage.loss().equals(loss))
+        || isCausedBy(loss, hosts.getRemovalNanos(hostKey), call)) {
+      // A request that timed out shows only that the name did not answer when it was sent.
+      noteUnanswered(
+          loss, call.result() == RequestResult.UNKNOWN ? call.startNanos() : call.timeNanos());
+      if (call.result() != RequestResult.OK) {
+        outages.putAndMoveToLast(call.nameId(), new Outage(loss, call.timeNanos()));
+      }
     }
-    if (outage == null) {
-      outage = new Outage();
-    }
-    outage.owner = newest;
-    outage.ownerHandledCount = newest == null ? 0 : newest.handledCount;
-    outage.faultNanos = faultNanos;
-    outage.lastNanos = call.timeNanos();
-    outages.putAndMoveToLast(call.nameId(), outage);
   }
 
-  /** Runs when an activation of the name has started or resumed, or a lookup has found it. */
+  /** Runs when an activation of the name has started or resumed, or a call has found it. */
   void onAnswer(long nameId, long nowNanos, boolean isNewlyRunning) {
     Outage outage = findOutage(nameId, nowNanos);
     if (outage != null) {
-      if (isNewlyRunning && nowNanos - outage.lastNanos <= RETRY_NANOS) {
-        noteUnanswered(outage.faultNanos, nowNanos);
+      if (isNewlyRunning && nowNanos - outage.lastNanos() <= RETRY_NANOS) {
+        noteUnanswered(outage.loss(), nowNanos);
       }
       outages.remove(nameId);
     }
@@ -99,53 +77,32 @@ final class FailoverMeter {
     }
   }
 
-  long getFailoverNanos() {
-    return failoverNanos;
+  long getFailoverNanos(Loss loss) {
+    return Math.max(0, unansweredNanos.getOrDefault(loss.timeNanos, loss.timeNanos) - loss.timeNanos);
   }
 
   private @Nullable Outage findOutage(long nameId, long nowNanos) {
     Outage outage = outages.get(nameId);
-    return outage != null && nowNanos - outage.lastNanos <= DEMAND_NANOS ? outage : null;
+    return outage != null && nowNanos - outage.lastNanos() <= DEMAND_NANOS ? outage : null;
   }
 
-  private void noteUnanswered(long faultNanos, long timeNanos) {
-    if (faultNanos != Limits.NEVER && context.getMeasurement().hasStarted(faultNanos)) {
-      failoverNanos = Math.max(failoverNanos, timeNanos - faultNanos);
-    }
+  private void noteUnanswered(Loss loss, long timeNanos) {
+    unansweredNanos.mergeLong(loss.timeNanos, timeNanos, Math::max);
   }
 
-  /** Returns the time of the fault that made a call fail, or {@link Limits#NEVER} if none did. */
-  private long findFault(@Nullable Activation newest, NameEvent.Call call) {
-    long timeNanos = Math.min(call.timeNanos(), call.startNanos() + FLIGHT_NANOS);
-    boolean isReplacement =
-        newest != null
-            && newest.state == ActorEvent.STARTED
-            && newest.stateNanos > call.startNanos();
-    Activation owner = newest != null && isReplacement ? newest.previous : newest;
-    if (owner != null && !owner.hasEnded() && !isRecovered(owner, timeNanos)) {
-      if (owner.process.getEndNanos() <= timeNanos) {
-        return owner.process.getEndNanos();
-      }
-      if (owner.process.isObserved(timeNanos)
-          && !truth.getSituation(timeNanos).healthy().get(owner.getHost())) {
-        return truth.findLastDisturbance(truth.findUnhealthyStart(owner.getHost(), timeNanos));
-      }
+  /**
+   * Returns whether the first failed or slow call to a name shows that {@code loss} still lasts. A
+   * slow reply, or a name that may have started again unseen, does so only while other names fail.
+   */
+  private boolean isCausedBy(Loss loss, long removalNanos, NameEvent.Call call) {
+    long startNanos = call.startNanos();
+    if (hosts.isFromReplies() || call.result() == RequestResult.OK) {
+      long gapNanos = call.result() == RequestResult.OK ? 0 : DEMAND_NANOS;
+      return startNanos - DEMAND_NANOS < removalNanos
+          || startNanos - gapNanos < loss.timeNanos + getFailoverNanos(loss);
     }
-    // While loss or delay lasts, a slow or failed call to a running actor shows the link, not a
-    // failover.
-    boolean isServed =
-        call.result() == RequestResult.OK
-            || (newest != null && newest.isRunning(call.startNanos()));
-    if (truth.isSettled(timeNanos)
-        || (isServed && !truth.getSituation(call.startNanos()).network().isPerfect())) {
-      return Limits.NEVER;
-    }
-    return truth.findLastDisturbance(timeNanos);
-  }
-
-  private boolean isRecovered(Activation owner, long timeNanos) {
-    long removalNanos = views.getRemovalNanos(owner.getHost(), owner.generation);
-    return timeNanos - AFTERMATH_NANOS >= removalNanos
-        && (truth.findLastDisturbance(timeNanos) > removalNanos || truth.isSettled(timeNanos));
+    return startNanos - AFTERMATH_NANOS < removalNanos
+        || (truth.findLastDisturbance(call.timeNanos()) <= removalNanos
+            && !truth.isSettled(startNanos));
   }
 }

@@ -144,6 +144,11 @@ final class GroundTruth {
     return onsetTimes.findLast(timeNanos);
   }
 
+  /** Returns whether a process crashed, paused or resumed between the two times. */
+  boolean hasProcessFault(long startNanos, long endNanos) {
+    return processFaultTimes.findLast(endNanos) >= startNanos;
+  }
+
   /** Returns whether a process stopped gracefully between the two times. */
   boolean hasStop(long startNanos, long endNanos) {
     return stopTimes.findLast(endNanos) >= startNanos;
@@ -153,7 +158,7 @@ final class GroundTruth {
    * Returns whether nothing but graceful stops and starts affected the cluster between the times.
    */
   boolean isOnlyPlanned(long startNanos, long endNanos) {
-    return processFaultTimes.findLast(endNanos) < startNanos
+    return !hasProcessFault(startNanos, endNanos)
         && holdsThroughout(
             startNanos,
             endNanos,

@@ -1,5 +1,7 @@
 package io.kinetra.verify.check;
 
+import java.util.function.IntPredicate;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.RequestResult;
 import java.util.ArrayDeque;
@@ -8,6 +10,9 @@ import java.util.List;
 
 /** The third stage, for one shard of names: runs the checkers that follow a name across nodes. */
 final class NameStage {
+  /** A host keeps answering while its traced replies are at most this far apart. */
+  private static final long ANSWER_GAP_NANOS = 5 * Limits.SECOND;
+
   private final int shard;
   private final long clockErrorNanos;
   private final Violations violations = new Violations();
@@ -15,6 +20,10 @@ final class NameStage {
   private final DuplicateChecker duplicates;
   private final OwnershipChecker ownership;
   private final LookupChecker lookups;
+  private final GroundTruth truth;
+  private final NameHosts hosts;
+  private final OwnerSampler owners;
+  private final OverloadMeter overload;
   private final FailoverMeter failover;
   private final ReachabilityChecker reachability;
   private final SettledFailures settledFailures;
@@ -28,13 +37,16 @@ final class NameStage {
   NameStage(CheckContext context, int shard, ClusterStage cluster) {
     this.shard = shard;
     clockErrorNanos = context.getLimits().clockErrorNanos();
-    GroundTruth truth = cluster.getTruth();
+    truth = cluster.getTruth();
     duplicates = new DuplicateChecker(truth, violations);
     ownership =
         new OwnershipChecker(
             context.getManifest().isExclusive(), truth, names, duplicates, violations);
     lookups = new LookupChecker(context, truth, names, violations);
-    failover = new FailoverMeter(context, truth, cluster.getViews(), names);
+    hosts = new NameHosts(context, names, cluster.getViews());
+    owners = new OwnerSampler(context);
+    overload = new OverloadMeter(context.getMeasurement(), cluster.getRoles(), hosts);
+    failover = new FailoverMeter(context, truth, cluster.getChanges(), hosts);
     reachability = new ReachabilityChecker(context, truth, names);
     settledFailures = new SettledFailures(context, truth, names);
     checkpoints = new CheckpointChecker(context.getLimits(), violations);
@@ -51,8 +63,9 @@ final class NameStage {
     events.sort(NameEvent.ORDER);
     for (NameEvent event : events) {
       judgeDeferred(event.timeNanos());
-      apply(event);
+      apply(event, outboxes);
     }
+    outboxes.forEach(outbox -> outbox.forEachReply(shard, overload::onReply));
     judgeDeferred(isFinal ? Limits.NEVER : endNanos);
     duplicates.check(endNanos, isFinal);
     moves.check(endNanos);
@@ -74,6 +87,14 @@ final class NameStage {
 
   DuplicateChecker getDuplicates() {
     return duplicates;
+  }
+
+  OwnerSampler getOwners() {
+    return owners;
+  }
+
+  OverloadMeter getOverload() {
+    return overload;
   }
 
   FailoverMeter getFailover() {
@@ -112,10 +133,11 @@ final class NameStage {
     }
   }
 
-  private void apply(NameEvent event) {
+  private void apply(NameEvent event, List<Outbox> outboxes) {
     if (event instanceof NameEvent.Transition transition) {
       names.apply(transition);
       ownership.onTransition(transition);
+      owners.onTransition(transition);
       moves.onTransition(transition);
       oneWayMessages.onTransition(transition.activation());
       ActorEvent kind = transition.event();
@@ -133,7 +155,10 @@ final class NameStage {
     } else if (event instanceof NameEvent.Call call) {
       failover.onCall(call);
       if (call.result() != RequestResult.OK) {
-        reachability.onFailure(call);
+        overload.onFailure(call);
+        if (!isExcusedRefusal(call, outboxes)) {
+ reachability.onFailure(call);
+}
         settledFailures.onFailure(call);
       }
     } else if (event instanceof NameEvent.OneWay step) {
@@ -145,6 +170,23 @@ final class NameStage {
     } else {
       checkpoints.onCheckpoint((NameEvent.Checkpoint) event);
     }
+  }
+
+  /**
+   * S9 excuses from P4 and S7 the refusals as overloaded of a host that keeps answering. Where the
+   * host is not known, any slow node that keeps answering may be it.
+   */
+  private boolean isExcusedRefusal(NameEvent.Call call, List<Outbox> outboxes) {
+    if (call.refusal() != Refusal.OVERLOADED) {
+      return false;
+    }
+    long sinceNanos = call.timeNanos() - ANSWER_GAP_NANOS;
+    IntPredicate isAnswering =
+        node -> outboxes.stream().anyMatch(outbox -> outbox.getLastReplyNanos(node) >= sinceNanos);
+    int host = hosts.findMemberHost(call);
+    return host >= 0
+        ? isAnswering.test(host)
+        : truth.getSituation(call.timeNanos()).network().getSlowNodes().stream().anyMatch(isAnswering);
   }
 
   private void judgeDeferred(long nowNanos) {

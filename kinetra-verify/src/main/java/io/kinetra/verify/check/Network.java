@@ -44,6 +44,7 @@ final class Network {
   private boolean hasBandwidthLimit;
   private boolean isSaturated;
   private boolean isPerfect;
+  private double maxCpuFactor = 1;
 
   /** {@code isCongested} tells whether a queue has overflowed under the present impairments. */
   Network(RunManifest manifest, List<Impairment> impairments, boolean isCongested) {
@@ -107,6 +108,16 @@ final class Network {
     return slowNodes.get(node);
   }
 
+  /** Returns the nodes whose CPU cost is raised; the caller must not modify them. */
+  BitSet getSlowNodes() {
+    return slowNodes;
+  }
+
+  /** Returns whether nothing is impaired but CPU costs, by at most {@code maxFactor}. */
+  boolean isOnlySlow(double maxFactor) {
+    return linkImpairments.isEmpty() && !hasBandwidthLimit && maxCpuFactor <= maxFactor;
+  }
+
   /** Returns whether the node is too slow to count as healthy. */
   boolean isStarved(int node) {
     return starvedNodes.get(node);
@@ -143,6 +154,7 @@ final class Network {
       }
       case SLOW -> {
         slowNodes.or(impairment.sources());
+        maxCpuFactor = Math.max(maxCpuFactor, impairment.magnitude());
         isPerfect = false;
         if (impairment.magnitude() > MAX_CPU_FACTOR) {
           starvedNodes.or(impairment.sources());

@@ -52,7 +52,7 @@ final class NodeStage {
 
   NodeStage(CheckContext context) {
     this.context = context;
-    outbox = new Outbox(context.getShardCount());
+    outbox = new Outbox(context.getShardCount(), context.getManifest().nodeCount());
     statistics = new TrafficStatistics(context);
     states = new NodeState[context.getManifest().nodeCount()];
     highestFloors = new long[states.length];
@@ -123,8 +123,9 @@ final class NodeStage {
       case LOAD -> onLoad(nowNanos, node);
       case ONE_WAY -> onOneWay(nowNanos, node);
       case LEDGER -> onLedger();
+      case NOTE -> onNote(nowNanos, node);
       case VIOLATION -> onViolation(nowNanos, node);
-      case FAULT, PHASE, CONDITION, ROUTE, NOTE, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
+      case FAULT, PHASE, CONDITION, ROUTE, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
     }
   }
 
@@ -225,6 +226,12 @@ final class NodeStage {
     statistics.getLedger().addCounters(sample.second(), sample.counters());
   }
 
+  private void onNote(long nowNanos, int node) {
+    if (Records.readNote(event).equals(Records.SOCKETS_OPEN_NOTE)) {
+      outbox.add(new ClusterEvent.SocketsOpen(nowNanos, node));
+    }
+  }
+
   private void onViolation(long nowNanos, int node) {
     LocalViolation found = LocalViolation.read(event);
     violations.add(
@@ -255,7 +262,7 @@ final class NodeStage {
     state.restartRefusals.onRequest(request);
     outbox.getDeliveries(node).addEnd(nowNanos, node, request);
     if (request.result() == RequestResult.OK) {
-      outbox.addReply(nowNanos, node, request.nameId());
+      outbox.addReply(nowNanos, node, request.nameId(), request.host());
     }
     long elapsedNanos = nowNanos - request.startNanos();
     if (request.isOneWay()

@@ -71,6 +71,15 @@ final class ProcessLife {
     return timeNanos < endNanos && isObserved(timeNanos);
   }
 
+  /** Returns when the process first lost its lease, ended or had a gap after {@code startNanos}. */
+  long findInterruptionNanos(long startNanos) {
+    long lapseNanos = leaseExpiryNanos;
+    for (int i = lapses.size() - 2; i >= 0 && lapses.getLong(i) > startNanos; i -= 2) {
+      lapseNanos = lapses.getLong(i);
+    }
+    return Math.min(lapseNanos, Math.min(endNanos, gapNanos));
+  }
+
   boolean isLeased(long timeNanos) {
     for (int i = lapses.size() - 2; i >= 0 && timeNanos < lapses.getLong(i + 1); i -= 2) {
       if (timeNanos >= lapses.getLong(i)) {

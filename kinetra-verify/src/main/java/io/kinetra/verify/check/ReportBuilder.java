@@ -1,5 +1,7 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.report.OwnerSample;
+import io.kinetra.verify.report.FaultFigures;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeRanges;
@@ -30,6 +32,7 @@ final class ReportBuilder {
   private final CallJudge calls;
   private final List<LedgerRow> ledger;
   private final boolean hasAllNodes;
+  private final FaultSummary faults;
   private final long runEndNanos;
   private final List<Violations> violations = new ArrayList<>();
 
@@ -63,6 +66,11 @@ final class ReportBuilder {
             .getLedger()
             .createRows(context.getMeasurement(), new TransitBounds(context, cluster, runEndNanos));
     hasAllNodes = context.getAssumedNodes().isEmpty();
+    faults = new FaultSummary(context.getMeasurement(), cluster.getChanges(), nameStages);
+    faults.submitTo(
+        new OverloadJudge(context, cluster.getTruth(), cluster.getRoles(), calls.getViolations()),
+        traffic.getCalls(),
+        runEndNanos);
   }
 
   List<Violation> listViolations() {
@@ -92,6 +100,7 @@ final class ReportBuilder {
     LoadFigures load = traffic.getLoad();
     Report.Requests requests = load.summarizeRequests(traffic.getRestartRefusalCount());
     PlacementFigures placement = new PlacementFigures(load, hasAllNodes);
+    FaultFigures faultFigures = faults.computeFigures();
     return new Report(
         manifest.name(),
         manifest.transport(),
@@ -116,7 +125,8 @@ final class ReportBuilder {
         placement.computeMaxLoadOverMean(),
         placement.summarize(durationSeconds),
         Limits.toSeconds(cluster.getDetection().getMaxNanos()),
-        Limits.toSeconds(findMax(stage -> stage.getFailover().getFailoverNanos())),
+        faultFigures.findMaxFailoverSeconds(),
+faultFigures,
         Limits.toSeconds(
             Math.max(
                 convergence.getMaxNanos(),
@@ -124,6 +134,7 @@ final class ReportBuilder {
         cluster.getFalseDeaths().getFalseDeathCount(),
         sum(stage -> stage.getDuplicates().getOverlapCount()),
         listOverlaps(),
+        sampleOwners(),
         load.summarizeRefusals(),
         traffic.summarizeLookups(),
         summarizeMembership(durationSeconds),
@@ -200,6 +211,12 @@ final class ReportBuilder {
         countTransitions(ActorEvent.RESUMED),
         countTransitions(ActorEvent.LOST) - lostUntakenCount,
         lostUntakenCount);
+  }
+
+  private OwnerSample sampleOwners() {
+    return new OwnerSample(
+        context.getManifest().clockErrorNanos(),
+        nameStages.stream().flatMap(stage -> stage.getOwners().listIntervals(runEndNanos).stream()).toList());
   }
 
   private List<Overlap> listOverlaps() {

@@ -1,5 +1,6 @@
 package io.kinetra.verify.report;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param violations the earliest violations of each invariant, in time order
  * @param violationCount the number of violations, listed or not
  * @param firstOverlaps the earliest overlaps, which violate S1 only under the exclusive policy
+ * @param ownerSample what a merge compares between machines; only a {@link ReportFile} includes it
  * @param warnings the limits of this check, such as missing events
  * @param repliesPerCpuSecond null unless the CPU time is known for the interval of the figures
  * @param load the source of the load's figures, which only a {@link ReportFile} includes
@@ -48,10 +50,12 @@ public record Report(
     Placement placement,
     @JsonProperty("detection_max_s") double detectionMaxSeconds,
     @JsonProperty("failover_max_s") double failoverMaxSeconds,
+    FaultFigures faults,
     @JsonProperty("convergence_max_s") double convergenceMaxSeconds,
     long falseDeathCount,
     long overlapCount,
     List<Overlap> firstOverlaps,
+    OwnerSample ownerSample,
     Map<String, Long> refusals,
     Lookups lookups,
     Membership membership,
@@ -65,10 +69,12 @@ public record Report(
   static final ObjectMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
-  /** A stored report of release 0.1.0 has no one-way messages and no ledger. */
+  /** A stored report of release 0.1.0 lacks these fields. */
   public Report {
     oneWayMessages = Objects.requireNonNullElse(oneWayMessages, OneWayMessages.NONE);
     ledger = Objects.requireNonNullElse(ledger, List.of());
+    faults = Objects.requireNonNullElse(faults, FaultFigures.NONE);
+    ownerSample = Objects.requireNonNullElse(ownerSample, OwnerSample.NONE);
   }
 
   /** Percentiles in milliseconds, which are infinite if too many inputs never arrived. */
@@ -184,7 +190,7 @@ public record Report(
   /** Returns the report as one line of JSON, with {@code extraFields} at its end. */
   public String toJson(Map<String, ?> extraFields) {
     ObjectNode tree = MAPPER.valueToTree(this);
-    tree.remove(List.of("load", "ledger"));
+    tree.remove(List.of("load", "ledger", "owner_sample"));
     extraFields.forEach((key, value) -> tree.set(key, MAPPER.valueToTree(value)));
     return tree.toString();
   }

@@ -73,13 +73,10 @@ public final class ReportMerger {
         judgesLedger
             ? ledger.stream().flatMap(row -> row.findViolations().stream()).toList()
             : List.of();
-    long violationCount = sum(Report::violationCount) + imbalances.size();
+    List<Violation> added = OwnerSample.findViolations(parts.stream().map(Report::ownerSample).toList());
+    added.addAll(imbalances);
+    long violationCount = sum(Report::violationCount) + added.size();
     List<String> reasons = listInconclusiveReasons();
-    List<String> warnings = new ArrayList<>(collect(Report::warnings).distinct().toList());
-    if (parts.size() > 1) {
-      warnings.add(
-          "S1, S4, S5 and P4 compare the activations of one machine only; check the traces together to compare all");
-    }
     PlacementFigures placement = new PlacementFigures(load, hasAllNodes());
     return new Report(
         first.name(),
@@ -87,7 +84,7 @@ public final class ReportMerger {
         first.seed(),
         Verdict.of(violationCount, reasons),
         reasons,
-        Violation.selectEarliest(Stream.concat(collect(Report::violations), imbalances.stream())),
+        Violation.selectEarliest(Stream.concat(collect(Report::violations), added.stream())),
         violationCount,
         computeDigest(),
         findMax(Report::durationSeconds),
@@ -104,6 +101,7 @@ public final class ReportMerger {
         placement.summarize(findMax(Report::durationSeconds)),
         findMax(Report::detectionMaxSeconds),
         findMax(Report::failoverMaxSeconds),
+        FaultFigures.merge(parts.stream().map(Report::faults).toList()),
         findMax(Report::convergenceMaxSeconds),
         findMaxCount(Report::falseDeathCount),
         sum(Report::overlapCount),
@@ -111,6 +109,7 @@ public final class ReportMerger {
             .sorted(Comparator.comparingLong(Overlap::timeNanos))
             .limit(Violation.MAX_LISTED_COUNT)
             .toList(),
+        OwnerSample.NONE,
         load.summarizeRefusals(),
         new Report.Lookups(
             sum(part -> part.lookups().owner()),
@@ -120,7 +119,7 @@ public final class ReportMerger {
         mergeActors(),
         mergeCoverage(),
         sum(Report::eventCount),
-        warnings,
+        listWarnings(),
         load,
         ledger);
   }
@@ -149,6 +148,17 @@ public final class ReportMerger {
             ? ledger.stream().map(row -> row.countMessages(true))
             : parts.stream().map(Report::oneWayMessages);
     return counts.reduce(OneWayMessages.NONE, OneWayMessages::add);
+  }
+
+  private List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>(collect(Report::warnings).distinct().toList());
+    if (parts.size() > 1) {
+      warnings.add(
+          "S1 and S4 compare the activations of different machines for a sample of "
+              + collect(part -> part.ownerSample().intervals()).map(OwnerSample.Interval::nameId).distinct().count()
+              + " names, and S5 and P4 for none; check the traces together to compare all");
+    }
+    return warnings;
   }
 
   private Report.Actors mergeActors() {

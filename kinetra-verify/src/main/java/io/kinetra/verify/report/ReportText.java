@@ -1,5 +1,8 @@
 package io.kinetra.verify.report;
 
+import java.util.Comparator;
+import java.util.Map;
+import java.util.List;
 import io.kinetra.trace.RunManifest;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -7,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats a report for a terminal. */
 public final class ReportText {
+  /** The JSON form lists all faults and hosts. */
+  private static final int MAX_LISTED_COUNT = 8;
+
   private final StringBuilder text = new StringBuilder();
 
   private ReportText() {}
@@ -115,6 +121,9 @@ public final class ReportText {
             ? "not recorded"
             : String.format(Locale.ROOT, "%.2f s", report.failoverMaxSeconds()),
         report.convergenceMaxSeconds());
+    if (!isReplay(report)) {
+ addEachFault(report.faults());
+}
     Report.Membership membership = report.membership();
     addRow(
         "membership",
@@ -132,6 +141,44 @@ public final class ReportText {
         actors.resumedCount(),
         actors.lostTakenCount() + actors.lostUntakenCount(),
         report.overlapCount());
+  }
+
+  private void addEachFault(FaultFigures faults) {
+    for (FaultFigures.Failover loss : limitList(faults.failovers())) {
+      addRow(
+          "failover",
+          "%.2f s after the loss of %,d hosts at %.1f s",
+          loss.failoverSeconds(),
+          loss.hostCount(),
+          loss.atSeconds());
+    }
+    for (FaultFigures.Return event : limitList(faults.returns())) {
+      addRow(
+          "return",
+          "%,d nodes at %.1f s, started in %.1f s; of %,d traced requests between others, %,d failed and %,d were shed",
+          event.nodeCount(),
+          event.atSeconds(),
+          event.startSeconds(),
+          event.requestCount(),
+          event.failedCount(),
+          event.overloadedCount());
+    }
+    List<String> hosts =
+        faults.overloadRefusalsByHost().entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .map(host -> host.getValue() + (host.getKey() < 0 ? " without a known host" : " on node " + host.getKey()))
+            .toList();
+    if (!hosts.isEmpty()) {
+      addRow(
+          "overload",
+          "traced refusals: %s%s",
+          String.join(", ", limitList(hosts)),
+          hosts.size() > MAX_LISTED_COUNT ? ", and fewer on " + (hosts.size() - MAX_LISTED_COUNT) + " more" : "");
+    }
+  }
+
+  private static <T> List<T> limitList(List<T> items) {
+    return items.subList(0, Math.min(items.size(), MAX_LISTED_COUNT));
   }
 
   private void addCoverage(Report.Coverage coverage) {

@@ -1,0 +1,85 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.verify.check.CallCounts.Column;
+import io.kinetra.verify.report.FaultFigures;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Combines what the name stages measured of lost, returning and overloaded hosts. */
+final class FaultSummary {
+  private final Measurement measurement;
+  private final HostChanges changes;
+  private final List<NameStage> nameStages;
+  private final CallCounts toBystanders = new CallCounts();
+  private final CallCounts toSlowHosts = new CallCounts();
+
+  FaultSummary(Measurement measurement, HostChanges changes, List<NameStage> nameStages) {
+    this.measurement = measurement;
+    this.changes = changes;
+    this.nameStages = nameStages;
+    for (NameStage stage : nameStages) {
+      toBystanders.addAll(stage.getOverload().toBystanders);
+      toSlowHosts.addAll(stage.getOverload().toSlowHosts);
+    }
+  }
+
+  void submitTo(OverloadJudge judge, CallCounts allCalls, long runEndNanos) {
+    changes.getLosses().forEach(loss -> judge.judgeFailover(loss, getFailoverNanos(loss)));
+    int secondCount = measurement.findSecond(measurement.getLoadEndNanos(runEndNanos) - 1) + 1;
+    judge.judgeCalls(allCalls, toBystanders, toSlowHosts, secondCount);
+  }
+
+  FaultFigures computeFigures() {
+    List<FaultFigures.Failover> failovers = new ArrayList<>();
+    for (HostChanges.Loss loss : changes.getLosses()) {
+      failovers.add(
+          new FaultFigures.Failover(
+              toScenarioSeconds(loss.timeNanos), loss.hostCount, Limits.toSeconds(getFailoverNanos(loss))));
+    }
+    failovers.sort(Comparator.comparingDouble(FaultFigures.Failover::atSeconds));
+    SortedMap<Integer, Long> refusalCounts = new TreeMap<>();
+    for (NameStage stage : nameStages) {
+      stage.getOverload().refusalCounts.forEach((host, count) -> refusalCounts.merge(host, count, Long::sum));
+    }
+    return new FaultFigures(
+        failovers, changes.getReturns().stream().map(this::summarizeReturn).toList(), refusalCounts);
+  }
+
+  private long getFailoverNanos(HostChanges.Loss loss) {
+    return nameStages.stream()
+        .mapToLong(stage -> stage.getFailover().getFailoverNanos(loss))
+        .max()
+        .orElse(0);
+  }
+
+  /** Counts the calls up to the next return, or to the last that the next loss cannot have hit. */
+  private FaultFigures.Return summarizeReturn(HostChanges.Return event) {
+    long endNanos =
+        LongStream.concat(
+                changes.getReturns().stream()
+                    .mapToLong(next -> next.timeNanos)
+                    .filter(timeNanos -> timeNanos > event.timeNanos),
+                changes.getLosses().stream()
+                    .filter(loss -> loss.timeNanos > event.timeNanos)
+                    .mapToLong(loss -> loss.timeNanos - Limits.REQUEST_TIMEOUT_NANOS))
+            .reduce(event.timeNanos + HostChanges.RETURN_NANOS, Math::min);
+    int first = (int) Math.ceil(toScenarioSeconds(event.timeNanos));
+    int end = (int) toScenarioSeconds(endNanos);
+    return new FaultFigures.Return(
+        toScenarioSeconds(event.timeNanos),
+        event.nodeCount,
+        Limits.toSeconds(event.startDurationNanos),
+        toBystanders.sum(IntStream.range(first, end), Column.CALLS),
+        toBystanders.sum(IntStream.range(first, end), Column.FAILED),
+        toBystanders.sum(IntStream.range(first, end), Column.OVERLOADED));
+  }
+
+  private double toScenarioSeconds(long timeNanos) {
+    return Limits.toSeconds(timeNanos - measurement.getSecondNanos(0));
+  }
+}

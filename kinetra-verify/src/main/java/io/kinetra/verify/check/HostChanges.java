@@ -1,0 +1,148 @@
+package io.kinetra.verify.check;
+
+import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The losses and returns of hosts during the load. Those that happen together form one event. */
+final class HostChanges {
+  /** How long a node counts as returning, which is about how long its JVM is cold. */
+  static final long RETURN_NANOS = 60 * Limits.SECOND;
+
+  private static final long LOSS_SPREAD_NANOS = Limits.SECOND;
+  private static final long RETURN_SPREAD_NANOS = 5 * Limits.SECOND;
+
+  /** Hosts that crashed, or that were evicted after a fault had cut them off or paused them. */
+  static final class Loss {
+    final long timeNanos;
+    int hostCount;
+
+    private Loss(long timeNanos) {
+      this.timeNanos = timeNanos;
+    }
+  }
+
+  /** Processes that started, or that were admitted again after an eviction. */
+  static final class Return {
+    final long timeNanos;
+    int nodeCount;
+
+    /** The longest time that a process took to open its sockets. */
+    long startDurationNanos;
+
+    private Return(long timeNanos) {
+      this.timeNanos = timeNanos;
+    }
+  }
+
+  private final Measurement measurement;
+  private final GroundTruth truth;
+  private final List<Loss> losses = new ArrayList<>();
+  private final List<Return> returns = new ArrayList<>();
+  private final Long2ObjectOpenHashMap<Loss> lossesByHost = new Long2ObjectOpenHashMap<>();
+  private final @Nullable Return[] latestReturns;
+
+  /** For each node, when its process started. */
+  private final long[] startNanos;
+
+  private final BitSet unadmittedNodes = new BitSet();
+
+  private int[] generations;
+
+  HostChanges(Measurement measurement, GroundTruth truth, int nodeCount) {
+    this.measurement = measurement;
+    this.truth = truth;
+    latestReturns = new Return[nodeCount];
+    startNanos = new long[nodeCount];
+    generations = new int[nodeCount];
+  }
+
+  void onCrash(long nowNanos, int node, int generation) {
+    addLoss(nowNanos, node, generation);
+  }
+
+  void onRemoval(ViewHistory.Removal removal) {
+    int node = removal.node();
+    long beforeNanos = removal.timeNanos() - 1;
+    Situation situation = truth.getSituation(beforeNanos);
+    if (situation.frozen().get(node)
+        || (situation.responsive().get(node) && !situation.healthy().get(node))) {
+      long lossNanos = truth.findLastDisturbance(truth.findUnhealthyStart(node, beforeNanos));
+      addLoss(lossNanos, node, removal.generation());
+    }
+  }
+
+  void onStart(long nowNanos, int node) {
+    startNanos[node] = nowNanos;
+    unadmittedNodes.set(node);
+    addReturn(nowNanos, node);
+  }
+
+  void onSocketsOpen(long nowNanos, int node) {
+    Return latest = latestReturns[node];
+    if (latest != null) {
+      latest.startDurationNanos = Math.max(latest.startDurationNanos, nowNanos - startNanos[node]);
+    }
+  }
+
+  void onLatestView(long nowNanos, int[] newGenerations) {
+    for (int node = 0; node < generations.length; node++) {
+      if (newGenerations[node] != 0 && newGenerations[node] != generations[node]) {
+        if (!unadmittedNodes.get(node)) {
+          addReturn(nowNanos, node);
+        }
+        unadmittedNodes.clear(node);
+      }
+    }
+    generations = newGenerations;
+  }
+
+  /** Returns the loss of the generation with the {@link ViewHistory#toKey} {@code hostKey}. */
+  @Nullable Loss findLoss(long hostKey) {
+    return lossesByHost.get(hostKey);
+  }
+
+  boolean isReturning(int node, long nowNanos) {
+    Return latest = latestReturns[node];
+    return latest != null && nowNanos - latest.timeNanos < RETURN_NANOS;
+  }
+
+  List<Loss> getLosses() {
+    return losses;
+  }
+
+  List<Return> getReturns() {
+    return returns;
+  }
+
+  private void addLoss(long timeNanos, int node, int generation) {
+    long hostKey = ViewHistory.toKey(node, generation);
+    if (measurement.findSecond(timeNanos) < 0 || lossesByHost.containsKey(hostKey)) {
+      return;
+    }
+    Loss loss =
+        losses.stream()
+            .filter(other -> Math.abs(timeNanos - other.timeNanos) < LOSS_SPREAD_NANOS)
+            .findFirst()
+            .orElseGet(() -> new Loss(timeNanos));
+    if (loss.hostCount++ == 0) {
+      losses.add(loss);
+    }
+    lossesByHost.put(hostKey, loss);
+  }
+
+  private void addReturn(long nowNanos, int node) {
+    if (measurement.findSecond(nowNanos) < 0) {
+      return;
+    }
+    if (returns.isEmpty()
+        || nowNanos - returns.get(returns.size() - 1).timeNanos >= RETURN_SPREAD_NANOS) {
+      returns.add(new Return(nowNanos));
+    }
+    Return latest = returns.get(returns.size() - 1);
+    latest.nodeCount += latest.equals(latestReturns[node]) ? 0 : 1;
+    latestReturns[node] = latest;
+  }
+}

@@ -1,0 +1,73 @@
+package io.kinetra.verify.check;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** What S9 expects of each node in each second of the load, as of that second's beginning. */
+final class NodeRoles {
+  /** The time in which a node must answer everything again after its slowness has ended. */
+  private static final long RECOVERY_NANOS = 5 * Limits.SECOND;
+
+  private static final Roles NONE = new Roles(new BitSet(), new BitSet());
+
+  /**
+   * Both sets are empty unless a node has been slow within 30 s or is returning.
+   *
+   * @param bystanders the healthy nodes that are neither slow, recovering nor returning
+   */
+  record Roles(BitSet bystanders, BitSet slow) {}
+
+  private final Measurement measurement;
+  private final GroundTruth truth;
+  private final HostChanges changes;
+  private final int nodeCount;
+  private final List<Roles> rolesBySecond = new ArrayList<>();
+
+  NodeRoles(Measurement measurement, GroundTruth truth, HostChanges changes, int nodeCount) {
+    this.measurement = measurement;
+    this.truth = truth;
+    this.changes = changes;
+    this.nodeCount = nodeCount;
+  }
+
+  /** Adds the seconds that begin by {@code nowNanos}, up to which the ground truth is known. */
+  void advance(long nowNanos) {
+    while (measurement.hasStarted(nowNanos)
+        && measurement.getSecondNanos(rolesBySecond.size()) < measurement.getLoadEndNanos(nowNanos)) {
+      rolesBySecond.add(computeRoles(measurement.getSecondNanos(rolesBySecond.size())));
+    }
+  }
+
+  Roles getRoles(int second) {
+    return second >= 0 && second < rolesBySecond.size() ? rolesBySecond.get(second) : NONE;
+  }
+
+  private Roles computeRoles(long timeNanos) {
+    BitSet excluded = findSlowNodes(timeNanos - RECOVERY_NANOS, timeNanos);
+    for (int node = 0; node < nodeCount; node++) {
+      excluded.set(node, excluded.get(node) || changes.isReturning(node, timeNanos));
+    }
+    if (excluded.isEmpty()
+        && findSlowNodes(timeNanos - Limits.CONVERGENCE_NANOS, timeNanos).isEmpty()) {
+      return NONE;
+    }
+    BitSet bystanders = (BitSet) truth.getSituation(timeNanos).healthy().clone();
+    bystanders.and(truth.getSituation(timeNanos).hosts());
+    bystanders.andNot(excluded);
+    return new Roles(bystanders, findSlowNodes(timeNanos, timeNanos));
+  }
+
+  private BitSet findSlowNodes(long startNanos, long endNanos) {
+    BitSet nodes = new BitSet();
+    boolean unused =
+        truth.holdsThroughout(
+            startNanos,
+            endNanos,
+            situation -> {
+              nodes.or(situation.network().getSlowNodes());
+              return true;
+            });
+    return nodes;
+  }
+}

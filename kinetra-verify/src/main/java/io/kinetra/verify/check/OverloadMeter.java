@@ -1,0 +1,56 @@
+package io.kinetra.verify.check;
+
+import io.kinetra.api.Refusal;
+import io.kinetra.verify.check.CallCounts.Column;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+
+/** Counts the bystanders' requests to one shard of names by the role of the name's host. */
+final class OverloadMeter {
+  final CallCounts toBystanders = new CallCounts();
+  final CallCounts toSlowHosts = new CallCounts();
+
+  /** The requests of any node that were refused as overloaded, by host, or -1 if there is none. */
+  final Int2LongOpenHashMap refusalCounts = new Int2LongOpenHashMap();
+
+  private final Measurement measurement;
+  private final NodeRoles roles;
+  private final NameHosts hosts;
+
+  OverloadMeter(Measurement measurement, NodeRoles roles, NameHosts hosts) {
+    this.measurement = measurement;
+    this.roles = roles;
+    this.hosts = hosts;
+  }
+
+  void onReply(long nowNanos, int caller, long nameId, int host) {
+    if (hosts.onReply(nameId, host)) {
+      countCall(nowNanos, caller, host, Column.CALLS);
+    }
+  }
+
+  void onFailure(NameEvent.Call call) {
+    if (call.isLookup()) {
+      return;
+    }
+    int host = hosts.findMemberHost(call);
+    boolean isOverloaded = call.refusal() == Refusal.OVERLOADED;
+    if (isOverloaded && measurement.contains(call.startNanos())) {
+      refusalCounts.addTo(host, 1);
+    }
+    if (host >= 0) {
+      countCall(call.startNanos(), call.node(), host, Column.CALLS);
+      countCall(
+          call.startNanos(), call.node(), host, isOverloaded ? Column.OVERLOADED : Column.FAILED);
+    }
+  }
+
+  private void countCall(long timeNanos, int caller, int host, Column column) {
+    int second = measurement.findSecond(timeNanos);
+    NodeRoles.Roles present = roles.getRoles(second);
+    if (present.bystanders().get(caller) && present.bystanders().get(host)) {
+      toBystanders.add(second, column, 1);
+    } else if (present.bystanders().get(caller) && present.slow().get(host)) {
+      toSlowHosts.add(second, column, 1);
+    }
+  }
+}
