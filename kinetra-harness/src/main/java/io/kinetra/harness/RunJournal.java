@@ -1,12 +1,12 @@
 package io.kinetra.harness;
 
-import io.kinetra.trace.Records;
 import io.kinetra.harness.hosts.Coordination;
 import io.kinetra.scenario.FaultTimeline;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.trace.DurableStream;
 import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
 import io.kinetra.trace.RunDirectory;
 import java.io.Closeable;
 import java.io.IOException;

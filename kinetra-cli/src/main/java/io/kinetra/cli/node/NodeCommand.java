@@ -8,6 +8,7 @@ import io.kinetra.node.ApplicationLoader;
 import io.kinetra.node.GatewayUrls;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
+import io.kinetra.node.process.ClassArchive;
 import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.support.ResourceUnavailableException;
 import java.io.IOException;
@@ -130,6 +131,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    ClassArchive.scheduleCreation();
     Settings settings =
         new Settings()
             .addFile(configFile)

@@ -8,6 +8,7 @@ import io.kinetra.node.ApplicationLoader;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.node.NodeConfig;
+import io.kinetra.node.process.ClassArchive;
 import io.kinetra.node.support.DaemonThreads;
 import io.kinetra.scenario.FaultTimeline;
 import io.kinetra.scenario.Scenario;
@@ -94,6 +95,7 @@ public final class NodeMain {
     // Applications may print, and must not disturb the reports.
     PrintStream output = System.out;
     System.setOut(System.err);
+    ClassArchive.scheduleCreation();
     try (BufferedReader input =
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {
       NodeMain process = new NodeMain(NodePlan.decode(input.readLine()), output);

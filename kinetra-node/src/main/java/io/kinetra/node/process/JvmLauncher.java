@@ -93,10 +93,15 @@ public final class JvmLauncher implements AutoCloseable {
             .map(entry -> new File(entry).getAbsolutePath())
             .collect(Collectors.joining(File.pathSeparator));
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getJavaPath());
     command.addAll(options);
     command.addAll(List.of("-cp", classPath, mainClass));
+    command.addAll(1, ClassArchive.listChildOptions(command));
     return command;
+  }
+
+  static String getJavaPath() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
   }
 
   /**
@@ -166,7 +171,7 @@ public final class JvmLauncher implements AutoCloseable {
   }
 
   /** Returns the utility's path and {@code arguments}, or nothing if it is not installed. */
-  private static List<String> findUtility(String name, String... arguments) {
+  static List<String> findUtility(String name, String... arguments) {
     Path path = Path.of("/usr/bin", name);
     return Files.isExecutable(path)
         ? Stream.concat(Stream.of(path.toString()), Stream.of(arguments)).toList()
