@@ -9,6 +9,7 @@ import io.kinetra.node.GatewayUrls;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.node.process.ClassArchive;
+import io.kinetra.node.socket.CompilerPriority;
 import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.support.ResourceUnavailableException;
 import java.io.IOException;
@@ -131,6 +132,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    CompilerPriority.lowerForStart();
     ClassArchive.scheduleCreation();
     Settings settings =
         new Settings()

@@ -9,6 +9,7 @@ import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.process.ClassArchive;
+import io.kinetra.node.socket.CompilerPriority;
 import io.kinetra.node.support.DaemonThreads;
 import io.kinetra.scenario.FaultTimeline;
 import io.kinetra.scenario.Scenario;
@@ -95,6 +96,7 @@ public final class NodeMain {
     // Applications may print, and must not disturb the reports.
     PrintStream output = System.out;
     System.setOut(System.err);
+    CompilerPriority.lowerForStart();
     ClassArchive.scheduleCreation();
     try (BufferedReader input =
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {

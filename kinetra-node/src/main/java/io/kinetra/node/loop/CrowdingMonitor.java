@@ -4,6 +4,7 @@ import io.kinetra.core.data.link.LinkStatus;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.node.socket.CompilerPriority;
 import io.kinetra.node.socket.ThreadPriorities;
 import java.util.stream.IntStream;
 
@@ -25,7 +26,6 @@ final class CrowdingMonitor {
   private long routedMessageCount;
   private long forwardedFrameCount;
   private boolean isYielding;
-  private boolean isCompilerYielding;
 
   CrowdingMonitor(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -44,7 +44,7 @@ final class CrowdingMonitor {
       nodesPerCore = (double) nodeCount / Runtime.getRuntime().availableProcessors();
       eventLoop.setNodesPerCore(nodesPerCore);
     }
-    if (nowNanos >= nextCheckNanos) {
+    if (viewNumber != 0 && nowNanos >= nextCheckNanos) {
       nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
       updatePriority(links);
     }
@@ -61,10 +61,8 @@ final class CrowdingMonitor {
       ThreadPriorities.setNiceOffset(
           ThreadPriorities.CURRENT_THREAD, shouldYield ? NICE_OFFSET : 0);
     }
-    if (shouldYield && !isCompilerYielding) {
-      isCompilerYielding = true;
-      ThreadPriorities.findThreads("C2 Compiler")
-          .forEach(id -> ThreadPriorities.setNiceOffset(id, NICE_OFFSET));
-    }
+    boolean isCrowdedNonRouter = nodesPerCore > 1 && forwardedCount == 0;
+    CompilerPriority.setLowered(
+        shouldYield || (isCrowdedNonRouter && CompilerPriority.isRestorable()));
   }
 }

@@ -20,12 +20,15 @@ public final class ThreadPriorities {
   /**
    * Sets a thread's nice value to that of the process's first thread plus {@code offset}. Linux
    * refuses to decrease it again without {@code RLIMIT_NICE}; the thread then keeps its value.
+   *
+   * @return whether the value was set
    */
-  public static void setNiceOffset(int threadId, int offset) {
+  public static boolean setNiceOffset(int threadId, int offset) {
     if (Libc.isAvailable()) {
       int base = Libc.getpriority(PRIO_PROCESS, (int) ProcessHandle.current().pid());
-      Libc.setpriority(PRIO_PROCESS, threadId, base + offset);
+      return Libc.setpriority(PRIO_PROCESS, threadId, base + offset) == 0;
     }
+    return false;
   }
 
   /** Returns the ids of this process's threads whose native name starts with {@code prefix}. */

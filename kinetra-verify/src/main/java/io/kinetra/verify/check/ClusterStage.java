@@ -50,7 +50,7 @@ final class ClusterStage {
     truth = new GroundTruth(manifest, processes, views, disks);
     changes = new HostChanges(measurement, truth, nodeCount);
     roles = new NodeRoles(measurement, truth, changes, nodeCount);
-    overload = new OverloadJudge(context, truth, roles, violations);
+    overload = new OverloadJudge(context, truth, roles, failures, violations);
     tables = new MemberTables(nodeCount);
     detection = new DetectionChecker(nodeCount, truth, tables, violations);
     falseDeaths =

@@ -45,7 +45,9 @@ final class FailoverMeter {
         || call.refusal() == Refusal.OVERLOADED
         || !measurement.contains(call.startNanos())
         || !truth.holdsThroughout(
-            call.startNanos(), call.timeNanos(), situation -> situation.healthy().get(call.node()))) {
+            call.startNanos(),
+            call.timeNanos(),
+            situation -> situation.healthy().get(call.node()))) {
       return;
     }
     Outage outage = findOutage(call.nameId(), call.timeNanos());
@@ -78,7 +80,8 @@ final class FailoverMeter {
   }
 
   long getFailoverNanos(Loss loss) {
-    return Math.max(0, unansweredNanos.getOrDefault(loss.timeNanos, loss.timeNanos) - loss.timeNanos);
+    return Math.max(
+        0, unansweredNanos.getOrDefault(loss.timeNanos, loss.timeNanos) - loss.timeNanos);
   }
 
   private @Nullable Outage findOutage(long nameId, long nowNanos) {

@@ -39,15 +39,22 @@ final class FaultSummary {
     for (HostChanges.Loss loss : changes.getLosses()) {
       failovers.add(
           new FaultFigures.Failover(
-              toScenarioSeconds(loss.timeNanos), loss.hostCount, Limits.toSeconds(getFailoverNanos(loss))));
+              toScenarioSeconds(loss.timeNanos),
+              loss.hostCount,
+              Limits.toSeconds(getFailoverNanos(loss))));
     }
     failovers.sort(Comparator.comparingDouble(FaultFigures.Failover::atSeconds));
     SortedMap<Integer, Long> refusalCounts = new TreeMap<>();
     for (NameStage stage : nameStages) {
-      stage.getOverload().refusalCounts.forEach((host, count) -> refusalCounts.merge(host, count, Long::sum));
+      stage
+          .getOverload()
+          .refusalCounts
+          .forEach((host, count) -> refusalCounts.merge(host, count, Long::sum));
     }
     return new FaultFigures(
-        failovers, changes.getReturns().stream().map(this::summarizeReturn).toList(), refusalCounts);
+        failovers,
+        changes.getReturns().stream().map(this::summarizeReturn).toList(),
+        refusalCounts);
   }
 
   private long getFailoverNanos(HostChanges.Loss loss) {

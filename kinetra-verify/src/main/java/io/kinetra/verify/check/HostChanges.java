@@ -1,8 +1,8 @@
 package io.kinetra.verify.check;
 
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

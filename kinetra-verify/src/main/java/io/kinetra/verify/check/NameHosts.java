@@ -45,7 +45,9 @@ final class NameHosts {
       return repliedHosts.get(call.nameId());
     }
     Activation owner = names.findNewest(call.nameId());
-    if (owner != null && owner.state == ActorEvent.STARTED && owner.stateNanos > call.startNanos()) {
+    if (owner != null
+        && owner.state == ActorEvent.STARTED
+        && owner.stateNanos > call.startNanos()) {
       owner = owner.previous;
     }
     return owner == null || owner.hasEnded()

@@ -1,12 +1,12 @@
 package io.kinetra.verify.check;
 
-import java.util.function.IntPredicate;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.RequestResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** The third stage, for one shard of names: runs the checkers that follow a name across nodes. */
 final class NameStage {
@@ -157,8 +157,8 @@ final class NameStage {
       if (call.result() != RequestResult.OK) {
         overload.onFailure(call);
         if (!isExcusedRefusal(call, outboxes)) {
- reachability.onFailure(call);
-}
+          reachability.onFailure(call);
+        }
         settledFailures.onFailure(call);
       }
     } else if (event instanceof NameEvent.OneWay step) {
@@ -186,7 +186,8 @@ final class NameStage {
     int host = hosts.findMemberHost(call);
     return host >= 0
         ? isAnswering.test(host)
-        : truth.getSituation(call.timeNanos()).network().getSlowNodes().stream().anyMatch(isAnswering);
+        : truth.getSituation(call.timeNanos()).network().getSlowNodes().stream()
+            .anyMatch(isAnswering);
   }
 
   private void judgeDeferred(long nowNanos) {

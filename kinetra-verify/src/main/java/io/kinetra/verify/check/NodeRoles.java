@@ -34,7 +34,8 @@ final class NodeRoles {
   /** Adds the seconds that begin by {@code nowNanos}, up to which the ground truth is known. */
   void advance(long nowNanos) {
     while (measurement.hasStarted(nowNanos)
-        && measurement.getSecondNanos(rolesBySecond.size()) < measurement.getLoadEndNanos(nowNanos)) {
+        && measurement.getSecondNanos(rolesBySecond.size())
+            < measurement.getLoadEndNanos(nowNanos)) {
       rolesBySecond.add(computeRoles(measurement.getSecondNanos(rolesBySecond.size())));
     }
   }

@@ -1,9 +1,9 @@
 package io.kinetra.verify.check;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -78,7 +78,11 @@ final class Outbox {
     LongArrayList rows = replies.get(shard);
     for (int i = 0; i < rows.size(); i += REPLY_LENGTH) {
       if (rows.getLong(i + 3) >= 0) {
-        consumer.accept(rows.getLong(i + 1), (int) rows.getLong(i + 2), rows.getLong(i), (int) rows.getLong(i + 3));
+        consumer.accept(
+            rows.getLong(i + 1),
+            (int) rows.getLong(i + 2),
+            rows.getLong(i),
+            (int) rows.getLong(i + 3));
       }
     }
   }

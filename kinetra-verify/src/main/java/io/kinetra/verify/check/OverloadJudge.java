@@ -35,14 +35,21 @@ final class OverloadJudge {
   private final boolean isSimulated;
   private final GroundTruth truth;
   private final NodeRoles roles;
+  private final FailureHistory failures;
   private final Violations violations;
 
-  OverloadJudge(CheckContext context, GroundTruth truth, NodeRoles roles, Violations violations) {
+  OverloadJudge(
+      CheckContext context,
+      GroundTruth truth,
+      NodeRoles roles,
+      FailureHistory failures,
+      Violations violations) {
     measurement = context.getMeasurement();
     limits = context.getLimits();
     isSimulated = context.getManifest().transport().equals(RunManifest.SIMULATOR);
     this.truth = truth;
     this.roles = roles;
+    this.failures = failures;
     this.violations = violations;
   }
 
@@ -81,7 +88,8 @@ final class OverloadJudge {
   }
 
   /** Judges each period of consecutive seconds in which S9 applies. */
-  void judgeCalls(CallCounts all, CallCounts toBystanders, CallCounts toSlowHosts, int secondCount) {
+  void judgeCalls(
+      CallCounts all, CallCounts toBystanders, CallCounts toSlowHosts, int secondCount) {
     int first = 0;
     for (int second = 0; second <= secondCount; second++) {
       if (second < secondCount && isJudged(second)) {
@@ -109,7 +117,12 @@ final class OverloadJudge {
     long callCount = calls.sum(IntStream.range(first, end), Column.CALLS);
     if (failureCount > Math.ceil(MAX_BYSTANDER_FAILURE_SHARE * callCount)
         && failureCounts.length >= limits.failureSecondCount()) {
-      reportPeriod(first, end, failureCount, callCount, "between nodes that were neither slow nor returning");
+      reportPeriod(
+          first,
+          end,
+          failureCount,
+          callCount,
+          "between nodes that were neither slow nor returning");
     }
   }
 
@@ -117,7 +130,9 @@ final class OverloadJudge {
     long failureCount = calls.sum(IntStream.range(first, end), Column.FAILED);
     long callCount = calls.sum(IntStream.range(first, end), Column.CALLS);
     long admittedCount = callCount - calls.sum(IntStream.range(first, end), Column.OVERLOADED);
-    if (callCount >= MIN_UNANSWERED_COUNT && failureCount == admittedCount && (end - first) * Limits.SECOND >= QUIET_NANOS) {
+    if (callCount >= MIN_UNANSWERED_COUNT
+        && failureCount == admittedCount
+        && (end - first) * Limits.SECOND >= QUIET_NANOS) {
       reportPeriod(first, end, callCount, callCount, "to slow hosts");
     } else if (admittedCount >= MIN_ADMITTED_COUNT
         && failureCount > MAX_ADMITTED_FAILURE_SHARE * admittedCount) {
@@ -155,6 +170,8 @@ final class OverloadJudge {
     double maxFactor = isSimulated ? MAX_SIMULATED_CPU_FACTOR : MAX_REAL_CPU_FACTOR;
     return measurement.hasStarted(endNanos)
         && !truth.hasProcessFault(startNanos, endNanos)
+        && failures.getStalls().stream()
+            .noneMatch(stall -> stall.startNanos() <= endNanos && stall.endNanos() >= startNanos)
         && !truth.hasStop(startNanos, endNanos)
         && truth.holdsThroughout(
             Math.max(startNanos, measurement.getSecondNanos(0)),

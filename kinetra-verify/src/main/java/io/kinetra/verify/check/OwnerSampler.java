@@ -44,7 +44,8 @@ final class OwnerSampler {
     return all;
   }
 
-  private static OwnerSample.Interval createInterval(Activation activation, long startNanos, long endNanos) {
+  private static OwnerSample.Interval createInterval(
+      Activation activation, long startNanos, long endNanos) {
     return new OwnerSample.Interval(
         activation.nameId,
         activation.getHost(),

@@ -1,15 +1,15 @@
 package io.kinetra.verify.check;
 
-import io.kinetra.verify.report.OwnerSample;
-import io.kinetra.verify.report.FaultFigures;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.NodeRanges;
 import io.kinetra.trace.RunManifest;
+import io.kinetra.verify.report.FaultFigures;
 import io.kinetra.verify.report.LedgerRow;
 import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.OneWayMessages;
 import io.kinetra.verify.report.Overlap;
+import io.kinetra.verify.report.OwnerSample;
 import io.kinetra.verify.report.PlacementFigures;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;
@@ -68,7 +68,12 @@ final class ReportBuilder {
     hasAllNodes = context.getAssumedNodes().isEmpty();
     faults = new FaultSummary(context.getMeasurement(), cluster.getChanges(), nameStages);
     faults.submitTo(
-        new OverloadJudge(context, cluster.getTruth(), cluster.getRoles(), calls.getViolations()),
+        new OverloadJudge(
+            context,
+            cluster.getTruth(),
+            cluster.getRoles(),
+            cluster.getFailures(),
+            calls.getViolations()),
         traffic.getCalls(),
         runEndNanos);
   }
@@ -126,7 +131,7 @@ final class ReportBuilder {
         placement.summarize(durationSeconds),
         Limits.toSeconds(cluster.getDetection().getMaxNanos()),
         faultFigures.findMaxFailoverSeconds(),
-faultFigures,
+        faultFigures,
         Limits.toSeconds(
             Math.max(
                 convergence.getMaxNanos(),
@@ -216,7 +221,9 @@ faultFigures,
   private OwnerSample sampleOwners() {
     return new OwnerSample(
         context.getManifest().clockErrorNanos(),
-        nameStages.stream().flatMap(stage -> stage.getOwners().listIntervals(runEndNanos).stream()).toList());
+        nameStages.stream()
+            .flatMap(stage -> stage.getOwners().listIntervals(runEndNanos).stream())
+            .toList());
   }
 
   private List<Overlap> listOverlaps() {

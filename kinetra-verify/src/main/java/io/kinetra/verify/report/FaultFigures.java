@@ -17,7 +17,9 @@ import java.util.stream.Stream;
  * @param overloadRefusalsByHost the refusals as overloaded by the node that ran the name, or -1
  */
 public record FaultFigures(
-    List<Failover> failovers, List<Return> returns, SortedMap<Integer, Long> overloadRefusalsByHost) {
+    List<Failover> failovers,
+    List<Return> returns,
+    SortedMap<Integer, Long> overloadRefusalsByHost) {
   static final FaultFigures NONE = new FaultFigures(List.of(), List.of(), new TreeMap<>());
 
   /** A loss of hosts, and the time until their names answered again. */
@@ -27,7 +29,9 @@ public record FaultFigures(
       @JsonProperty("failover_s") double failoverSeconds) {
     private Failover merge(Failover other) {
       return new Failover(
-          atSeconds, Math.max(hostCount, other.hostCount), Math.max(failoverSeconds, other.failoverSeconds));
+          atSeconds,
+          Math.max(hostCount, other.hostCount),
+          Math.max(failoverSeconds, other.failoverSeconds));
     }
   }
 
@@ -63,11 +67,20 @@ public record FaultFigures(
   static FaultFigures merge(List<FaultFigures> parts) {
     SortedMap<Integer, Long> refusalCounts = new TreeMap<>();
     for (FaultFigures part : parts) {
-      part.overloadRefusalsByHost.forEach((host, count) -> refusalCounts.merge(host, count, Long::sum));
+      part.overloadRefusalsByHost.forEach(
+          (host, count) -> refusalCounts.merge(host, count, Long::sum));
     }
     return new FaultFigures(
-        mergeEvents(parts.stream().flatMap(part -> part.failovers.stream()), Failover::atSeconds, 1, Failover::merge),
-        mergeEvents(parts.stream().flatMap(part -> part.returns.stream()), Return::atSeconds, 5, Return::merge),
+        mergeEvents(
+            parts.stream().flatMap(part -> part.failovers.stream()),
+            Failover::atSeconds,
+            1,
+            Failover::merge),
+        mergeEvents(
+            parts.stream().flatMap(part -> part.returns.stream()),
+            Return::atSeconds,
+            5,
+            Return::merge),
         refusalCounts);
   }
 
@@ -76,7 +89,8 @@ public record FaultFigures(
     List<T> merged = new ArrayList<>();
     for (T event : events.sorted(Comparator.comparingDouble(time)).toList()) {
       int last = merged.size() - 1;
-      if (last >= 0 && time.applyAsDouble(event) - time.applyAsDouble(merged.get(last)) < spreadSeconds) {
+      if (last >= 0
+          && time.applyAsDouble(event) - time.applyAsDouble(merged.get(last)) < spreadSeconds) {
         merged.set(last, merger.apply(merged.get(last), event));
       } else {
         merged.add(event);

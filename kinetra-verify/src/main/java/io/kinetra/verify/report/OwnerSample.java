@@ -17,7 +17,8 @@ public record OwnerSample(long clockErrorNanos, List<Interval> intervals) {
 
   /** A period of run time in which one activation ran. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record Interval(long nameId, int node, long fencingToken, long startNanos, long endNanos) {}
+  public record Interval(
+      long nameId, int node, long fencingToken, long startNanos, long endNanos) {}
 
   private record Entry(Interval interval, int sampleIndex, long clockErrorNanos) {}
 

@@ -73,7 +73,8 @@ public final class ReportMerger {
         judgesLedger
             ? ledger.stream().flatMap(row -> row.findViolations().stream()).toList()
             : List.of();
-    List<Violation> added = OwnerSample.findViolations(parts.stream().map(Report::ownerSample).toList());
+    List<Violation> added =
+        OwnerSample.findViolations(parts.stream().map(Report::ownerSample).toList());
     added.addAll(imbalances);
     long violationCount = sum(Report::violationCount) + added.size();
     List<String> reasons = listInconclusiveReasons();
@@ -155,7 +156,10 @@ public final class ReportMerger {
     if (parts.size() > 1) {
       warnings.add(
           "S1 and S4 compare the activations of different machines for a sample of "
-              + collect(part -> part.ownerSample().intervals()).map(OwnerSample.Interval::nameId).distinct().count()
+              + collect(part -> part.ownerSample().intervals())
+                  .map(OwnerSample.Interval::nameId)
+                  .distinct()
+                  .count()
               + " names, and S5 and P4 for none; check the traces together to compare all");
     }
     return warnings;

@@ -1,11 +1,11 @@
 package io.kinetra.verify.report;
 
-import java.util.Comparator;
-import java.util.Map;
-import java.util.List;
 import io.kinetra.trace.RunManifest;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a report for a terminal. */
@@ -122,8 +122,8 @@ public final class ReportText {
             : String.format(Locale.ROOT, "%.2f s", report.failoverMaxSeconds()),
         report.convergenceMaxSeconds());
     if (!isReplay(report)) {
- addEachFault(report.faults());
-}
+      addEachFault(report.faults());
+    }
     Report.Membership membership = report.membership();
     addRow(
         "membership",
@@ -166,14 +166,21 @@ public final class ReportText {
     List<String> hosts =
         faults.overloadRefusalsByHost().entrySet().stream()
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-            .map(host -> host.getValue() + (host.getKey() < 0 ? " without a known host" : " on node " + host.getKey()))
+            .map(
+                host ->
+                    host.getValue()
+                        + (host.getKey() < 0
+                            ? " without a known host"
+                            : " on node " + host.getKey()))
             .toList();
     if (!hosts.isEmpty()) {
       addRow(
           "overload",
           "traced refusals: %s%s",
           String.join(", ", limitList(hosts)),
-          hosts.size() > MAX_LISTED_COUNT ? ", and fewer on " + (hosts.size() - MAX_LISTED_COUNT) + " more" : "");
+          hosts.size() > MAX_LISTED_COUNT
+              ? ", and fewer on " + (hosts.size() - MAX_LISTED_COUNT) + " more"
+              : "");
     }
   }
 
@@ -223,7 +230,7 @@ public final class ReportText {
     }
     report.inconclusiveReasons().forEach(reason -> addRow("untested", "%s", reason));
     if (report.verdict() == Verdict.PASS) {
-      addRow("verdict", "PASS: no violation of P2 to P5, S1 to S7 or S10");
+      addRow("verdict", "PASS: no violation of P2 to P5, S1 to S7, S9 or S10");
     } else if (report.verdict() == Verdict.INCONCLUSIVE) {
       addRow("verdict", "INCONCLUSIVE: no violation, but the run could not test its promises");
     } else {

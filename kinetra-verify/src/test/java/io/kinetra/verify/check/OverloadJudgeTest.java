@@ -26,15 +26,19 @@ class OverloadJudgeTest {
     return history.impair(
         2,
         endSeconds,
-        Impairment.of(Impairment.Kind.SLOW, ScriptedHistory.range(node, node + 1), new BitSet(), factor));
+        Impairment.of(
+            Impairment.Kind.SLOW, ScriptedHistory.range(node, node + 1), new BitSet(), factor));
   }
 
   /** Makes ten calls a second, of which the first {@code answeredCount} succeed. */
-  private ScriptedHistory callHost(int host, int firstSecond, int endSecond, int answeredCount, Refusal refusal) {
+  private ScriptedHistory callHost(
+      int host, int firstSecond, int endSecond, int answeredCount, Refusal refusal) {
     for (int index = 10 * firstSecond; index < 10 * endSecond; index++) {
       double seconds = index / 10.0 + 0.05;
       if (index % 10 < answeredCount) {
-        history.handle(seconds - 0.005, host, 1, sequence).reply(seconds, host, 1, sequence, ++replyCount);
+        history
+            .handle(seconds - 0.005, host, 1, sequence)
+            .reply(seconds, host, 1, sequence, ++replyCount);
       } else {
         history.refuse(seconds, sequence, refusal);
       }
@@ -67,13 +71,15 @@ class OverloadJudgeTest {
   @Test
   void rejectsASlowHostThatRefusesEverything() {
     slowNode(3, 40, 100).actor(1, 3, 1, ActorEvent.STARTED);
-    callHost(3, 5, 35, 0, Refusal.OVERLOADED).assertRejected(40, "S9", "300 of the 300 traced requests to slow hosts");
+    callHost(3, 5, 35, 0, Refusal.OVERLOADED)
+        .assertRejected(40, "S9", "300 of the 300 traced requests to slow hosts");
   }
 
   @Test
   void rejectsRefusalsForTheNameOfAnotherHost() {
     slowNode(3, 40, 100).actor(1, 2, 1, ActorEvent.STARTED);
-    callHost(2, 5, 35, 9, Refusal.OVERLOADED).assertRejected(40, "S9", "neither slow nor returning");
+    callHost(2, 5, 35, 9, Refusal.OVERLOADED)
+        .assertRejected(40, "S9", "neither slow nor returning");
   }
 
   @Test
@@ -112,16 +118,23 @@ class OverloadJudgeTest {
     Report report =
         callHost(2, 22, 24, 8, Refusal.UNAVAILABLE).assertRejected(40, "S9", "nor returning");
 
-    assertThat(report.faults().returns()).containsExactly(new FaultFigures.Return(19.999, 1, 0, 20, 4, 0));
+    assertThat(report.faults().returns())
+        .containsExactly(new FaultFigures.Return(19.999, 1, 0, 20, 4, 0));
   }
 
   @Test
   void countsConvergenceFromTheOpeningOfTheSocketsAndReportsTheStart() {
     history.process(2, 4, ProcessEvent.CRASH).evictLastNode(5);
-    history.process(20, 4, ProcessEvent.START).changeView(55, ALL_NODES, ALL_NODES).renewLease(55, 4);
+    history
+        .process(20, 4, ProcessEvent.START)
+        .changeView(55, ALL_NODES, ALL_NODES)
+        .renewLease(55, 4);
     history.assertRejected(90, "P5", "has not joined");
 
-    history.add(30, 4, writer -> writer.recordNote(ScriptedHistory.toNanos(30), 4, Records.SOCKETS_OPEN_NOTE));
+    history.add(
+        30,
+        4,
+        writer -> writer.recordNote(ScriptedHistory.toNanos(30), 4, Records.SOCKETS_OPEN_NOTE));
 
     assertThat(history.assertAccepted(90).faults().returns().get(0).startSeconds()).isEqualTo(10);
   }

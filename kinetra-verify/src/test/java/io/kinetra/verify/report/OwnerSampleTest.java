@@ -21,7 +21,8 @@ class OwnerSampleTest {
     List<Violation> violations =
         OwnerSample.findViolations(
             List.of(
-                new OwnerSample(CLOCK_ERROR_NANOS, List.of(new Interval(nameId, 1, token, startNanos, 400))),
+                new OwnerSample(
+                    CLOCK_ERROR_NANOS, List.of(new Interval(nameId, 1, token, startNanos, 400))),
                 new OwnerSample(CLOCK_ERROR_NANOS, List.of(new Interval(7, 0, 2, 100, 200)))));
 
     assertThat(violations)

@@ -1,0 +1,40 @@
+package io.kinetra.node.socket;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets the optimizing compiler use only the CPU time that other threads leave. Thirty cold JVMs
+ * otherwise compile on three of eight cores for a minute; see journal/cold-start.md.
+ */
+public final class CompilerPriority {
+  private static final int NICE_OFFSET = Integer.getInteger("kinetra.compiler_nice", 19);
+  private static final boolean IS_RESTORABLE =
+      CompletableFuture.supplyAsync(
+              () ->
+                  ThreadPriorities.setNiceOffset(ThreadPriorities.CURRENT_THREAD, 1)
+                      && ThreadPriorities.setNiceOffset(ThreadPriorities.CURRENT_THREAD, 0),
+              task -> new Thread(task, "kinetra-priority-probe").start())
+          .join();
+
+  private static boolean isLowered;
+
+  private CompilerPriority() {}
+
+  /** Returns whether the process may raise a priority that it has lowered. */
+  public static boolean isRestorable() {
+    return IS_RESTORABLE;
+  }
+
+  /** Lowers the priority, if that is restorable, until the node knows how crowded its host is. */
+  public static void lowerForStart() {
+    setLowered(IS_RESTORABLE);
+  }
+
+  public static synchronized void setLowered(boolean shouldLower) {
+    if (shouldLower != isLowered) {
+      isLowered = shouldLower;
+      ThreadPriorities.findThreads("C2 Compiler")
+          .forEach(id -> ThreadPriorities.setNiceOffset(id, shouldLower ? NICE_OFFSET : 0));
+    }
+  }
+}
