@@ -20,6 +20,15 @@ public interface ApplicationBuilder {
     return this;
   }
 
+  /**
+   * Declares a type that nodes exchange. The node joins no cluster in which a member's type of that
+   * {@code name} would be misread. {@link #addKind} declares the kind's messages, replies and moved
+   * state. A hand-written codec is not compared.
+   */
+  default ApplicationBuilder addSharedType(String name, Codec<?> codec) {
+    return this;
+  }
+
   /** Sets the handler of {@code effect}, replacing any earlier one. */
   <I, O> ApplicationBuilder addEffect(Effect<I, O> effect, EffectHandler<I, O> handler);
 

@@ -2,6 +2,7 @@ package io.kinetra.api;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.MissingValueException;
 import io.kinetra.core.codec.ScalarFormat;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.codec.ValueFormat;
@@ -40,6 +41,9 @@ final class DerivedCodec<T> implements Codec<T>, Schema.Provider {
   @Override
   @SuppressWarnings("unchecked") // The format was derived from Class<T>.
   public T decode(WireReader reader) {
+    if (reader.getRemaining() == 0) {
+      throw new MissingValueException(schema);
+    }
     return (T) format.read(reader, 0);
   }
 

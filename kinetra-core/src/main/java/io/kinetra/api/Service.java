@@ -1,6 +1,8 @@
 package io.kinetra.api;
 
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,14 @@ public interface Service {
   /** Returns why the node's readiness check should fail, or null. Its actors run either way. */
   default @Nullable String findProblem() {
     return null;
+  }
+
+  /**
+   * Returns values by name, once after {@link #start}. The node joins no cluster in which a member
+   * has another value under one of the names. Both values are then logged.
+   */
+  default Map<String, String> getSharedValues() {
+    return Collections.emptyMap();
   }
 
   default void collectMetrics(MetricSink sink) {}

@@ -9,6 +9,7 @@ import io.kinetra.core.control.lifecycle.ControlPlane;
 import io.kinetra.core.control.lifecycle.ControlStatus;
 import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
@@ -42,6 +43,7 @@ public final class ControlLoop implements Loop {
     MemberProfile profile =
         identity
             .profile()
+            .withContractDigest(Contract.computeDigest(identity.contracts()))
             .withWireVersions(
                 DatagramHeader.WIRE_VERSION, config.get(ControlConfig.MAX_WIRE_VERSION));
     ControlContext context =

@@ -127,6 +127,7 @@ final class NodeRuntime {
         settings
             .identity()
             .withProfile(catalog.createProfile(builder.roles).withGatewayUrl(builder.gatewayUrl))
+            .withContracts(catalog.createContracts())
             .withClusterName(builder.clusterName)
             .withLockId(dataDirectory == null ? 0 : dataDirectory.getLockId());
     data =

@@ -143,6 +143,19 @@ class ContainmentProcessTest {
     assertThat(readLogs()).contains("actor " + kind.name() + "/leaker has allocated most");
   }
 
+  @ParameterizedTest(name = "kind {index}")
+  @MethodSource("listKinds")
+  @Order(3)
+  void stopsAndQuarantinesAnActorWhoseAllocationFails(ActorKind<String, String> kind)
+      throws Exception {
+    for (String message : List.of("allocate", "fill")) {
+      repeatUntilQuarantined(kind.getRef(message), message);
+    }
+
+    assertNoHostIsHarmed();
+    assertThat(readLogs()).contains(kind.name() + "/allocate", "OutOfMemoryError");
+  }
+
   @Test
   @Order(4)
   void keepsServingBesideAStuckActorOfAParallelKind() throws Exception {

@@ -40,6 +40,12 @@ final class HarmfulNode {
       switch (message.strip()) {
         case "hang" -> sleepForever();
         case "leak" -> leaked.add(new byte[256 << 10]);
+        case "allocate" -> leaked.add(new byte[1 << 30]);
+        case "fill" -> {
+          while (true) {
+            leaked.add(new byte[8 << 20]);
+          }
+        }
         case "sleep" -> LockSupport.parkNanos(1_000_000);
         case "flood" -> {
           // 200 MB in all, to twenty actors that handle a thousand messages a second each.

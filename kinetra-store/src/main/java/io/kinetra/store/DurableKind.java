@@ -33,6 +33,7 @@ public final class DurableKind<S, M, R> {
 
     @Override
     public void configure(ApplicationBuilder builder) {
+      builder.addSharedType("the durable state of kind '" + name + "'", stateCodec);
       builder.addStartTask(system -> new WakeUpPoller(system, toKind(), isRestarted).poll());
     }
 

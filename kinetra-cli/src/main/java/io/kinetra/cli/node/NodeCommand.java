@@ -9,6 +9,7 @@ import io.kinetra.node.GatewayUrls;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeBuilder;
 import io.kinetra.node.process.ClassArchive;
+import io.kinetra.node.process.JvmLauncher;
 import io.kinetra.node.socket.CompilerPriority;
 import io.kinetra.node.socket.HostPort;
 import io.kinetra.node.support.ResourceUnavailableException;
@@ -134,6 +135,7 @@ public final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     CompilerPriority.lowerForStart();
     ClassArchive.scheduleCreation();
+    JvmLauncher.haltOnUncaughtOutOfMemory();
     Settings settings =
         new Settings()
             .addFile(configFile)

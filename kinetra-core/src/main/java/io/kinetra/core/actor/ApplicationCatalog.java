@@ -14,8 +14,12 @@ import io.kinetra.api.EffectHandler;
 import io.kinetra.api.PartialBatchException;
 import io.kinetra.api.Service;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.MissingValueException;
+import io.kinetra.core.codec.Schema;
+import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.MemberProfile;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +44,11 @@ public final class ApplicationCatalog {
             }
             return values;
           });
+
+  private static final List<Codec<?>> SCALAR_CODECS =
+      List.of(Codecs.BOOLEAN, Codecs.LONG, Codecs.STRING, Codecs.BYTES);
+  private static final List<Class<?>> SCALAR_TYPES =
+      List.of(Boolean.class, Long.class, String.class, byte[].class);
 
   private record Binding<I, O>(Effect<I, O> effect, EffectHandler<I, O> handler) {
     void execute(byte[] encodedInput, Consumer<EffectResult> callback) {
@@ -129,8 +138,26 @@ public final class ApplicationCatalog {
                 + existing.name()
                 + "'; rename one of them");
       }
+      if (existing == null) {
+        addSharedType("the messages of kind '" + kind.name() + "'", kind.messageCodec());
+        addSharedType("the replies of kind '" + kind.name() + "'", kind.replyCodec());
+        Schema stateSchema = probeStateSchema(kind);
+        if (stateSchema != null) {
+          schemas.put(describeMovedState(kind), stateSchema);
+        }
+      }
       if (existing == null && kind.factory() instanceof Application parts) {
         parts.configure(this);
+      }
+      return this;
+    }
+
+    @Override
+    public ApplicationBuilder addSharedType(String name, Codec<?> codec) {
+      int index = SCALAR_CODECS.indexOf(codec);
+      if ((index < 0 ? codec : Codecs.forType(SCALAR_TYPES.get(index)))
+          instanceof Schema.Provider provider) {
+        schemas.put(name, provider.getSchema());
       }
       return this;
     }
@@ -180,6 +207,7 @@ public final class ApplicationCatalog {
   private final List<Consumer<ActorSystem>> startTasks = new ArrayList<>();
 
   private final List<BiConsumer<ActorSystem, DeadLetter>> deadLetterHandlers = new ArrayList<>();
+  private final Map<String, Schema> schemas = new TreeMap<>();
   private final List<String> versions = new ArrayList<>();
   private final List<Service> services = new ArrayList<>();
 
@@ -205,6 +233,36 @@ public final class ApplicationCatalog {
    */
   public void executeEffect(String name, byte[] input, Consumer<EffectResult> callback) {
     getBinding(name).execute(input, callback);
+  }
+
+  /** Returns what the members must agree on; a real node has started its services before. */
+  public List<Contract> createContracts() {
+    List<Contract> contracts = new ArrayList<>();
+    schemas.forEach(
+        (name, schema) ->
+            contracts.add(new Contract(name, true, schema.withoutConstants().toBytes())));
+    for (Service service : services) {
+      new TreeMap<>(service.getSharedValues())
+          .forEach(
+              (name, value) ->
+                  contracts.add(new Contract(name, false, value.getBytes(StandardCharsets.UTF_8))));
+    }
+    for (Contract contract : contracts) {
+      if (contract.content().length > Contract.MAX_LENGTH) {
+        throw new IllegalArgumentException(
+            "the schema or value of "
+                + contract.name()
+                + " exceeds "
+                + Contract.MAX_LENGTH
+                + " bytes");
+      }
+    }
+    return contracts;
+  }
+
+  /** Returns the schema with which {@code kind} restores a moved state, or null if it has none. */
+  public @Nullable Schema findStateSchema(ActorKind<?, ?> kind) {
+    return schemas.get(describeMovedState(kind));
   }
 
   /** Returns the kinds in the order of their names. */
@@ -239,5 +297,19 @@ public final class ApplicationCatalog {
 
   private Binding<?, ?> getBinding(String name) {
     return Objects.requireNonNull(bindings.get(name), name);
+  }
+
+  private static String describeMovedState(ActorKind<?, ?> kind) {
+    return "the moved state of kind '" + kind.name() + "'";
+  }
+
+  /** Lets a throwaway actor restore an empty state, which makes a derived codec name its schema. */
+  private static @Nullable Schema probeStateSchema(ActorKind<?, ?> kind) {
+    try {
+      kind.factory().get().restoreState(new byte[0]);
+      return null;
+    } catch (RuntimeException | Error failure) {
+      return failure instanceof MissingValueException missing ? missing.getSchema() : null;
+    }
   }
 }

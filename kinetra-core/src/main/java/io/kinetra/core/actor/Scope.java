@@ -165,11 +165,12 @@ abstract class Scope implements ActorSystem {
   }
 
   /**
-   * Reports an exception from application code and returns its text. Heap exhaustion and the loss
-   * of the thread are not one actor's failure, so they go on to the driver.
+   * Reports an exception from application code and returns its text. The loss of the thread is not
+   * one actor's failure, so it goes on to the driver. So does the second {@link OutOfMemoryError}
+   * that an exhausted heap causes here.
    */
   final String reportFailure(String subject, Throwable failure) {
-    if (failure instanceof OutOfMemoryError || failure instanceof ThreadAbandonedError) {
+    if (failure instanceof ThreadAbandonedError) {
       throw (Error) failure;
     }
     emit(new Output.Failure(subject, failure));

@@ -62,15 +62,15 @@ final class Primitives {
   }
 
   static byte readByte(WireReader reader) {
-    return (byte) reader.readSignedVarLong();
+    return (byte) readInteger(reader, Byte.SIZE);
   }
 
   static short readShort(WireReader reader) {
-    return (short) reader.readSignedVarLong();
+    return (short) readInteger(reader, Short.SIZE);
   }
 
   static int readInt(WireReader reader) {
-    return (int) reader.readSignedVarLong();
+    return (int) readInteger(reader, Integer.SIZE);
   }
 
   static long readLong(WireReader reader) {
@@ -87,5 +87,14 @@ final class Primitives {
 
   static double readDouble(WireReader reader) {
     return reader.readDouble();
+  }
+
+  /** Another release may have widened the type, and truncating its value would misread it. */
+  private static long readInteger(WireReader reader, int bitCount) {
+    long value = reader.readSignedVarLong();
+    if (value << -bitCount >> -bitCount != value) {
+      throw new MalformedMessageException("value=" + value + " exceeds " + bitCount + " bits");
+    }
+    return value;
   }
 }

@@ -2,6 +2,7 @@ package io.kinetra.core.codec;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,15 @@ public record Schema(List<Node> nodes) {
 
   Node getRoot() {
     return nodes.get(0);
+  }
+
+  /** Returns this schema without enum constants, which may be thousands and never conflict. */
+  public Schema withoutConstants() {
+    Predicate<Member> isKept = member -> getNode(member).kind() != Kind.CONSTANT;
+    return new Schema(
+        nodes.stream()
+            .map(node -> new Node(node.kind(), node.members().stream().filter(isKept).toList()))
+            .toList());
   }
 
   public byte[] toBytes() {

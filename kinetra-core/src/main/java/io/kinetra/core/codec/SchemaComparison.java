@@ -118,10 +118,11 @@ public final class SchemaComparison {
     for (Member member : unknownMembers) {
       if (read.kind() == Kind.CHOICE) {
         restrictions.add(path + " may be " + member.name() + ", which the reader does not have");
-      } else if (isElement) {
+        continue;
+      }
+      members.add(copyMember(member, true));
+      if (isElement) {
         restrictions.add(extendPath(path, member) + " cannot be kept by the reader's rewrite");
-      } else {
-        members.add(copyMember(member, true));
       }
     }
   }

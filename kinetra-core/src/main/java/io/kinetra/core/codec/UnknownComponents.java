@@ -16,18 +16,21 @@ import org.jspecify.annotations.Nullable;
  * that this release can read the value, and {@link #insertInto} puts them back into a rewrite.
  *
  * <p>A record is found again by its location: the component indexes, alternatives and map keys that
- * lead to it. Its unknown components end when a rewrite has no record there.
+ * lead to it. Its unknown components end when a rewrite has no record there. An element of a list
+ * or set is found again only by its known components, so while those are unchanged.
  */
 public final class UnknownComponents {
   private static final int MAX_DEPTH = 1_024;
 
   private final Schema storedSchema;
   private final Schema ownSchema;
+  private final boolean tracksElements;
   private final WireWriter location = new WireWriter(16);
   private Map<String, byte[]> tailsByLocation = new TreeMap<>();
   private @Nullable String rewriteConflict;
 
-  private UnknownComponents(Schema storedSchema, Schema ownSchema) {
+  private UnknownComponents(Schema storedSchema, Schema ownSchema, boolean tracksElements) {
+    this.tracksElements = tracksElements;
     this.storedSchema = storedSchema;
     this.ownSchema = ownSchema;
   }
@@ -38,7 +41,8 @@ public final class UnknownComponents {
    * @throws IncompatibleSchemaException if {@code ownSchema} would misread or reject it
    */
   public static UnknownComponents extract(byte[] value, Schema storedSchema, Schema ownSchema) {
-    UnknownComponents result = new UnknownComponents(storedSchema, ownSchema);
+    UnknownComponents result =
+        new UnknownComponents(storedSchema, ownSchema, !storedSchema.equals(ownSchema));
     result.scanValue(
         storedSchema.getRoot(),
         ownSchema.getRoot(),
@@ -47,11 +51,16 @@ public final class UnknownComponents {
     return result;
   }
 
+  /** Returns {@code value} without the components that {@code schema} lacks. */
+  public static byte[] removeFrom(byte[] value, Schema schema) {
+    return new UnknownComponents(schema, schema, false).insertInto(value);
+  }
+
   public boolean isEmpty() {
     return tailsByLocation.isEmpty();
   }
 
-  /** Returns why a rewrite would lose components, or null. */
+  /** Returns why a rewrite may lose components, or null. */
   public @Nullable String getRewriteConflict() {
     return rewriteConflict;
   }
@@ -65,7 +74,9 @@ public final class UnknownComponents {
   public byte[] insertInto(byte[] value) {
     WireWriter output = new WireWriter();
     Map<String, byte[]> keptTails = new TreeMap<>();
-    copyValue(ownSchema.getRoot(), new WireReader().wrap(value), output, keptTails);
+    WireReader reader = new WireReader().wrap(value);
+    copyValue(ownSchema.getRoot(), reader, output, keptTails);
+    output.writeRawBytes(value, reader.getPosition(), reader.getRemaining());
     tailsByLocation = keptTails;
     return output.toByteArray();
   }
@@ -102,13 +113,14 @@ public final class UnknownComponents {
         scanMember(alternative, ownAlternative, reader, position.enter(own, alternative, 0));
       }
       case LIST, SET, OPTIONAL, MAP -> {
+        Map<String, Integer> occurrences = new TreeMap<>();
         for (int count = reader.readVarInt(); count > 0; count--) {
+          enterElement(own, reader, occurrences);
           for (int index = 0; index < own.members().size(); index++) {
-            int start = reader.getPosition();
             Member member = own.members().get(index);
+            location.writeByte(index);
             scanMember(
                 stored.members().get(index), member, reader, position.enter(own, member, index));
-            location.writeRawBytes(reader.getBuffer(), start, reader.getPosition() - start);
           }
           location.truncate(locationLength);
         }
@@ -146,10 +158,11 @@ public final class UnknownComponents {
       setNames.add("(saved without a schema)");
     }
     reader.leave(outerLimit);
-    if (!setNames.isEmpty() && position.hasIdentity() && commonCount == own.members().size()) {
+    if (!setNames.isEmpty() && commonCount == own.members().size()) {
       tailsByLocation.put(
           getLocation(), Arrays.copyOfRange(reader.getBuffer(), tailStart, reader.getPosition()));
-    } else if (!setNames.isEmpty()) {
+    }
+    if (!setNames.isEmpty() && !(position.hasIdentity() && commonCount == own.members().size())) {
       rewriteConflict =
           position.path() + " has the components " + setNames + ", which this release would lose";
     }
@@ -180,29 +193,36 @@ public final class UnknownComponents {
             output.writeInt(alternative.getTag()),
             keptTails);
       }
-      case OPTIONAL, MAP -> {
+      case LIST, SET, OPTIONAL, MAP -> {
+        Map<String, Integer> occurrences = new TreeMap<>();
         int count = reader.readVarInt();
         output.writeVarLong(count);
         for (; count > 0; count--) {
-          if (node.kind() == Kind.MAP) {
-            int start = copyUnchanged(ownSchema.getNode(node.members().get(0)), reader, output);
-            location.writeRawBytes(reader.getBuffer(), start, reader.getPosition() - start);
+          if (!isEmpty()) {
+            enterElement(node, reader, occurrences);
           }
-          Member value = node.members().get(node.members().size() - 1);
-          copyValue(ownSchema.getNode(value), reader, output, keptTails);
+          for (int index = 0; index < node.members().size(); index++) {
+            location.writeByte(index);
+            copyValue(ownSchema.getNode(node.members().get(index)), reader, output, keptTails);
+          }
           location.truncate(locationLength);
         }
       }
-      default -> copyUnchanged(node, reader, output);
+      default -> {
+        int start = reader.getPosition();
+        ValueSkipper.skipValue(ownSchema, node, reader);
+        output.writeRawBytes(reader.getBuffer(), start, reader.getPosition() - start);
+      }
     }
     location.truncate(locationLength);
   }
 
   private void copyRecord(
       Node node, WireReader reader, WireWriter output, Map<String, byte[]> keptTails) {
-    int start = output.writeInt(reader.readInt()).getLength();
+    int outerLimit = reader.enter(reader.readInt());
+    int start = output.writeInt(0).getLength();
     int locationLength = location.getLength();
-    for (int index = 0; index < node.members().size(); index++) {
+    for (int index = 0; index < node.members().size() && reader.getRemaining() > 0; index++) {
       Member member = node.members().get(index);
       boolean isPresent = !member.isNullable() || reader.readBoolean();
       if (member.isNullable()) {
@@ -214,6 +234,7 @@ public final class UnknownComponents {
         location.truncate(locationLength);
       }
     }
+    reader.leave(outerLimit);
     byte[] tail = tailsByLocation.get(getLocation());
     if (tail != null) {
       output.writeRawBytes(tail, 0, tail.length);
@@ -222,12 +243,25 @@ public final class UnknownComponents {
     output.setInt(start - Integer.BYTES, output.getLength() - start);
   }
 
-  /** Copies one value, and returns the position at which it began. */
-  private int copyUnchanged(Node node, WireReader reader, WireWriter output) {
-    int start = reader.getPosition();
-    ValueSkipper.skipValue(ownSchema, node, reader);
-    output.writeRawBytes(reader.getBuffer(), start, reader.getPosition() - start);
-    return start;
+  /** Extends the location by the next key or element, and by the number of equal ones before it. */
+  private void enterElement(Node container, WireReader reader, Map<String, Integer> occurrences) {
+    if (container.kind() == Kind.OPTIONAL || (container.kind() != Kind.MAP && !tracksElements)) {
+      return;
+    }
+    WireWriter known = new WireWriter(16);
+    try {
+      new UnknownComponents(ownSchema, ownSchema, false)
+          .copyValue(
+              ownSchema.getNode(container.members().get(0)),
+              new WireReader()
+                  .wrap(reader.getBuffer(), reader.getPosition(), reader.getRemaining()),
+              known,
+              tailsByLocation);
+    } catch (MalformedMessageException e) {
+      return; // The scan of the element names the cause.
+    }
+    location.writeBytes(known.toByteArray());
+    location.writeVarLong(occurrences.merge(getLocation(), 1, Integer::sum));
   }
 
   private String getLocation() {

@@ -37,6 +37,7 @@ public final class MemberProfile {
   private final String gatewayUrl;
   private final int minWireVersion;
   private final int maxWireVersion;
+  private final long contractDigest;
   private final byte[] encoded;
   private final int hash;
 
@@ -46,7 +47,9 @@ public final class MemberProfile {
       Collection<String> roles,
       String gatewayUrl,
       int minWireVersion,
-      int maxWireVersion) {
+      int maxWireVersion,
+      long contractDigest) {
+    this.contractDigest = contractDigest;
     this.kinds = List.copyOf(new TreeSet<>(kinds));
     sortedKindIds = this.kinds.stream().mapToInt(ActorKey::computeKindId).sorted().toArray();
     this.applicationVersion = applicationVersion;
@@ -57,7 +60,8 @@ public final class MemberProfile {
     WireWriter writer = new WireWriter().writeByte(minWireVersion).writeByte(maxWireVersion);
     writeStrings(this.kinds, writer.writeString(applicationVersion));
     writeStrings(this.roles, writer);
-    encoded = writer.writeString(gatewayUrl).toByteArray();
+    writer.writeString(gatewayUrl);
+    encoded = (contractDigest == 0 ? writer : writer.writeLong(contractDigest)).toByteArray();
     hash = Arrays.hashCode(encoded);
   }
 
@@ -76,7 +80,8 @@ public final class MemberProfile {
             roles,
             "",
             OLDEST_WIRE_VERSION,
-            OLDEST_WIRE_VERSION);
+            OLDEST_WIRE_VERSION,
+            0);
     if (profile.encoded.length > MAX_ENCODED_LENGTH) {
       throw new IllegalArgumentException(
           "the kind names, application version and roles take "
@@ -89,13 +94,20 @@ public final class MemberProfile {
 
   /** Returns this profile with another range of supported wire versions. */
   public MemberProfile withWireVersions(int minVersion, int maxVersion) {
-    return new MemberProfile(kinds, applicationVersion, roles, gatewayUrl, minVersion, maxVersion);
+    return new MemberProfile(
+        kinds, applicationVersion, roles, gatewayUrl, minVersion, maxVersion, contractDigest);
+  }
+
+  /** Returns this profile with the result of {@link Contract#computeDigest}. */
+  public MemberProfile withContractDigest(long digest) {
+    return new MemberProfile(
+        kinds, applicationVersion, roles, gatewayUrl, minWireVersion, maxWireVersion, digest);
   }
 
   /** Returns this profile with the template of the URL at which clients reach the member. */
   public MemberProfile withGatewayUrl(String template) {
     return new MemberProfile(
-        kinds, applicationVersion, roles, template, minWireVersion, maxWireVersion);
+        kinds, applicationVersion, roles, template, minWireVersion, maxWireVersion, contractDigest);
   }
 
   /** Reads a profile, and ignores the fields that a later build has appended to it. */
@@ -115,7 +127,8 @@ public final class MemberProfile {
         readStrings(reader),
         reader.readString(),
         minWireVersion,
-        maxWireVersion);
+        maxWireVersion,
+        reader.getRemaining() == 0 ? 0 : reader.readLong());
   }
 
   public WireWriter write(WireWriter writer) {
@@ -149,6 +162,10 @@ public final class MemberProfile {
   /** Returns the template of the member's gateway URL, or an empty string. */
   public String getGatewayUrl() {
     return gatewayUrl;
+  }
+
+  public long getContractDigest() {
+    return contractDigest;
   }
 
   public int getMinWireVersion() {

@@ -92,7 +92,7 @@ public record NodeAddress(long high, long low, int port) implements Comparable<N
 
   /** Returns 64 well-mixed bits that are equal on every JDK. */
   public long getDigest() {
-    return SeededRandom.mix(SeededRandom.mix(high + port) ^ low);
+    return SeededRandom.mix(SeededRandom.mix(SeededRandom.mix(high) + port) ^ low);
   }
 
   /** Returns the host without brackets or a port. */

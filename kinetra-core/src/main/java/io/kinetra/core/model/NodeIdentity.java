@@ -23,7 +23,8 @@ public record NodeIdentity(
     long randomSeed,
     MemberProfile profile,
     String clusterName,
-    long lockId) {
+    long lockId,
+    List<Contract> contracts) {
   /** Creates the identity of a process without an application, a cluster name or a lock. */
   public NodeIdentity(
       NodeAddress address,
@@ -31,21 +32,67 @@ public record NodeIdentity(
       List<NodeAddress> seeds,
       boolean isSeedListComplete,
       long randomSeed) {
-    this(address, machineId, seeds, isSeedListComplete, randomSeed, MemberProfile.EMPTY, "", 0);
+    this(
+        address,
+        machineId,
+        seeds,
+        isSeedListComplete,
+        randomSeed,
+        MemberProfile.EMPTY,
+        "",
+        0,
+        List.of());
   }
 
   public NodeIdentity withProfile(MemberProfile newProfile) {
     return new NodeIdentity(
-        address, machineId, seeds, isSeedListComplete, randomSeed, newProfile, clusterName, lockId);
+        address,
+        machineId,
+        seeds,
+        isSeedListComplete,
+        randomSeed,
+        newProfile,
+        clusterName,
+        lockId,
+        contracts);
   }
 
   public NodeIdentity withClusterName(String name) {
     return new NodeIdentity(
-        address, machineId, seeds, isSeedListComplete, randomSeed, profile, name, lockId);
+        address,
+        machineId,
+        seeds,
+        isSeedListComplete,
+        randomSeed,
+        profile,
+        name,
+        lockId,
+        contracts);
   }
 
   public NodeIdentity withLockId(long newLockId) {
     return new NodeIdentity(
-        address, machineId, seeds, isSeedListComplete, randomSeed, profile, clusterName, newLockId);
+        address,
+        machineId,
+        seeds,
+        isSeedListComplete,
+        randomSeed,
+        profile,
+        clusterName,
+        newLockId,
+        contracts);
+  }
+
+  public NodeIdentity withContracts(List<Contract> newContracts) {
+    return new NodeIdentity(
+        address,
+        machineId,
+        seeds,
+        isSeedListComplete,
+        randomSeed,
+        profile,
+        clusterName,
+        lockId,
+        newContracts);
   }
 }

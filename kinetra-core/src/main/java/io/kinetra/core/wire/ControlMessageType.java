@@ -43,7 +43,9 @@ public enum ControlMessageType {
   STATE_REQUEST(84),
   STATE_REPORT(85),
   VIEW_REQUEST(86),
-  EVIDENCE(87);
+  EVIDENCE(87),
+  CONTRACT_REQUEST(100),
+  CONTRACT_PAGE(101);
 
   /** Lower codes belong to the failure detector. */
   private static final int FIRST_VIEW_CODE = 64;
@@ -119,6 +121,8 @@ public enum ControlMessageType {
       case STATE_REQUEST -> RecoveryMessages.StateRequest.read(reader);
       case STATE_REPORT -> RecoveryMessages.StateReport.read(reader);
       case VIEW_REQUEST -> ViewRequest.read(reader);
+      case CONTRACT_REQUEST -> new ContractMessages.ContractRequest(reader.readVarInt());
+      case CONTRACT_PAGE -> ContractMessages.ContractPage.read(reader);
     };
   }
 }

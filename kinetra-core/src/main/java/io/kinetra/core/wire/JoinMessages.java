@@ -6,6 +6,8 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewRef;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The messages between a member and a process outside its view. */
 public final class JoinMessages {
@@ -79,6 +81,7 @@ public final class JoinMessages {
    * @param floorViewNumber a number that the admitting view must exceed
    * @param profile the joiner's profile; empty in a request that only asks for a notice
    * @param needsSlowStart whether the process runs kinds, and is new or was on probation
+   * @param verifiedDigests the other members' contracts that do not conflict with the joiner's
    */
   public record JoinRequest(
       NodeAddress address,
@@ -91,7 +94,8 @@ public final class JoinMessages {
       int seenViewNumber,
       int floorViewNumber,
       MemberProfile profile,
-      boolean needsSlowStart)
+      boolean needsSlowStart,
+      List<Long> verifiedDigests)
       implements ControlMessage {
     static JoinRequest read(WireReader reader) {
       return new JoinRequest(
@@ -105,7 +109,17 @@ public final class JoinMessages {
           ViewRef.readNumber(reader),
           ViewRef.readNumber(reader),
           MemberProfile.read(reader),
-          reader.readBoolean());
+          reader.readBoolean(),
+          Stream.generate(reader::readLong).limit(reader.readVarInt()).toList());
+    }
+
+    /** Returns whether the contracts of the joiner and of {@code member} are known to agree. */
+    public boolean isCompatibleWith(MemberProfile member) {
+      long digest = member.getContractDigest();
+      return digest == 0
+          || profile.getContractDigest() == 0
+          || digest == profile.getContractDigest()
+          || verifiedDigests.contains(digest);
     }
 
     /** Returns whether the process of the member at this address in {@code view} has ended. */
@@ -127,7 +141,8 @@ public final class JoinMessages {
       writer.writeInt(configFingerprint);
       writer.writeVarLong(seenViewNumber);
       profile.write(writer.writeVarLong(floorViewNumber));
-      writer.writeBoolean(needsSlowStart);
+      writer.writeBoolean(needsSlowStart).writeVarLong(verifiedDigests.size());
+      verifiedDigests.forEach(writer::writeLong);
     }
   }
 

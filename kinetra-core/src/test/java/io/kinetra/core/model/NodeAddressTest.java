@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,5 +60,17 @@ class NodeAddressTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> NodeAddress.parse(text))
         .withMessageContaining(text);
+  }
+
+  @Test
+  void givesNodesInAdjacentSubnetsAndOnAdjacentPortsDifferentDigests() {
+    assertThat(
+            IntStream.range(0, 10_000)
+                .mapToLong(
+                    index ->
+                        new NodeAddress(0xFD00L << 48 | index / 100, 1, 7400 + index % 100)
+                            .getDigest())
+                .distinct())
+        .hasSize(10_000);
   }
 }

@@ -7,6 +7,7 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.event.Impairment;
+import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
@@ -121,9 +122,10 @@ class ControlMessageTest {
             new JoinMessages.ViewNotice(VIEW, 1, 2, ADDRESS, true, 3 * UNIT, 4 * UNIT, 5, 6, 7),
             "4d VIEW 0102e8b9848080c002010304050000000607"),
         new Golden(
-            new JoinMessages.JoinRequest(ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, profile, true),
+            new JoinMessages.JoinRequest(
+                ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, profile, true, List.of(9L)),
             "4e e8b9848080c00201630100000002000000000000000300000004000000"
-                + "0500000006070604040000000001"),
+                + "0500000006070604040000000001 01 0900000000000000"),
         new Golden(new JoinMessages.Welcome(VIEW, 1, 2, 3, 4), "4f VIEW 01000000020304"),
         new Golden(new JoinMessages.SnapshotRequest(VIEW, 1), "50 VIEW 01"),
         new Golden(
@@ -146,6 +148,11 @@ class ControlMessageTest {
                 1, PEER, 2, RECORDS, 3, 4, true, false, true, false, 5, 6, profile),
             "55 0100000000000000016301000000000000000200000000000000030202"
                 + "02010100000000000000e8b9848080c00202030401000100050000000600000006040400000000"),
+        new Golden(new ContractMessages.ContractRequest(3), "64 03"),
+        new Golden(
+            new ContractMessages.ContractPage(
+                1, 3, 2, List.of(new Contract("c", true, new byte[] {0x55}))),
+            "65 0100000000000000 030201 0163 01 0155"),
         new Golden(new ViewRequest(9, 2), "56 0902"));
   }
 

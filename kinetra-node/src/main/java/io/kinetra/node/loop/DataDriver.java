@@ -187,7 +187,9 @@ public final class DataDriver {
       catalog.executeEffect(effectName, input, callback);
     } catch (Error failure) {
       callback.accept(EffectResult.ofFailure(failure.toString()));
-      throw failure;
+      if (!(failure instanceof OutOfMemoryError)) {
+        throw failure;
+      }
     }
   }
 

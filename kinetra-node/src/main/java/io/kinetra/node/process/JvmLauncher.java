@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts child JVMs with this JVM's class path, and kills them when it is closed or this JVM ends.
@@ -33,7 +34,6 @@ public final class JvmLauncher implements AutoCloseable {
           "-Xmn40m",
           "-XX:CICompilerCount=2",
           "-XX:-UsePerfData",
-          "-XX:+ExitOnOutOfMemoryError",
           "--enable-native-access=ALL-UNNAMED");
 
   /**
@@ -218,6 +218,7 @@ public final class JvmLauncher implements AutoCloseable {
 
   /** Halts the calling JVM soon after its parent process has ended. */
   public static void exitWithParent() {
+    haltOnUncaughtOutOfMemory();
     var unused =
         ProcessHandle.current()
             .parent()
@@ -241,5 +242,23 @@ public final class JvmLauncher implements AutoCloseable {
     killChildren();
     starter.shutdown();
     DaemonThreads.removeShutdownHook(shutdownHook);
+  }
+
+  /**
+   * Ends this JVM with status 3 when a thread dies for lack of memory. {@code
+   * -XX:+ExitOnOutOfMemoryError} would also end it for one actor's oversized array.
+   */
+  public static void haltOnUncaughtOutOfMemory() {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          try {
+            LoggerFactory.getLogger(JvmLauncher.class)
+                .error("Thread {} has ended", thread.getName(), failure);
+          } finally {
+            if (failure instanceof OutOfMemoryError) {
+              Runtime.getRuntime().halt(3);
+            }
+          }
+        });
   }
 }

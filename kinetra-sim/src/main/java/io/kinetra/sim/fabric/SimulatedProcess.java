@@ -116,7 +116,9 @@ public final class SimulatedProcess {
     data.getObjectGraph().addRoots(applications);
     ApplicationCatalog catalog = ApplicationCatalog.of(applications);
     NodeIdentity identity =
-        bareIdentity.withProfile(catalog.createProfile(software.getRoles(node.getIndex())));
+        bareIdentity
+            .withContracts(catalog.createContracts())
+            .withProfile(catalog.createProfile(software.getRoles(node.getIndex())));
     EffectExecutor executor =
         new EffectExecutor(
             node,

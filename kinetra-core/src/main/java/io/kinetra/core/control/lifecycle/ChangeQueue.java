@@ -1,6 +1,7 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.recovery.ContractExchange;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -17,8 +18,10 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -70,6 +73,7 @@ final class ChangeQueue {
   static boolean isAdmissible(View view, JoinRequest request) {
     if (!View.isValidAddress(request.address())
         || request.floorViewNumber() == View.MAX_NUMBER
+        || ContractExchange.findUnverifiedSlot(view, request, 0) >= 0
         || !request.profile().supportsWireVersion(view.getWireVersion())) {
       return false;
     }
@@ -232,6 +236,7 @@ final class ChangeQueue {
   private List<JoinRequest> selectJoins(long nowNanos, IntSet evictedSlots, IntSet leftSlots) {
     List<JoinRequest> requests = new ArrayList<>();
     List<MemberProfile> profiles = new ArrayList<>(view.getProfiles());
+    Set<MemberProfile> joinerProfiles = new LinkedHashSet<>();
     int byteCount = 0;
     for (PendingJoin join : joins.values()) {
       int slot = view.findSlot(join.request().address());
@@ -241,9 +246,11 @@ final class ChangeQueue {
           view.getMemberCount() - evictedSlots.size() - leftSlots.size() - (replacesMember ? 1 : 0);
       if (nowNanos - join.receivedNanos() <= JOIN_EXPIRY_NANOS
           && join.request().profile().supportsWireVersion(getNextWireVersion())
+          && joinerProfiles.stream().allMatch(join.request()::isCompatibleWith)
           && requests.size() < continuingCount
           && byteCount < MAX_ADMISSION_BYTE_COUNT) {
         requests.add(join.request());
+        joinerProfiles.add(join.request().profile());
         byteCount += estimateLength(join.request());
         if (!profiles.contains(join.request().profile())) {
           profiles.add(join.request().profile());

@@ -7,6 +7,7 @@ import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.control.recovery.Bootstrap;
 import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.control.recovery.ContractExchange;
 import io.kinetra.core.control.recovery.StateStore;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
@@ -35,7 +36,11 @@ public final class ControlPlane implements Loop {
       long nowNanos, ControlContext context, Config config, byte[] hint, ControlOutput output) {
     membership = context.membership();
     profile = context.identity().profile();
-    memory = new ClusterMemory(context.identity(), new StateStore(context, hint, output));
+    memory =
+        new ClusterMemory(
+            context.identity(),
+            new StateStore(context, hint, output),
+            new ContractExchange(context));
     readiness = new Readiness(nowNanos, context, config, memory);
     lifecycle = new Lifecycle(nowNanos, context, memory, readiness, output);
     bootstrap = new Bootstrap(nowNanos, context, memory, lifecycle);

@@ -15,6 +15,7 @@ import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.wire.ConsensusMessages.CatchUpRequest;
 import io.kinetra.core.wire.ConsensusMessages.Decision;
+import io.kinetra.core.wire.ContractMessages;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.ControlMessageType;
 import io.kinetra.core.wire.Fragment;
@@ -180,7 +181,11 @@ final class InboundRouter {
       }
       return RejectReason.INCOMPATIBLE_VERSION;
     }
-    if (lifecycle.getSession() != null) {
+    if (message instanceof ContractMessages.ContractRequest request) {
+      memory.getContracts().handleRequest(source, request);
+    } else if (message instanceof ContractMessages.ContractPage page) {
+      memory.getContracts().handlePage(nowNanos, memory.getClusterId(), source, page);
+    } else if (lifecycle.getSession() != null) {
       routeToMember(nowNanos, source, message, lifecycle.getSession());
     } else if (lifecycle.getJoiner() != null) {
       routeToJoiner(nowNanos, source, message, lifecycle.getJoiner());

@@ -342,7 +342,8 @@ final class Joiner implements JoinAttempt {
                 seenNumber,
                 memory.getStore().getHighestViewNumber(),
                 seenNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
-                readiness.needsSlowStart() && !identity.profile().getKinds().isEmpty()));
+                readiness.needsSlowStart() && !identity.profile().getKinds().isEmpty(),
+                memory.getContracts().getVerifiedDigests()));
   }
 
   private void requestPage(long nowNanos, ViewRef view) {

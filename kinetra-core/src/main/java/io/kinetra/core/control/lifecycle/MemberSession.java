@@ -214,6 +214,7 @@ final class MemberSession {
     if (isDirect) {
       admissions.answerJoinRequest(nowNanos, request);
     }
+    memory.getContracts().offerContracts(getView(), request, isDirect);
     if (request.address().equals(context.selfAddress())
         || !ChangeQueue.isAdmissible(getView(), request)) {
       return;

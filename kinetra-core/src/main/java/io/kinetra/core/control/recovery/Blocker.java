@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
  * @param nodeCount the number of nodes that {@code reason} refers to
  * @param addresses the first of those nodes
  */
-public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses) {
+public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses, String detail) {
   /** The blocker of a process that holds a lease or is making progress towards one. */
   public static final Blocker NONE = new Blocker(Reason.NONE, 0, List.of());
 
@@ -32,7 +32,13 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses)
     /** No disk lists the members of a view. */
     UNKNOWN_MEMBERS,
     /** The cluster has activated a wire version that this process does not support. */
-    WIRE_VERSION
+    WIRE_VERSION,
+    /** A contract of this process conflicts with a member's. */
+    CONFLICT
+  }
+
+  public Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses) {
+    this(reason, nodeCount, addresses, "");
   }
 
   static Blocker of(Reason reason, List<NodeAddress> addresses) {
@@ -51,6 +57,7 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses)
                 : "");
     return switch (reason) {
       case NONE -> "";
+      case CONFLICT -> "it is incompatible with member " + nodes + ": " + detail;
       case NO_CLUSTER -> "no seed knows a cluster; found one with `kinetra cluster init`";
       case SILENT_SEEDS ->
           (nodeCount == 0 ? "the seeds have no address" : "seeds " + nodes + " do not answer")

@@ -21,6 +21,7 @@ public final class Bootstrap {
 
   private final ControlContext context;
   private final RecoveryHost host;
+  private final ContractExchange contracts;
   private final ClusterSelector selector;
   private final StateResponder responder;
   private final CoordinatorElection election;
@@ -30,6 +31,7 @@ public final class Bootstrap {
   public Bootstrap(long nowNanos, ControlContext context, ClusterMemory memory, RecoveryHost host) {
     this.context = context;
     this.host = host;
+    contracts = memory.getContracts();
     selector = new ClusterSelector(nowNanos, context, memory, host);
     responder = new StateResponder(context, memory, host);
     election = new CoordinatorElection(context, memory);
@@ -58,7 +60,10 @@ public final class Bootstrap {
 
   public Blocker getBlocker(long nowNanos) {
     return Stream.of(
-            initializer.getBlocker(), selector.getBlocker(nowNanos), election.getBlocker(nowNanos))
+            contracts.getBlocker(nowNanos),
+            initializer.getBlocker(),
+            selector.getBlocker(nowNanos),
+            election.getBlocker(nowNanos))
         .filter(blocker -> blocker.reason() != Blocker.Reason.NONE)
         .findFirst()
         .orElse(Blocker.NONE);

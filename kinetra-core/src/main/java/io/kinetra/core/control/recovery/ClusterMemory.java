@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterMemory {
   private final NodeAddress selfAddress;
   private final StateStore store;
+  private final ContractExchange contracts;
   private ObjectList<NodeAddress> seeds = new ObjectArrayList<>();
   private boolean hasResolvedSeeds;
   private long clusterId;
@@ -21,7 +22,8 @@ public final class ClusterMemory {
   private int evictionViewNumber;
   private @Nullable Decision removalDecision;
 
-  public ClusterMemory(NodeIdentity identity, StateStore store) {
+  public ClusterMemory(NodeIdentity identity, StateStore store, ContractExchange contracts) {
+    this.contracts = contracts;
     selfAddress = identity.address();
     this.store = store;
     clusterId = store.getClusterId();
@@ -29,6 +31,10 @@ public final class ClusterMemory {
   }
 
   /** Returns the part that outlives the process. */
+  public ContractExchange getContracts() {
+    return contracts;
+  }
+
   public StateStore getStore() {
     return store;
   }

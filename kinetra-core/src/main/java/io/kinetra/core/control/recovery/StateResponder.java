@@ -56,7 +56,7 @@ final class StateResponder {
         purpose,
         context.identity().clusterName(),
         memory.getClusterId(),
-        context.config().getFingerprint(),
+        computeFingerprint(),
         memory.getStore().getWireVersion(),
         number,
         founders);
@@ -130,6 +130,12 @@ final class StateResponder {
     return joiner != null;
   }
 
+  /** Founders have equal contracts. A node with other ones joins later, and compares them then. */
+  private int computeFingerprint() {
+    return context.config().getFingerprint()
+        ^ Long.hashCode(context.identity().profile().getContractDigest());
+  }
+
   private int getJoinId() {
     JoinAttempt joiner = host.getJoiner();
     return joiner == null ? 0 : joiner.getJoinId();
@@ -154,7 +160,7 @@ final class StateResponder {
         state.isLeased(nowNanos),
         isContending,
         request.clusterName().equals(context.identity().clusterName())
-            && request.configFingerprint() == context.config().getFingerprint()
+            && request.configFingerprint() == computeFingerprint()
             && profile.supportsWireVersion(request.wireVersion()),
         context.identity().machineId(),
         getJoinId(),

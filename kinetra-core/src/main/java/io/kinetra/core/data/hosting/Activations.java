@@ -69,7 +69,8 @@ final class Activations {
     actor.hostedKind.actorCount++;
     setPhase(actor, HostedActor.RUNNING, ActorEvent.STARTED);
     mailboxes.getMailbox(actor).isStarting = true;
-    mailboxes.add(actor, new Input.Start(reason, state));
+    mailboxes.add(
+        actor, new Input.Start(reason, actor.hostedKind.movedStates.unwrapState(actor, state)));
   }
 
   /** Starts or resumes the actor if it is registered and the node is leased. */
@@ -170,7 +171,9 @@ final class Activations {
             : null);
     completeStart(actor, Refusal.START_FAILED);
     notifyStartListeners(actor);
-    if (!actor.reportEnd(state, reason == StopReason.FAILED ? null : cause)
+    if (!actor.reportEnd(
+            actor.hostedKind.movedStates.wrapState(actor, state),
+            reason == StopReason.FAILED ? null : cause)
         && actor.isRegistered()) {
       releases.add(actor);
     }

@@ -166,7 +166,9 @@ public final class ActorRuntime {
 
   private HostedKinds createKinds(ApplicationCatalog catalog, Callbacks callbacks) {
     return new HostedKinds(
-        catalog.getKinds().stream().map(kind -> new HostedKind(kind, callbacks)).toList(),
+        catalog.getKinds().stream()
+            .map(kind -> new HostedKind(kind, catalog.findStateSchema(kind), callbacks))
+            .toList(),
         cluster,
         registrar,
         mailboxes,

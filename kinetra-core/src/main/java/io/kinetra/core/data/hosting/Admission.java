@@ -23,7 +23,7 @@ final class Admission {
   private final LoopTime time;
   private final LinkLayer links;
   private final Mailboxes mailboxes;
-  private final Quarantine quarantine;
+  final Quarantine quarantine;
   private final long maxDelayNanos;
   private final long maxBytes;
   private final int maxActorCount;

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.core.codec.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** One kind's run queues and counters on this node. */
@@ -8,6 +9,7 @@ final class HostedKind {
   final ActorKind<?, ?> kind;
   final HostedActor.Listener listener;
   final boolean isParallel;
+  final MovedStates movedStates;
   final @Nullable RunQueue[] queues = new RunQueue[RunQueues.QUEUES_PER_KIND];
 
   /** The mean time of an input, which an activation without a history is assumed to take. */
@@ -25,7 +27,8 @@ final class HostedKind {
   long failureCount;
   long overloadedCount;
 
-  HostedKind(ActorKind<?, ?> kind, HostedActor.Listener listener) {
+  HostedKind(ActorKind<?, ?> kind, @Nullable Schema stateSchema, HostedActor.Listener listener) {
+    movedStates = new MovedStates(stateSchema);
     this.kind = kind;
     this.listener = listener;
     isParallel = kind.isParallel();

@@ -170,6 +170,10 @@ final class OutputDispatcher {
       tokenFloor.raise(floor.token());
     } else if (output instanceof Output.Failure failure) {
       events.onApplicationFailure(time.getNowNanos(), failure.subject(), failure.failure());
+      if (source != null && failure.failure() instanceof OutOfMemoryError) {
+        // Each retry would cost the node another full collection.
+        admission.quarantine.add(source.getKey());
+      }
     } else if (source != null && !source.isEnded()) {
       releaseActorOutput(source, output);
     }

@@ -8,6 +8,7 @@ import io.kinetra.core.DatagramDescriber;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
@@ -56,6 +57,7 @@ final class ControlCluster {
   long lockId;
   long syncNanos = MILLISECOND;
   IntFunction<MemberProfile> profiles = index -> MemberProfile.EMPTY;
+  IntFunction<List<Contract>> contracts = index -> List.of();
 
   private final long seed;
   private final ControlProcess[] processes;

@@ -65,7 +65,8 @@ final class ControlProcess implements ControlOutput, EventSink, Transport {
             cluster.random.nextLong(),
             cluster.profiles.apply(index),
             cluster.clusterName,
-            cluster.lockId);
+            cluster.lockId,
+            cluster.contracts.apply(index));
     loop = new ControlLoop(identity, cluster.config, hint, this, this, this, getLocalNanos());
     cluster.schedule(0, this::reportProgress);
   }

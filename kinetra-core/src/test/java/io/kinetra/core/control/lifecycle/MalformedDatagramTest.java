@@ -9,6 +9,7 @@ import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Channel;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 class MalformedDatagramTest {
   /** Takes a cluster through founding, joins, an eviction, a missed view and a recovery. */
   private static void runEveryProtocol(ControlCluster cluster) {
+    cluster.contracts = index -> List.of(new Contract(index == 4 ? "a" : "b", false, new byte[1]));
     cluster.startAll();
     cluster.get(0).submit(new ControlCommand.Initialize());
     cluster.runFor(4 * SECOND);
