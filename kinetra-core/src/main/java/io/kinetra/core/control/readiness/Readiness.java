@@ -51,7 +51,9 @@ public final class Readiness {
   private boolean needsSlowStart = true;
   private boolean hasFailedBefore;
   private long relapseEndNanos = Durations.DISTANT_PAST;
-  private long probationEndNanos = Durations.DISTANT_PAST;
+  
+/** When the entry test begins: at the end of the last membership, or of its probation. */
+private long entryNanos;
 
   public Readiness(long nowNanos, ControlContext context, Config config, ClusterMemory memory) {
     this.context = context;
@@ -59,6 +61,7 @@ public final class Readiness {
     paths = new PathTest(config, peers);
     census = new Census(config, peers);
     stall = new FailureSum(config.get(ControlConfig.STUCK_TIMEOUT), 0);
+entryNanos = nowNanos;
     lastPollNanos = nowNanos;
   }
 
@@ -69,7 +72,10 @@ public final class Readiness {
     return impairment;
   }
 
-  public boolean mayJoin() {
+  /** Returns for how long this joiner's paths have failed the entry test, or at most 0. */
+public long getPathFailureNanos(long nowNanos) { return paths.isFailing() || census.isFailing() ? nowNanos - entryNanos : 0; }
+
+public boolean mayJoin() {
     return !stall.isFailing() && !paths.isFailing() && !census.isFailing();
   }
 
@@ -111,7 +117,7 @@ public final class Readiness {
    */
   public void recordEviction(long leaseEndNanos) {
     if (stall.isAboveHalf() || leaseEndNanos < relapseEndNanos) {
-      probationEndNanos = leaseEndNanos + PROBATION_NANOS;
+      entryNanos = leaseEndNanos + PROBATION_NANOS;
       needsSlowStart = true;
     }
     hasFailedBefore = true;
@@ -119,14 +125,15 @@ public final class Readiness {
 
   /** Ends the membership; the entry test begins with {@link #testViewOf}. */
   public void leaveView(long nowNanos) {
-    peers.setView(View.EMPTY);
+    entryNanos = Math.max(entryNanos, nowNanos);
+peers.setView(View.EMPTY);
     paths.start(nowNanos, PathTest.Standard.REJOIN, context.random());
     census.finish(/* hasFailed= */ true);
   }
 
   /** Makes this joiner test its paths to the view of {@code member}, unless it is on probation. */
   public void testViewOf(long nowNanos, NodeAddress member) {
-    if (nowNanos >= probationEndNanos && !mayJoin()) {
+    if (nowNanos >= entryNanos && !mayJoin()) {
       peers.send(member, new PathProbe(PathProbe.SAMPLE_NUMBER, /* isPadded= */ false));
     }
   }

@@ -27,6 +27,7 @@ public final class Bootstrap {
   private final CoordinatorElection election;
   private final Initializer initializer;
   private final RecoveryCoordinator coordinator;
+private int noticedMemberCount = Integer.MAX_VALUE;
 
   public Bootstrap(long nowNanos, ControlContext context, ClusterMemory memory, RecoveryHost host) {
     this.context = context;
@@ -49,7 +50,8 @@ public final class Bootstrap {
 
   /** Handles a notice of this process's cluster. */
   public void handleNotice(long nowNanos, ViewNotice notice) {
-    if (notice.hasQuorum()) {
+    noticedMemberCount = notice.memberCount();
+if (notice.hasQuorum()) {
       election.recordServingMember(nowNanos);
     }
   }
@@ -107,14 +109,13 @@ public final class Bootstrap {
     }
   }
 
-  /** Under {@code available}, the processes that reach no member continue without the others. */
+  /** Under {@code available}, the processes that reach no member continue without the others. So do those that outnumber a view to which their paths are too bad. */
   private boolean mayFoundSide(long nowNanos) {
     JoinAttempt joiner = host.getJoiner();
-    long timeoutNanos =
-        selector.hasHeardOtherCluster() ? ClusterSelector.SWITCH_TIMEOUT_NANOS : SIDE_TIMEOUT_NANOS;
-    return context.config().getSplitPolicy().mayLead(/* hasQuorum= */ false)
-        && joiner != null
-        && joiner.getSilenceNanos(nowNanos) > timeoutNanos;
+    if (joiner == null || !context.config().getSplitPolicy().mayLead(/* hasQuorum= */ false)) { return false; }
+if (joiner.getPathFailureNanos(nowNanos) > SIDE_TIMEOUT_NANOS && election.countPeers() >= noticedMemberCount) { election.recordServingMember(Durations.DISTANT_PAST); return true; }
+long timeoutNanos = selector.hasHeardOtherCluster() ? ClusterSelector.SWITCH_TIMEOUT_NANOS : SIDE_TIMEOUT_NANOS;
+    return joiner.getSilenceNanos(nowNanos) > timeoutNanos;
   }
 
   public void poll(long nowNanos) {

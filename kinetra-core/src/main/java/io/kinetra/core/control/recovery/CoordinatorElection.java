@@ -52,7 +52,9 @@ final class CoordinatorElection {
     return memberIds;
   }
 
-  Blocker getBlocker(long nowNanos) {
+  int countPeers() { return peers.size(); }
+
+Blocker getBlocker(long nowNanos) {
     int version = Math.max(activeWireVersion, memory.getStore().getWireVersion());
     if (!context.identity().profile().supportsWireVersion(version)) {
       return Blocker.of(Blocker.Reason.WIRE_VERSION, List.of());

@@ -13,7 +13,10 @@ public interface JoinAttempt {
   /** Returns for how long no member of the expected cluster has answered. */
   long getSilenceNanos(long nowNanos);
 
-  /** Starts over with the cluster that {@code seed} belongs to. */
+  /** Returns for how long the paths to the members that answer have been too bad to join them. */
+long getPathFailureNanos(long nowNanos);
+
+/** Starts over with the cluster that {@code seed} belongs to. */
   void switchCluster(long nowNanos, NodeAddress seed);
 
   /** Directs the next request at {@code address}, which is about to found a view. */
