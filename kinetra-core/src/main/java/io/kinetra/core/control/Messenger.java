@@ -119,7 +119,7 @@ public final class Messenger {
         hasIncarnation ? wireVersion : DatagramHeader.WIRE_VERSION,
         clusterId,
         hasIncarnation ? generation : 0,
-        hasIncarnation ? membership.getOwnRefutation() : 0);
+        hasIncarnation ? membership.getTable().getOwnRefutation() : 0);
     int headerLength = writer.getLength();
     message.writeWithType(writer);
     return headerLength;

@@ -98,6 +98,7 @@ public final class SimulatedNode {
       endProcess(ProcessEvent.CRASH);
     } else if (step instanceof TimelineEvent.Leave && process != null) {
       isLeaving = true;
+      pendingRestart = null;
       process.sendCommand(new ControlCommand.Drain());
     } else if (step instanceof TimelineEvent.Restart restart) {
       start(restart.disk());

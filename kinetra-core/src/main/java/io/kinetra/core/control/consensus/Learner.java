@@ -2,11 +2,13 @@ package io.kinetra.core.control.consensus;
 
 import io.kinetra.core.control.Broadcast;
 import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewRef;
+import io.kinetra.core.wire.ConsensusMessages.CatchUpRequest;
 import io.kinetra.core.wire.ConsensusMessages.Decision;
 import io.kinetra.core.wire.ControlMessageType;
 import io.kinetra.core.wire.ViewMessage;
@@ -22,15 +24,22 @@ public final class Learner {
   /** A larger delta is sent only on request, since most members have accepted it already. */
   private static final int MAX_UNSOLICITED_LENGTH = 320;
 
+  private static final long REQUEST_INTERVAL_NANOS = 50 * Durations.MILLISECOND;
+
+  /** After this long, no member is likely to have the missing decision in its log. */
+  private static final long MAX_LAG_NANOS = 12 * Durations.SECOND;
+
   private final ControlContext context;
   private final ViewHistory history;
-  private final CatchUp catchUp;
   private final Broadcast announcement;
+  private long nextRequestNanos;
+
+  /** The time for which members that are ahead have been in contact, in the current view. */
+  private long lagNanos;
 
   public Learner(ControlContext context, ViewHistory history) {
     this.context = context;
     this.history = history;
-    catchUp = new CatchUp(context);
     announcement = new Broadcast(context.messenger());
   }
 
@@ -59,23 +68,34 @@ public final class Learner {
     }
   }
 
-  /** Starts to catch up from {@code source} if {@code viewNumber} is ahead of the current view. */
+  /** Asks for the next decision if {@code viewNumber} is ahead of the current view. */
   public void noteNewerView(long nowNanos, NodeAddress source, int viewNumber) {
-    if (viewNumber > history.getView().getNumber()) {
-      catchUp.noteNewerView(nowNanos, source, viewNumber);
+    View view = history.getView();
+    if (viewNumber <= view.getNumber() || nowNanos < nextRequestNanos) {
+      return;
     }
+    // Asking a random member first spares the proposer from sending a large delta to everyone.
+    NodeAddress member = view.getAddress(context.random().nextInt(view.getSlotCount()));
+    boolean asksSource = member.isNone() || nextRequestNanos != 0;
+    context.send(asksSource ? source : member, new CatchUpRequest(view.getRef()));
+    lagNanos +=
+        Math.min(
+            nowNanos - nextRequestNanos + REQUEST_INTERVAL_NANOS, context.config().getRenewNanos());
+    nextRequestNanos = nowNanos + REQUEST_INTERVAL_NANOS;
   }
 
   /** Returns the delta that follows the current view, if {@code decision} determines it. */
   public @Nullable ViewDelta learn(
       long nowNanos, NodeAddress source, Decision decision, @Nullable ViewDelta acceptedValue) {
-    noteNewerView(nowNanos, source, decision.latestViewNumber());
     ViewRef current = history.getView().getRef();
     ViewDelta delta = decision.value() == null ? acceptedValue : decision.value();
     boolean isNext =
         decision.parent().equals(current)
             && delta != null
             && delta.deriveRef(current).equals(decision.next());
+    if (!isNext) {
+      noteNewerView(nowNanos, source, decision.latestViewNumber());
+    }
     return isNext ? delta : null;
   }
 
@@ -99,22 +119,29 @@ public final class Learner {
     return !announcement.isAcknowledged();
   }
 
-  public void enterView(long nowNanos) {
-    catchUp.enterView(nowNanos, history.getView());
+  /** Goes on to the next view at once, if {@code source} has said that it has one. */
+  public void continueCatchUp(NodeAddress source, int latestViewNumber) {
+    if (latestViewNumber > history.getView().getNumber()) {
+      context.send(source, new CatchUpRequest(history.getView().getRef()));
+    }
+  }
+
+  public void enterView() {
+    nextRequestNanos = 0;
+    lagNanos = 0;
   }
 
   /** Returns whether this member is too far behind to catch up, and must join again. */
   public boolean hasFailed() {
-    return catchUp.hasFailed();
+    return lagNanos > MAX_LAG_NANOS;
   }
 
   public void poll(long nowNanos) {
-    catchUp.poll(nowNanos, history.getView());
     announcement.poll(nowNanos);
   }
 
   public long getNextDeadlineNanos() {
-    return Math.min(catchUp.getNextDeadlineNanos(), announcement.getNextDeadlineNanos());
+    return announcement.getNextDeadlineNanos();
   }
 
   /** Replies that arrive just after a decision are normal, and need no answer. */

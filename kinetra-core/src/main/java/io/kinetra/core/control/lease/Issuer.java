@@ -300,7 +300,8 @@ final class Issuer {
     for (int slot = waitingSlots.nextSetBit(0);
         slot >= 0;
         slot = waitingSlots.nextSetBit(slot + 1)) {
-      if (sender.isPeer(slot) && !sender.context.membership().getDeadSlots().contains(slot)) {
+      if (sender.isPeer(slot)
+          && !sender.context.membership().getTable().getDeadSlots().contains(slot)) {
         addresses.add(view.getAddress(slot));
       }
     }

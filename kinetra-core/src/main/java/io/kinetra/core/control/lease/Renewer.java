@@ -104,7 +104,7 @@ final class Renewer {
       lease.recordQuorum(convertToLocal(ack, ack.quorumNanos()));
     }
     lease.recordSettledView(isCurrent ? Math.min(ack.settledViewNumber(), ack.view().number()) : 0);
-    if (slot == getLeaderSlot()) {
+    if (slot == getLeaderSlot() && isCurrent) {
       retryNanos = Durations.NEVER;
       if (wasEchoStale && issuer.echoArrivalNanos == nowNanos) {
         // The answered renewal proved only an old contact, and so earned a short lease.

@@ -125,8 +125,8 @@ public final class ControlPlane implements Loop {
           members.add(
               new ControlStatus.MemberEntry(
                   view.getMember(slot),
-                  membership.getRefutation(slot),
-                  membership.getStatus(slot)));
+                  membership.getTable().getRefutation(slot),
+                  membership.getTable().getStatus(slot)));
         }
       }
       proposer = session.getLeaderAddress();

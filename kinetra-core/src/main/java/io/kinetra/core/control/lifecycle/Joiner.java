@@ -88,9 +88,13 @@ final class Joiner implements JoinAttempt {
     return nowNanos - lastNoticeNanos;
   }
 
-  @Override public long getPathFailureNanos(long nowNanos) { return readiness.getPathFailureNanos(nowNanos); }
+  @Override
+  public long getPathFailureNanos(long nowNanos) {
+    return readiness.getPathFailureNanos(nowNanos);
+  }
 
-@Override public boolean isAdmitted(long nowNanos) {
+  @Override
+  public boolean isAdmitted(long nowNanos) {
     return nowNanos - welcomeNanos < CLUSTER_TIMEOUT_NANOS / 2;
   }
 

@@ -185,6 +185,9 @@ final class MemberSession {
           delta,
           nowNanos + context.config().getUpperBound(remainingNanos),
           /* isOwnDecision= */ false);
+      if (!hasEnded && getView().getRef().equals(decision.next())) {
+        learner.continueCatchUp(source, decision.latestViewNumber());
+      }
     }
   }
 
@@ -412,7 +415,7 @@ final class MemberSession {
       }
     }
     announceView(nowNanos, leftAddresses);
-    learner.enterView(nowNanos);
+    learner.enterView();
     leases.enterView(nowNanos, isOwnDecision);
     if (leader != null) {
       leader.enterView(nowNanos, view, acceptor);

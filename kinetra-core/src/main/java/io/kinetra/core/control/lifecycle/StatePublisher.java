@@ -46,9 +46,9 @@ final class StatePublisher {
     if (!extendsLease
         && view == state.view()
         && lease.getSettledViewNumber() == state.settledViewNumber()
-        && membership.getOwnRefutation() == state.refutation()
-        && membership.getDeadRefutations() == state.deadRefutations()
-        && membership.getDeadSlots() == state.deadSlots()) {
+        && membership.getTable().getOwnRefutation() == state.refutation()
+        && membership.getTable().getDeadRefutations() == state.deadRefutations()
+        && membership.getTable().getDeadSlots() == state.deadSlots()) {
       return;
     }
     if (extendsLease) {
@@ -61,13 +61,13 @@ final class StatePublisher {
             view,
             selfSlot,
             view.getGeneration(selfSlot),
-            membership.getOwnRefutation(),
+            membership.getTable().getOwnRefutation(),
             extendsLease ? lease.getExpiryNanos() : state.leaseExpiryNanos(),
             lease.getSettledViewNumber(),
             history.getFenceNanos(),
             memory.getEvictionViewNumber(),
-            membership.getDeadRefutations(),
-            membership.getDeadSlots()));
+            membership.getTable().getDeadRefutations(),
+            membership.getTable().getDeadSlots()));
   }
 
   void publishNonMember() {

@@ -21,21 +21,17 @@ final class AntiEntropy {
 
   private final MemberTable table;
   private final MessageSender sender;
-  private final EntryExporter exporter;
+  private final Prober prober;
   private final SeededRandom random;
   private final long intervalNanos;
   private long nextRequestNanos;
   private long nextReplyNanos;
 
   AntiEntropy(
-      Config config,
-      MemberTable table,
-      MessageSender sender,
-      EntryExporter exporter,
-      SeededRandom random) {
+      Config config, MemberTable table, MessageSender sender, Prober prober, SeededRandom random) {
     this.table = table;
     this.sender = sender;
-    this.exporter = exporter;
+    this.prober = prober;
     this.random = random;
     intervalNanos = config.get(MembershipConfig.SYNC_INTERVAL);
   }
@@ -82,7 +78,7 @@ final class AntiEntropy {
   private void exportBucket(long nowNanos, int bucket, List<MemberEntry> entries) {
     int firstSlot = bucket * MemberTable.BUCKET_SIZE;
     for (int slot = firstSlot; slot < firstSlot + MemberTable.BUCKET_SIZE; slot++) {
-      MemberEntry entry = table.isModified(slot) ? exporter.export(nowNanos, slot) : null;
+      MemberEntry entry = table.isModified(slot) ? prober.exportEntry(nowNanos, slot) : null;
       if (entry != null) {
         entries.add(entry);
       }

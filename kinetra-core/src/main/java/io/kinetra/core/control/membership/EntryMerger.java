@@ -10,16 +10,7 @@ import io.kinetra.core.wire.MemberEntry;
  * accused, and the table keeps the maximum, so the delivery order does not matter. Only an entry
  * that changes the table is relayed.
  */
-final class EntryMerger {
-  private final MemberTable table;
-  private final Prober prober;
-  private final GossipQueue gossipQueue;
-
-  EntryMerger(MemberTable table, Prober prober, GossipQueue gossipQueue) {
-    this.table = table;
-    this.prober = prober;
-    this.gossipQueue = gossipQueue;
-  }
+record EntryMerger(MemberTable table, Prober prober, GossipQueue gossipQueue) {
 
   /**
    * Merges {@code entry} from {@code senderSlot}.

@@ -23,7 +23,7 @@ final class Gossiper {
   private final MemberTable table;
   private final MessageSender sender;
   private final GossipQueue queue;
-  private final EntryExporter exporter;
+  private final Prober prober;
   private final SeededRandom random;
   private final int fanout;
   private final int lengthLimit;
@@ -35,12 +35,12 @@ final class Gossiper {
       MemberTable table,
       MessageSender sender,
       GossipQueue queue,
-      EntryExporter exporter,
+      Prober prober,
       SeededRandom random) {
     this.table = table;
     this.sender = sender;
     this.queue = queue;
-    this.exporter = exporter;
+    this.prober = prober;
     this.random = random;
     fanout = config.get(MembershipConfig.GOSSIP_FANOUT);
     long secondNanos = TimeUnit.SECONDS.toNanos(1);
@@ -81,7 +81,7 @@ final class Gossiper {
     for (int i = updates.size(); i > 0 && length + MemberEntry.MAX_LENGTH <= roomLength; i--) {
       int slot = updates.firstIntKey();
       int sendCount = updates.removeFirstInt() + 1;
-      MemberEntry entry = exporter.export(nowNanos, slot);
+      MemberEntry entry = prober.exportEntry(nowNanos, slot);
       if (entry != null) {
         entries.add(entry);
         length += entry.getLength();

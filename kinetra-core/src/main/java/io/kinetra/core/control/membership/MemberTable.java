@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Within one incarnation the status only advances: ALIVE, SUSPECT, DEAD. A higher refutation
  * starts again at ALIVE or SUSPECT. A vacant slot reads as LEFT.
  */
-final class MemberTable {
+public final class MemberTable {
   /** The number of consecutive slots that share one anti-entropy digest. */
   static final int BUCKET_SIZE = 32;
 
@@ -40,7 +40,6 @@ final class MemberTable {
   private static final byte DEAD = 3;
 
   private final EventSink events;
-  private final int[] statusCounts = new int[STATUSES.size()];
   private final Int2IntOpenHashMap deadRefutations = new Int2IntOpenHashMap();
   private final IntOpenHashSet deadSlots = new IntOpenHashSet();
   private final IntLinkedOpenHashSet verifiedSlots = new IntLinkedOpenHashSet();
@@ -58,6 +57,7 @@ final class MemberTable {
   private int[] refutations = new int[0];
   private char[] occupiedSlots = new char[0];
   private int selfRank;
+  private int aliveCount;
   private int[] bucketDigests = new int[0];
   private int digest;
   private @Nullable Int2IntMap deadSnapshot = Int2IntMaps.EMPTY_MAP;
@@ -139,7 +139,7 @@ final class MemberTable {
     return selfSlot;
   }
 
-  MemberStatus getStatus(int slot) {
+  public MemberStatus getStatus(int slot) {
     return STATUSES.get(slot >= 0 && slot < statuses.length ? statuses[slot] : VACANT);
   }
 
@@ -171,7 +171,11 @@ final class MemberTable {
     return entry.generation() != 0 && view.getGeneration(entry.slot()) == entry.generation();
   }
 
-  int getRefutation(int slot) {
+  public int getOwnRefutation() {
+    return getRefutation(selfSlot);
+  }
+
+  public int getRefutation(int slot) {
     return slot >= 0 && slot < refutations.length ? refutations[slot] : 0;
   }
 
@@ -179,19 +183,26 @@ final class MemberTable {
     return new MemberEntry(slot, view.getGeneration(slot), refutations[slot], isAccused);
   }
 
+  MemberEntry getAccusation(int slot, int firstReporter, int secondReporter) {
+    return new MemberEntry(
+        slot, view.getGeneration(slot), refutations[slot], true, firstReporter, secondReporter);
+  }
+
   /** Returns whether the incarnation was ever marked dead, also if a higher one is alive now. */
   boolean isDeadIncarnation(int slot, int refutation) {
     return !deadRefutations.isEmpty() && refutation <= deadRefutations.getOrDefault(slot, -1);
   }
 
-  Int2IntMap getDeadRefutations() {
+  /** Returns the highest dead refutation by slot; the same instance while nothing changes. */
+  public Int2IntMap getDeadRefutations() {
     if (deadSnapshot == null) {
       deadSnapshot = Int2IntMaps.unmodifiable(deadRefutations.clone());
     }
     return deadSnapshot;
   }
 
-  IntSet getDeadSlots() {
+  /** Returns the slots that are dead now; the same instance while nothing changes. */
+  public IntSet getDeadSlots() {
     if (deadSlotsSnapshot == null) {
       deadSlotsSnapshot = IntSets.unmodifiable(deadSlots.clone());
     }
@@ -209,7 +220,7 @@ final class MemberTable {
 
   /** Returns up to {@code count} distinct random peers that are marked alive. */
   IntList selectAlivePeers(SeededRandom random, int count) {
-    int selectedCount = Math.max(0, Math.min(count, statusCounts[ALIVE] - 1));
+    int selectedCount = Math.max(0, Math.min(count, aliveCount - 1));
     IntList slots = new IntArrayList(selectedCount);
     while (slots.size() < selectedCount) {
       int slot = occupiedSlots[random.nextInt(getMemberCount())];
@@ -304,8 +315,7 @@ final class MemberTable {
       deadSlotsSnapshot = null;
     }
     int previousHash = hashEntry(slot);
-    statusCounts[statuses[slot]]--;
-    statusCounts[status]++;
+    aliveCount += (status == ALIVE ? 1 : 0) - (statuses[slot] == ALIVE ? 1 : 0);
     statuses[slot] = status;
     refutations[slot] = refutation;
     int hashChange = previousHash ^ hashEntry(slot);

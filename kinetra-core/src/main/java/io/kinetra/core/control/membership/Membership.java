@@ -14,9 +14,7 @@ import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.MembershipMessages.Ack;
 import io.kinetra.core.wire.MembershipMessages.Ping;
 import io.kinetra.core.wire.MembershipMessages.StallReport;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ObjectSet;
 
 /**
@@ -40,6 +38,8 @@ public final class Membership {
   /** About this many of them tell the peer, which costs one small datagram each. */
   private static final int STALL_REPORTER_COUNT = 32;
 
+  private static final int ROUNDS_PER_PASS = 8;
+
   private final SeededRandom random;
   private final MemberTable table;
   private final MessageSender sender;
@@ -50,9 +50,9 @@ public final class Membership {
   private final Gossiper gossiper;
   private final RoundSchedule schedule;
   private final MessageHandler handler;
-  private final NonMemberProbing nonMemberProbing;
   private final long latenessThresholdNanos;
   private long deadlineNanos = Long.MAX_VALUE;
+  private int nonMemberRoundCount;
   private boolean isLinkProbeAllowed = true;
 
   /** Creates a detector that stays inactive until a view contains this node. */
@@ -64,12 +64,10 @@ public final class Membership {
     health = new LocalHealth(config);
     gossipQueue = new GossipQueue(config);
     prober = new Prober(config, table, sender, gossipQueue, health, events, random);
-    EntryExporter exporter = new EntryExporter(table, prober, health);
-    gossiper = new Gossiper(config, table, sender, gossipQueue, exporter, random);
+    gossiper = new Gossiper(config, table, sender, gossipQueue, prober, random);
     schedule = new RoundSchedule(config);
 
     EntryMerger merger = new EntryMerger(table, prober, gossipQueue);
-    nonMemberProbing = new NonMemberProbing(table, sender, prober, merger);
     handler =
         new MessageHandler(
             table,
@@ -77,7 +75,7 @@ public final class Membership {
             prober,
             merger,
             schedule,
-            new AntiEntropy(config, table, sender, exporter, random),
+            new AntiEntropy(config, table, sender, prober, random),
             health,
             events);
     latenessThresholdNanos = config.get(MembershipConfig.RETRY_INTERVAL);
@@ -110,7 +108,7 @@ public final class Membership {
       gossipQueue.clear();
       schedule.start(nowNanos, random);
       health.recordReceive(nowNanos);
-      nonMemberProbing.start();
+      nonMemberRoundCount = 0;
       deadlineNanos = nowNanos;
     }
   }
@@ -138,11 +136,7 @@ public final class Membership {
       int senderGeneration,
       int senderRefutation,
       ControlMessage message) {
-    return table.hasSelf()
-        ? message instanceof Ping ping && nonMemberProbing.answerPing(source, ping)
-        : message instanceof Ack ack
-            && nonMemberProbing.handleAck(
-                nowNanos, source, senderGeneration, senderRefutation, ack);
+    return handler.handleAcrossViews(nowNanos, source, senderGeneration, senderRefutation, message);
   }
 
   /**
@@ -201,9 +195,10 @@ public final class Membership {
     }
     if (schedule.tryAdvance(nowNanos)) {
       health.lowerScore();
-      if (!table.hasSelf()) {
-        nonMemberProbing.runRound();
-      } else if (table.getMemberCount() > 1) {
+      if (!table.hasSelf() && ++nonMemberRoundCount > 2) {
+        // A node that has not rejoined by now gets no gossip, so it pings its last view itself.
+        prober.extendSweep(table.getView().getSlotCount() / ROUNDS_PER_PASS + 1);
+      } else if (table.hasSelf() && table.getMemberCount() > 1) {
         runRound(nowNanos);
       }
     }
@@ -220,32 +215,8 @@ public final class Membership {
     return deadlineNanos;
   }
 
-  /** Returns the status of {@code slot}, or LEFT if it is vacant. */
-  public MemberStatus getStatus(int slot) {
-    return table.getStatus(slot);
-  }
-
-  public int getRefutation(int slot) {
-    return table.getRefutation(slot);
-  }
-
-  public int getOwnRefutation() {
-    return table.getRefutation(table.getSelfSlot());
-  }
-
-  /**
-   * Returns the highest dead refutation of each slot that has one, also if the member is alive
-   * under a higher one. The map is immutable, and the same instance while nothing changes.
-   */
-  public Int2IntMap getDeadRefutations() {
-    return table.getDeadRefutations();
-  }
-
-  /**
-   * Returns the slots that are dead now: immutable, and the same instance while nothing changes.
-   */
-  public IntSet getDeadSlots() {
-    return table.getDeadSlots();
+  public MemberTable getTable() {
+    return table;
   }
 
   public LocalHealth getHealth() {

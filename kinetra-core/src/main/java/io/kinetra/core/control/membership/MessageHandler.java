@@ -3,6 +3,8 @@ package io.kinetra.core.control.membership;
 import io.kinetra.core.control.membership.LocalHealth.Symptom;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.MemberEntry;
 import io.kinetra.core.wire.MembershipMessages.Ack;
@@ -61,6 +63,30 @@ final class MessageHandler {
     } else if (admit(nowNanos, slot, refutation, false)) {
       handleAdmitted(nowNanos, slot, message);
     }
+  }
+
+  /** Handles a ping or ack of which one end is not a member; returns false to reject it. */
+  boolean handleAcrossViews(
+      long nowNanos, NodeAddress source, int generation, int refutation, ControlMessage message) {
+    View view = table.getView();
+    // The slot is not compared: it can differ in a view of another history.
+    if (table.hasSelf()
+        && message instanceof Ping ping
+        && ping.target().generation() == view.getGeneration(table.getSelfSlot())) {
+      sender.sendToAddress(source, new Ack(ping.nonce(), -1));
+      return true;
+    }
+    int slot = view.findSlot(source);
+    if (!table.hasSelf()
+        && message instanceof Ack ack
+        && table.contains(new MemberEntry(slot, generation, refutation, false))
+        && refutation <= MemberEntry.MAX_REFUTATION
+        && !table.isDeadIncarnation(slot, refutation)) {
+      merger.mergeContact(nowNanos, slot, refutation, slot, prober.isAnswer(slot, ack.nonce()));
+      prober.handleAck(nowNanos, slot, ack.nonce(), -1);
+      return true;
+    }
+    return false;
   }
 
   private void handleAdmitted(long nowNanos, int slot, ControlMessage message) {

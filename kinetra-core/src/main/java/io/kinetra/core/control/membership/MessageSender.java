@@ -66,11 +66,6 @@ final class MessageSender {
     transmit(address, message);
   }
 
-  /** Sends without an incarnation, so that neither verdicts nor evictions affect the message. */
-  void sendAnonymously(NodeAddress address, ControlMessage message) {
-    sendAs(clusterId, 0, address, message);
-  }
-
   /** Sends under a generation whose view this node has not installed. */
   void sendAs(long senderClusterId, int generation, NodeAddress address, ControlMessage message) {
     DatagramHeader.write(writer.clear(), senderClusterId, generation, 0);

@@ -94,10 +94,6 @@ final class Prober {
     return probe;
   }
 
-  @Nullable Probe findProbe(int slot) {
-    return probes.get(slot);
-  }
-
   void cancelProbe(int slot) {
     probes.remove(slot);
   }
@@ -190,6 +186,24 @@ final class Prober {
   boolean isSilent(int slot) {
     Probe probe = probes.get(slot);
     return table.isDead(slot) || (probe != null && !timeline.isPrompt(probe.age));
+  }
+
+  /**
+   * Returns what to tell others about {@code slot}, or null for an accusation that must not spread:
+   * one formed while this node was isolated or lossy, or one that predates a heal.
+   */
+  @Nullable MemberEntry exportEntry(long nowNanos, int slot) {
+    if (table.isAlive(slot)) {
+      return table.getEntry(slot, false);
+    }
+    Probe probe = table.isDead(slot) ? null : probes.get(slot);
+    if (!health.mayAccuse(nowNanos) || (probe == null && !table.isVerified(slot))) {
+      return null;
+    }
+    int first = probe == null ? -1 : probe.firstReporter;
+    return probe == null || probe.isTimedOut
+        ? table.getAccusation(slot, table.getSelfSlot(), first)
+        : table.getAccusation(slot, first, probe.secondReporter);
   }
 
   /** Sends one ping that no probe tracks. */

@@ -51,9 +51,9 @@ public final class Readiness {
   private boolean needsSlowStart = true;
   private boolean hasFailedBefore;
   private long relapseEndNanos = Durations.DISTANT_PAST;
-  
-/** When the entry test begins: at the end of the last membership, or of its probation. */
-private long entryNanos;
+
+  /** When the entry test begins: at the end of the last membership, or of its probation. */
+  private long entryNanos;
 
   public Readiness(long nowNanos, ControlContext context, Config config, ClusterMemory memory) {
     this.context = context;
@@ -61,7 +61,7 @@ private long entryNanos;
     paths = new PathTest(config, peers);
     census = new Census(config, peers);
     stall = new FailureSum(config.get(ControlConfig.STUCK_TIMEOUT), 0);
-entryNanos = nowNanos;
+    entryNanos = nowNanos;
     lastPollNanos = nowNanos;
   }
 
@@ -73,9 +73,11 @@ entryNanos = nowNanos;
   }
 
   /** Returns for how long this joiner's paths have failed the entry test, or at most 0. */
-public long getPathFailureNanos(long nowNanos) { return paths.isFailing() || census.isFailing() ? nowNanos - entryNanos : 0; }
+  public long getPathFailureNanos(long nowNanos) {
+    return paths.isFailing() || census.isFailing() ? nowNanos - entryNanos : 0;
+  }
 
-public boolean mayJoin() {
+  public boolean mayJoin() {
     return !stall.isFailing() && !paths.isFailing() && !census.isFailing();
   }
 
@@ -126,7 +128,7 @@ public boolean mayJoin() {
   /** Ends the membership; the entry test begins with {@link #testViewOf}. */
   public void leaveView(long nowNanos) {
     entryNanos = Math.max(entryNanos, nowNanos);
-peers.setView(View.EMPTY);
+    peers.setView(View.EMPTY);
     paths.start(nowNanos, PathTest.Standard.REJOIN, context.random());
     census.finish(/* hasFailed= */ true);
   }

@@ -27,7 +27,7 @@ public final class Bootstrap {
   private final CoordinatorElection election;
   private final Initializer initializer;
   private final RecoveryCoordinator coordinator;
-private int noticedMemberCount = Integer.MAX_VALUE;
+  private int noticedMemberCount = Integer.MAX_VALUE;
 
   public Bootstrap(long nowNanos, ControlContext context, ClusterMemory memory, RecoveryHost host) {
     this.context = context;
@@ -51,7 +51,7 @@ private int noticedMemberCount = Integer.MAX_VALUE;
   /** Handles a notice of this process's cluster. */
   public void handleNotice(long nowNanos, ViewNotice notice) {
     noticedMemberCount = notice.memberCount();
-if (notice.hasQuorum()) {
+    if (notice.hasQuorum()) {
       election.recordServingMember(nowNanos);
     }
   }
@@ -109,12 +109,22 @@ if (notice.hasQuorum()) {
     }
   }
 
-  /** Under {@code available}, the processes that reach no member continue without the others. So do those that outnumber a view to which their paths are too bad. */
+  /**
+   * Under {@code available}, the processes that reach no member continue without the others. So do
+   * those that outnumber a view to which their paths are too bad.
+   */
   private boolean mayFoundSide(long nowNanos) {
     JoinAttempt joiner = host.getJoiner();
-    if (joiner == null || !context.config().getSplitPolicy().mayLead(/* hasQuorum= */ false)) { return false; }
-if (joiner.getPathFailureNanos(nowNanos) > SIDE_TIMEOUT_NANOS && election.countPeers() >= noticedMemberCount) { election.recordServingMember(Durations.DISTANT_PAST); return true; }
-long timeoutNanos = selector.hasHeardOtherCluster() ? ClusterSelector.SWITCH_TIMEOUT_NANOS : SIDE_TIMEOUT_NANOS;
+    if (joiner == null || !context.config().getSplitPolicy().mayLead(/* hasQuorum= */ false)) {
+      return false;
+    }
+    if (joiner.getPathFailureNanos(nowNanos) > SIDE_TIMEOUT_NANOS
+        && election.countPeers() >= noticedMemberCount) {
+      election.recordServingMember(Durations.DISTANT_PAST);
+      return true;
+    }
+    long timeoutNanos =
+        selector.hasHeardOtherCluster() ? ClusterSelector.SWITCH_TIMEOUT_NANOS : SIDE_TIMEOUT_NANOS;
     return joiner.getSilenceNanos(nowNanos) > timeoutNanos;
   }
 

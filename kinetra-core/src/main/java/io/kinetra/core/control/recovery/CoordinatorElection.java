@@ -52,9 +52,11 @@ final class CoordinatorElection {
     return memberIds;
   }
 
-  int countPeers() { return peers.size(); }
+  int countPeers() {
+    return peers.size();
+  }
 
-Blocker getBlocker(long nowNanos) {
+  Blocker getBlocker(long nowNanos) {
     int version = Math.max(activeWireVersion, memory.getStore().getWireVersion());
     if (!context.identity().profile().supportsWireVersion(version)) {
       return Blocker.of(Blocker.Reason.WIRE_VERSION, List.of());

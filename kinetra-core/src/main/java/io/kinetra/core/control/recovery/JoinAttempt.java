@@ -14,9 +14,9 @@ public interface JoinAttempt {
   long getSilenceNanos(long nowNanos);
 
   /** Returns for how long the paths to the members that answer have been too bad to join them. */
-long getPathFailureNanos(long nowNanos);
+  long getPathFailureNanos(long nowNanos);
 
-/** Starts over with the cluster that {@code seed} belongs to. */
+  /** Starts over with the cluster that {@code seed} belongs to. */
   void switchCluster(long nowNanos, NodeAddress seed);
 
   /** Directs the next request at {@code address}, which is about to found a view. */

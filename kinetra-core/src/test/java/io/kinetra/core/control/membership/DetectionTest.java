@@ -77,7 +77,7 @@ class DetectionTest {
 
     network.runFor(15 * SECOND);
 
-    assertThat(network.nodes.get(0).membership.getDeadSlots().size()).isBetween(1, 30);
+    assertThat(network.nodes.get(0).membership.getTable().getDeadSlots().size()).isBetween(1, 30);
   }
 
   @Test
@@ -93,7 +93,7 @@ class DetectionTest {
     assertThat(network.findChanges(slot -> slot == 0, DEAD))
         .extracting(TestNode.Change::slot)
         .containsExactly(0, 17);
-    assertThat(network.nodes).allMatch(node -> node.membership.getOwnRefutation() == 0);
+    assertThat(network.nodes).allMatch(node -> node.membership.getTable().getOwnRefutation() == 0);
   }
 
   @Test
@@ -106,7 +106,7 @@ class DetectionTest {
     network.pollNode(0);
     network.runFor(2_400 * MILLISECOND);
 
-    assertThat(network.nodes.get(0).membership.getStatus(5)).isEqualTo(SUSPECT);
+    assertThat(network.nodes.get(0).membership.getTable().getStatus(5)).isEqualTo(SUSPECT);
   }
 
   @Test

@@ -54,7 +54,7 @@ class GossipTest {
 
     assertIdle(network);
     assertThat(network.findChanges(slot -> true, SUSPECT)).hasSize(suspicionCount);
-    assertThat(network.nodes.get(9).membership.getOwnRefutation()).isEqualTo(2);
+    assertThat(network.nodes.get(9).membership.getTable().getOwnRefutation()).isEqualTo(2);
     assertThat(network.isConverged()).isTrue();
   }
 

@@ -34,7 +34,7 @@ class IncarnationTest {
     node.receiveGossip(nowNanos, 1, List.of(new MemberEntry(2, 1, 9, true)));
 
     assertThat(node.changes).containsExactly(new TestNode.Change(nowNanos, 2, 1, 0, DEAD));
-    assertThat(membership.getStatus(2)).isEqualTo(ALIVE);
+    assertThat(membership.getTable().getStatus(2)).isEqualTo(ALIVE);
   }
 
   @Test
@@ -63,7 +63,7 @@ class IncarnationTest {
     node.receiveGossip(nowNanos, 1, entries);
 
     assertThat(node.changes).extracting(TestNode.Change::status).containsExactly(ALIVE, LEFT);
-    assertThat(membership.getStatus(2)).isEqualTo(LEFT);
+    assertThat(membership.getTable().getStatus(2)).isEqualTo(LEFT);
   }
 
   @Test
@@ -77,15 +77,15 @@ class IncarnationTest {
     assertThat(membership.noteContact(nowNanos, 2, 0)).isFalse();
     assertThat(membership.noteContact(nowNanos, 2, 1)).isTrue();
     answerProbe(2, 1);
-    assertThat(membership.getStatus(2)).isEqualTo(ALIVE);
+    assertThat(membership.getTable().getStatus(2)).isEqualTo(ALIVE);
   }
 
   @Test
   void deadIncarnationStaysRejectedAfterItsMemberRefutes() {
     node.applyView(nowNanos, TestNode.createView(1, 1));
     runFor(6 * SECOND);
-    assertThat(membership.getDeadRefutations()).containsOnly(entry(1, 0));
-    assertThat(membership.getDeadSlots().toIntArray()).containsExactly(1);
+    assertThat(membership.getTable().getDeadRefutations()).containsOnly(entry(1, 0));
+    assertThat(membership.getTable().getDeadSlots().toIntArray()).containsExactly(1);
     transport.datagrams.clear();
 
     receivePing(1, 0, new MemberEntry(0, 1, 0, false));
@@ -94,8 +94,8 @@ class IncarnationTest {
     answerProbe(1, 1);
     receivePing(1, 0, new MemberEntry(0, 1, 0, false));
 
-    assertThat(membership.getStatus(1)).isEqualTo(ALIVE);
-    assertThat(membership.getDeadSlots().toIntArray()).isEmpty();
+    assertThat(membership.getTable().getStatus(1)).isEqualTo(ALIVE);
+    assertThat(membership.getTable().getDeadSlots().toIntArray()).isEmpty();
     assertThat(transport.findMessages(Ack.class)).hasSize(1);
     assertThat(node.rejections)
         .containsExactly(RejectReason.DEAD_INCARNATION, RejectReason.DEAD_INCARNATION);
@@ -112,8 +112,8 @@ class IncarnationTest {
 
     assertThat(membership.noteContact(nowNanos, 2, 2)).isFalse();
 
-    assertThat(membership.getStatus(2)).isEqualTo(DEAD);
-    assertThat(membership.getRefutation(2)).isEqualTo(10);
+    assertThat(membership.getTable().getStatus(2)).isEqualTo(DEAD);
+    assertThat(membership.getTable().getRefutation(2)).isEqualTo(10);
   }
 
   @Test
@@ -136,7 +136,7 @@ class IncarnationTest {
       membership.handleMessage(nowNanos, 1, 0, new Ack(Prober.NO_NONCE, -1));
     }
 
-    assertThat(membership.getStatus(1)).isNotEqualTo(ALIVE);
+    assertThat(membership.getTable().getStatus(1)).isNotEqualTo(ALIVE);
   }
 
   /** Waits for a tick, and answers its ping of {@code slot} if there is one. */

@@ -60,8 +60,8 @@ class MembershipPropertyTest {
 
     for (int slot = 2; slot < MEMBER_COUNT; slot++) {
       int expectedRank = findHighestRank(entries, slot);
-      assertThat(node.membership.getRefutation(slot)).isEqualTo(expectedRank / 2);
-      assertThat(node.membership.getStatus(slot))
+      assertThat(node.membership.getTable().getRefutation(slot)).isEqualTo(expectedRank / 2);
+      assertThat(node.membership.getTable().getStatus(slot))
           .isEqualTo(expectedRank % 2 == 0 ? ALIVE : SUSPECT);
     }
   }

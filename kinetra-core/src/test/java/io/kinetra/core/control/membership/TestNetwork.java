@@ -147,7 +147,9 @@ final class TestNetwork {
             node ->
                 IntStream.range(0, nodes.size())
                     .filter(
-                        slot -> isSubject.test(slot) && node.membership.getStatus(slot) != expected)
+                        slot ->
+                            isSubject.test(slot)
+                                && node.membership.getTable().getStatus(slot) != expected)
                     .count())
         .sum();
   }
@@ -161,8 +163,8 @@ final class TestNetwork {
                     nodes.stream()
                         .allMatch(
                             subject ->
-                                observer.membership.getRefutation(subject.slot)
-                                    == subject.membership.getOwnRefutation()));
+                                observer.membership.getTable().getRefutation(subject.slot)
+                                    == subject.membership.getTable().getOwnRefutation()));
   }
 
   void pollNode(int slot) {
