@@ -3,6 +3,7 @@ import { Agent, request as sendHttpRequest } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 import { WebSocket } from "ws";
 import { KinetraClient } from "../../clients/javascript/src/index.js";
+import { drawCourier } from "./delivery/couriers.js";
 import { getNowMs } from "./record.js";
 
 /** @import { Request, Update } from "./record.js" */
@@ -64,10 +65,10 @@ export class Clients {
   /**
    * @param {string[]} addresses of the gateways
    * @param {() => import("./schedules.js").Step | undefined} getActiveStep
-   * @param {boolean} hasMovingActors whether some counters keep asking for another host
+   * @param {import("./schedules.js").Schedule} schedule
    */
-  constructor(addresses, getActiveStep, hasMovingActors = false) {
-    this.hasMovingActors = hasMovingActors;
+  constructor(addresses, getActiveStep, schedule) {
+    this.schedule = schedule;
     this.getActiveStep = getActiveStep;
     this.gateways = addresses.map((address, node) => new GatewayClient(this, address, node));
     this.timer = setInterval(() => this.#sendRequests(), TICK_MS);
@@ -120,6 +121,11 @@ export class Clients {
       gateway.sendOverWebSocket("tell", actor);
       gateway.sendOverWebSocket("call", actor);
       gateway.sendOverHttp(drawIndex(3) === 0 ? "lookup" : "call", this.#drawActor());
+      if (this.schedule.store) {
+        const courier = drawCourier();
+        gateway.sendOverWebSocket("tell", courier);
+        gateway.sendOverWebSocket("tell", courier);
+      }
       if (step?.actor) {
         gateway.sendToHarmfulActor(step.actor);
       }
@@ -131,7 +137,7 @@ export class Clients {
     if (percentile < 5) {
       return `ledger/${drawIndex(LEDGER_COUNT)}`;
     }
-    if (this.hasMovingActors && percentile >= 75) {
+    if (this.schedule.hasStreams && percentile >= 75) {
       return `counter/moving-${drawIndex(MOVING_COUNTER_COUNT)}`;
     }
     return percentile < 25

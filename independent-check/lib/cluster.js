@@ -3,10 +3,12 @@ import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
-import { DEADLINE_MS } from "./history.js";
+import { DEADLINE_MS, EVICTING_FAULTS } from "./history.js";
+import { Postgres } from "./postgres.js";
 import { APPLICATION_JAR, KEY_FILE, Processes, waitUntilOk } from "./processes.js";
 import { getNowMs } from "./record.js";
 import { findRouter } from "./routers.js";
+import { waitForAgreement } from "./statuses.js";
 
 /**
  * @import { Fault } from "./record.js"
@@ -21,6 +23,7 @@ export class Cluster {
   /** @type {Step | undefined} */
   activeStep;
   #processes;
+  #postgres;
 
   /**
    * @param {string} directory
@@ -43,9 +46,14 @@ export class Cluster {
       workerData: { endpoints },
     });
     this.#processes = new Processes(directory);
+    this.#postgres = schedule.store && new Postgres(basePort + PORTS_PER_NODE * this.nodes.length);
   }
 
   async start() {
+    await this.#postgres?.start();
+    if (this.schedule.store === "pooled") {
+      await this.#postgres?.startPooler();
+    }
     await this.#runKeyCommand("generate");
     this.nodes.forEach((node) => this.#startNode(node));
     await this.#waitUntilLive();
@@ -74,6 +82,13 @@ export class Cluster {
     );
   }
 
+  /** Starts the stopped nodes again, which then know only what the store holds. */
+  async restart() {
+    this.nodes.forEach((node) => this.#startNode(node));
+    await this.#waitUntilReady();
+    await waitForAgreement(this.gateways);
+  }
+
   /** @param {Step} step */
   async #runFault(step) {
     const { kind, actor } = step;
@@ -95,8 +110,16 @@ export class Cluster {
       forwardedCount: router?.forwardedCount,
     };
     this.faults.push(fault);
+    if (step.omitsRecover) {
+      await this.#waitUntilLive();
+      fault.liveMs = getNowMs();
+    }
     await this.#waitUntilReady();
     fault.readyMs = getNowMs();
+    if (this.schedule.store && EVICTING_FAULTS.includes(kind)) {
+      await waitForAgreement(this.gateways);
+      fault.agreedMs = getNowMs();
+    }
     await sleep(step.recoveryMs);
   }
 
@@ -113,6 +136,14 @@ export class Cluster {
       case "long-pause":
         await this.#processes.pause(nodeNames, durationMs);
         break;
+      case "store-stall":
+        await this.#postgres?.pause(durationMs);
+        break;
+      case "store-crash":
+        this.#postgres?.crash();
+        await sleep(durationMs);
+        await this.#postgres?.start();
+        break;
       case "key-rotation":
         for (const subcommand of ["add", "promote", "retire"]) {
           await this.#runKeyCommand(subcommand);
@@ -125,10 +156,8 @@ export class Cluster {
         const signal = kind === "drain" ? "SIGTERM" : "SIGKILL";
         const exitStatus = await this.#processes.stop(nodeNames, signal, durationMs);
         nodes.forEach((node) => this.#startNode(node, disk));
-        if (kind === "majority-loss") {
-          await this.#waitUntilLive();
-        }
         if (kind === "majority-loss" && !omitsRecover) {
+          await this.#waitUntilLive();
           await this.#runClusterCommand("recover");
         }
         return exitStatus;
@@ -178,11 +207,10 @@ export class Cluster {
       ...(this.schedule.forcesRouters && { "config.link.router_threshold": 0 }),
       "config.ownership.policy": this.schedule.policy ?? "exclusive",
     };
-    this.#processes.startNode(
-      `node-${node}`,
-      settings,
-      this.schedule.hasStreams ? { CHECK_STREAMS: "1" } : {},
-    );
+    this.#processes.startNode(`node-${node}`, settings, {
+      ...(this.schedule.hasStreams && { CHECK_STREAMS: "1" }),
+      ...(this.#postgres && { CHECK_COURIERS: "1", KINETRA_STORE_URL: this.#postgres.url }),
+    });
   }
 
   async #waitUntilReady() {

@@ -57,7 +57,14 @@ export class History {
     nodeCount = NODES.length,
     segments = [],
     endMs = Infinity,
+    delivery = {
+      tells: [],
+      events: [],
+      deadLetterCounts: [],
+      saves: { appends: [], phases: [], finalStates: {} },
+    },
   }) {
+    this.delivery = delivery;
     this.nodes = [...Array(nodeCount).keys()];
     this.segments = segments;
     this.endMs = endMs;
@@ -96,11 +103,11 @@ export class History {
    */
   hasFault(kinds, node, fromMs, toMs) {
     return this.faults.some(
-      ({ kind, nodes, startMs, endMs }) =>
+      ({ kind, nodes, startMs, endMs, liveMs = endMs }) =>
         kinds.includes(kind) &&
         (nodes.includes(node) || kind === "majority-loss") &&
         startMs <= toMs &&
-        endMs >= fromMs,
+        liveMs >= fromMs,
     );
   }
 

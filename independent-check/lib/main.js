@@ -4,14 +4,12 @@ import { existsSync, mkdirSync, mkdtempSync, readFileSync, writeFileSync } from 
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { parseArgs } from "node:util";
-import { Clients } from "./clients.js";
-import { Cluster } from "./cluster.js";
 import { DURABILITY_CHECKS } from "./durability/checks.js";
 import { DurabilityRun } from "./durability/run.js";
 import { groupBy } from "./history.js";
-import { getNowMs, readRecord, writeRecord } from "./record.js";
+import { readRecord } from "./record.js";
+import { recordSchedule } from "./run.js";
 import { SCHEDULES } from "./schedules.js";
-import { StatusPoller } from "./statuses.js";
 import { applyChecks, checkRecord } from "./verdicts.js";
 
 const MAX_PRINTED_VIOLATIONS = 3;
@@ -45,24 +43,7 @@ async function recordRun(directory, basePort, scheduleName) {
   if (!schedule) {
     throw new Error(`schedule=${scheduleName} is unknown; expected one of ${SCHEDULE_NAMES}`);
   }
-  const cluster = new Cluster(directory, basePort, schedule);
-  await cluster.start();
-  const clients = new Clients(cluster.gateways, () => cluster.activeStep, schedule.hasStreams);
-  const { statuses } = new StatusPoller(cluster.gateways, cluster.addresses);
-  try {
-    await cluster.runFaults();
-  } finally {
-    await clients.stop();
-    const endMs = getNowMs();
-    await cluster.stop();
-    const { requests, updates } = clients;
-    const { policy, hasStreams } = schedule;
-    writeRecord(
-      directory,
-      { requests, updates, statuses, faults: cluster.faults, policy, hasStreams, endMs },
-      cluster.addresses,
-    );
-  }
+  await recordSchedule(directory, basePort, schedule);
 }
 
 /**
@@ -118,6 +99,14 @@ function checkDirectory(directory) {
   if (record.segments?.length) {
     const counts = record.segments.map(({ first, last }) => last.sequence - first.sequence + 1);
     console.log(`stream messages: ${counts.reduce((sum, count) => sum + count)}`);
+  }
+  if (record.delivery) {
+    printCounts(
+      "couriers",
+      record.delivery.events.map(({ type, detail }) =>
+        type === "stop" || type === "drop" ? `${type}:${detail.split(" ")[0]}` : type,
+      ),
+    );
   }
   const transitions = record.events.filter(({ type }) => type !== "handle");
   printCounts(

@@ -37,12 +37,15 @@ import { readSegments } from "./streams/record.js";
  *
  * @typedef {object} Fault
  * @property {"kill" | "short-pause" | "long-pause" | "split" | "one-way-split" | "drain"
- *   | "majority-loss" | "loss" | "broken-link" | "garbage" | "key-rotation" | "harmful-actor"} kind
+ *   | "majority-loss" | "loss" | "broken-link" | "garbage" | "key-rotation" | "harmful-actor"
+ *   | "store-stall" | "store-crash"} kind
  * @property {number[]} nodes
  * @property {number} startMs
  * @property {number} endMs when the nodes were resumed, reconnected or started again
  * @property {string} [actor] the harmful actor, which every gateway calls meanwhile
+ * @property {number} [liveMs] when a majority that recovers by itself ran again
  * @property {number} [readyMs] when all nodes were ready again
+ * @property {number} [agreedMs] when they also had one view, if the schedule waits for that
  * @property {number | null} [exitStatus] of a drained process
  * @property {number} [forwardedCount] the frames that a router forwarded in the second before
  *
@@ -57,7 +60,7 @@ import { readSegments } from "./streams/record.js";
  * @property {number} unauthenticatedCount
  * @property {{node: number, generation: number, refutation: number, status: string}[]} members
  *
- * @typedef {{requests: Request[], updates: Update[], faults: Fault[], statuses: Status[], policy?: "available", hasStreams?: boolean, endMs?: number}} ClientRecord
+ * @typedef {{requests: Request[], updates: Update[], faults: Fault[], statuses: Status[], policy?: "available", hasStreams?: boolean, endMs?: number, delivery?: import("./delivery/checks.js").DeliveryRecord}} ClientRecord
  * @typedef {ClientRecord & {events: ActorEvent[], nodeCount?: number, segments?: import("./streams/record.js").Segment[]}} RunRecord
  */
 
@@ -88,12 +91,33 @@ export function readRecord(directory) {
   if (version !== 1 && version !== FORMAT_VERSION) {
     throw new Error(`clients.json has version=${version}; expected 1 to ${FORMAT_VERSION}`);
   }
-  const events = readdirSync(directory)
-    .filter((name) => name.endsWith(".tsv"))
+  return {
+    statuses: [],
+    ...record,
+    events: readEvents(directory, "actors", addresses),
+    delivery: record.delivery && {
+      ...record.delivery,
+      events: readEvents(directory, "couriers", addresses),
+    },
+    nodeCount: addresses.length,
+    segments: [...readSegments(directory, addresses)],
+  };
+}
+
+/**
+ * Reads the files of one `ActorLog`.
+ *
+ * @param {string} directory
+ * @param {string} prefix
+ * @param {string[]} addresses
+ */
+function readEvents(directory, prefix, addresses) {
+  return readdirSync(directory)
+    .filter((name) => name.startsWith(prefix) && name.endsWith(".tsv"))
     .flatMap((name) => readFileSync(join(directory, name), "utf8").split("\n").slice(0, -1))
     .map((line) => {
       const [nanos, address, actor, token, type, count, detail] = line.split("\t");
-      const node = addresses.indexOf(address);
+      const node = addresses.indexOf(address ?? "");
       return {
         timeMs: Number(nanos) / 1e6,
         node,
@@ -104,11 +128,4 @@ export function readRecord(directory) {
         detail,
       };
     });
-  return {
-    statuses: [],
-    ...record,
-    events,
-    nodeCount: addresses.length,
-    segments: [...readSegments(directory, addresses)],
-  };
 }

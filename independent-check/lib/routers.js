@@ -1,13 +1,12 @@
 // Finds a machine's router by its metrics, as an operator would.
 import { setTimeout as sleep } from "node:timers/promises";
+import { fetchMetricSum } from "./metrics.js";
 
 const SAMPLE_PERIOD_MS = 1_000;
 
 /** @param {string | undefined} gateway */
-async function fetchForwardedCount(gateway) {
-  const metrics = await (await fetch(`http://${gateway}/metrics`)).text();
-  return Number(/^kinetra_router_forwarded_frames_total (\S+)/m.exec(metrics)?.[1]);
-}
+const fetchForwardedCount = (gateway) =>
+  fetchMetricSum(gateway, "kinetra_router_forwarded_frames_total");
 
 /**
  * Returns the one of `nodes` that forwards the most frames in the next second.

@@ -20,6 +20,7 @@
  * @property {boolean} [forcesRouters] whether `link.router_threshold` is 0
  * @property {boolean} [hasStreams] whether the nodes send streams, and actors keep moving
  * @property {"available"} [policy]
+ * @property {"direct" | "pooled"} [store] how the nodes reach PostgreSQL; it adds couriers and saves
  */
 
 export const NODES = [0, 1, 2, 3, 4];
@@ -42,6 +43,30 @@ const BOTH_MACHINES = [...FIRST_MACHINE, ...SECOND_MACHINE];
 
 /** @type {(kind: Step["kind"], machine: number[], durationMs: number, recoveryMs: number) => Step} */
 const createRouterStep = (...parameters) => ({ ...createStep(...parameters), targetsRouter: true });
+
+/**
+ * Only the last three steps may cost a one-way message.
+ *
+ * @param {Schedule["store"]} store
+ * @param {Schedule["policy"]} [policy]
+ * @returns {Schedule}
+ */
+const createDeliverySchedule = (store, policy) => ({
+  hosts: ONE_HOST,
+  store,
+  policy,
+  steps: [
+    createStep("store-stall", [], 1_200, 3_000),
+    createStep("short-pause", [0], 500, 3_000),
+    createStep("short-pause", [1, 2, 3], 1_900, 4_000),
+    createStep("store-stall", [], 3_000, 3_000),
+    ...ROLLING_RESTART,
+    createStep("short-pause", [4], 1_900, 7_000),
+    createStep("store-crash", [], 20_000, 12_000),
+    createStep("kill", [1], 6_000, 8_000),
+    createStep("split", [3, 4], 25_000, 10_000),
+  ],
+});
 
 /**
  * Faults that must cost no call come first, because `calls-succeed` ends at the first other one.
@@ -133,6 +158,20 @@ export const SCHEDULES = {
       ),
       createStep("drain", [0], 0, 3_000),
       createStep("kill", [1], 0, 8_000),
+    ],
+  },
+  delivery: createDeliverySchedule("direct"),
+  "delivery-pooled": createDeliverySchedule("pooled"),
+  "delivery-available": createDeliverySchedule("direct", "available"),
+  "delivery-available-pooled": createDeliverySchedule("pooled", "available"),
+  "delivery-short": {
+    hosts: ONE_HOST.slice(0, 3),
+    store: "pooled",
+    steps: [
+      createStep("store-stall", [], 1_500, 1_500),
+      createStep("short-pause", [0], 500, 1_000),
+      ...ROLLING_RESTART.slice(0, 3),
+      createStep("short-pause", [1], 500, 1_000),
     ],
   },
   available: {

@@ -1,4 +1,5 @@
 import { AVAILABLE_CHECKS } from "./available.js";
+import { DELIVERY_CHECKS, SAVE_CHECKS } from "./delivery/checks.js";
 import { History } from "./history.js";
 import { ISOLATION_CHECKS } from "./isolation.js";
 import { MEMBERSHIP_CHECKS } from "./membership.js";
@@ -31,21 +32,26 @@ const POLICY_INDEPENDENT_NAMES = [
  *
  * @param {RunRecord} record
  */
-function selectChecks({ faults, policy, hasStreams }) {
+function selectChecks({ faults, policy, hasStreams, delivery }) {
+  const deliveryChecks = delivery && { ...DELIVERY_CHECKS, ...SAVE_CHECKS };
   const commonChecks = { ...ACTOR_CHECKS, ...MEMBERSHIP_CHECKS };
   if (policy === "available") {
     const entries = Object.entries(commonChecks).filter(([name]) =>
       POLICY_INDEPENDENT_NAMES.includes(name),
     );
-    return { ...Object.fromEntries(entries), ...AVAILABLE_CHECKS };
+    return { ...Object.fromEntries(entries), ...AVAILABLE_CHECKS, ...deliveryChecks };
   }
   const kinds = new Set(faults.map(({ kind }) => kind));
+  if (delivery && !kinds.has("kill")) {
+    delete commonChecks["crash-detected"];
+  }
   return {
     ...commonChecks,
     ...(kinds.has("garbage") && TOLERANCE_CHECKS),
     ...(faults.some(({ forwardedCount }) => forwardedCount !== undefined) && ROUTER_CHECKS),
     ...(kinds.has("harmful-actor") && ISOLATION_CHECKS),
     ...(hasStreams && STREAM_CHECKS),
+    ...deliveryChecks,
   };
 }
 

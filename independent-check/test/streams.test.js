@@ -50,7 +50,7 @@ function createRecord() {
     updates: [],
     statuses: [],
     faults: [kill],
-    segments: [source, target, createSegment(3, 201, 300)],
+    segments: [source, target],
   };
   return { record, source, target, kill, call };
 }
@@ -65,19 +65,7 @@ const CORRUPTIONS = [
   ],
   ["stream-order", "an overtaking message", (f) => (f.target.first.handledMs = 0)],
   ["stream-order", "a source that goes on", (f) => (f.source.last.handledMs = 150)],
-  [
-    "stream-complete",
-    "a message that a killed router held",
-    (f) => Object.assign(f.target, { token: "2", hostNode: 2 }).first.sequence++,
-  ],
-  [
-    "stream-complete",
-    "a message lost in a move",
-    (f) => {
-      f.kill.kind = "short-pause";
-      f.target.first.sequence++;
-    },
-  ],
+  ["stream-complete", "a message that a killed router held", (f) => f.target.first.sequence++],
   ["bystanders-serve", "a failed call between healthy nodes", (f) => (f.call.outcome = "unknown")],
   ["routers-forward", "an idle router", (f) => (f.kill.forwardedCount = 0)],
 ];

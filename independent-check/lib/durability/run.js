@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { APPLICATION_JAR, KEY_FILE, Processes, waitUntilOk } from "../processes.js";
 import { Alarms } from "./alarms.js";
-import { Postgres } from "./postgres.js";
+import { Postgres } from "../postgres.js";
 import { Writers } from "./writers.js";
 
 /** @import { DurabilityRecord, Phase } from "./checks.js" */

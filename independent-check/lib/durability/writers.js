@@ -16,7 +16,7 @@ const listActors = (prefix, group = "") =>
   );
 
 const MOVING_ACTORS = listActors("", "moving-").filter((actor) => actor.startsWith("durable/"));
-const OLD_ACTORS = [...listActors(""), ...MOVING_ACTORS];
+export const OLD_ACTORS = [...listActors(""), ...MOVING_ACTORS];
 const NEW_ACTORS = listActors("new-");
 
 export class Writers {
@@ -31,8 +31,9 @@ export class Writers {
   /** @type {Promise<void>[]} */
   #loops = [];
 
-  start() {
-    this.#loops = [...OLD_ACTORS, ...NEW_ACTORS].flatMap((actor) =>
+  /** @param {string[]} actors */
+  start(actors = [...OLD_ACTORS, ...NEW_ACTORS]) {
+    this.#loops = actors.flatMap((actor) =>
       Array.from({ length: WRITERS_PER_NAME }, async () => {
         while (!this.#isStopped) {
           // Its result is not awaited for long, so that a frozen gateway stops no writer.

@@ -26,19 +26,14 @@ function listNeighbours(segments, getKey, order) {
 const getLineage = ({ stream, firstToken }) => `${stream} ${firstToken}`;
 
 /**
- * Returns whether the sender or a host of two segments may have been evicted between them. A
- * move has a host that the record does not show, its failed target or its source, so any node counts
- * if the actor moved while those messages were on their way.
+ * Returns whether the sender or a host of two segments may have been evicted between them.
  *
  * @param {History} history
  * @param {Segment} previous
  * @param {Segment} next
  */
 function hasFailedEndpoint(history, previous, next) {
-  const hasMoved =
-    previous.token !== next.token ||
-    (previous.token !== previous.firstToken && previous.first.handledMs >= previous.last.sentMs);
-  return (hasMoved ? history.nodes : [previous.senderNode, previous.hostNode]).some((node) =>
+  return [previous.senderNode, previous.hostNode, next.hostNode].some((node) =>
     history.hasFault(EVICTING_FAULTS, node, previous.last.sentMs, next.first.handledMs),
   );
 }

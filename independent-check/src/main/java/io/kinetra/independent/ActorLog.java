@@ -1,6 +1,8 @@
 package io.kinetra.independent;
 
 import io.kinetra.api.ActorContext;
+import io.kinetra.api.ActorSystem;
+import io.kinetra.api.DeadLetter;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,9 +13,10 @@ import java.nio.charset.StandardCharsets;
 final class ActorLog {
   private final OutputStream output;
 
-  ActorLog() {
+  /** Opens the file {@code prefix-PID.tsv}. */
+  ActorLog(String prefix) {
     try {
-      output = new FileOutputStream("actors-" + ProcessHandle.current().pid() + ".tsv", true);
+      output = new FileOutputStream(prefix + "-" + ProcessHandle.current().pid() + ".tsv", true);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -21,13 +24,29 @@ final class ActorLog {
 
   /** The time is the machine's monotonic clock, which the clients read too. */
   void append(ActorContext<?, ?> context, String type, long count, Object detail) {
+    appendLine(
+        context, context.getSelf().toString(), context.getFencingToken(), type, count, detail);
+  }
+
+  void appendDeadLetter(ActorSystem system, DeadLetter letter, long id) {
+    appendLine(
+        system,
+        letter.kindName() + "/" + letter.getName(),
+        0,
+        "drop",
+        id,
+        letter.reason() + " " + letter.detail().replaceAll("\\s", " "));
+  }
+
+  private void appendLine(
+      ActorSystem system, String actor, long token, String type, long count, Object detail) {
     String line =
         String.join(
             "\t",
             Long.toString(System.nanoTime()),
-            context.getNodeAddress(),
-            context.getSelf().toString(),
-            Long.toString(context.getFencingToken()),
+            system.getNodeAddress(),
+            actor,
+            Long.toString(token),
             type,
             Long.toString(count),
             detail + "\n");

@@ -1,9 +1,11 @@
 package io.kinetra.independent;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorSystem;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.DeadLetter;
 import io.kinetra.gateway.GatewayApplication;
 import io.kinetra.gateway.Routes;
 import io.kinetra.independent.Counter.Count;
@@ -19,11 +21,14 @@ import java.util.List;
 
 /**
  * Exposes {@link Counter} on demand (counter), by creation (room) and with checkpoints (ledger),
- * {@link HarmfulActor}, {@link Alarm}, and {@link Journal} in the version that {@code
- * CHECK_VERSION} selects. {@code CHECK_STREAMS} adds the traffic of {@link StreamSender}.
+ * {@link HarmfulActor}, {@link Alarm}, {@link Courier}, and {@link Journal} in the version that
+ * {@code CHECK_VERSION} selects. {@code CHECK_STREAMS} adds the traffic of {@link StreamSender}.
  */
 public final class CheckApplication implements GatewayApplication {
-  private final ActorLog log = new ActorLog();
+  private final ActorLog log = new ActorLog("actors");
+  private final ActorLog courierLog = new ActorLog("couriers");
+  private final List<ActorKind<Courier.Letter, Long>> courierKinds =
+      Courier.createKinds(courierLog);
   private final List<ActorKind<Increment, Count>> kinds =
       List.of(
           createKind("counter", false).withActivationOnDemand(),
@@ -96,8 +101,21 @@ public final class CheckApplication implements GatewayApplication {
     kinds.forEach(builder::addKind);
     journalKinds.forEach(builder::addKind);
     alarmKinds.forEach(builder::addKind);
+    if (System.getenv("CHECK_COURIERS") != null) {
+      courierKinds.forEach(builder::addKind);
+      builder.addDeadLetterHandler(this::logDeadLetter);
+    }
     if (System.getenv("CHECK_STREAMS") != null) {
       addStreams(builder);
+    }
+  }
+
+  private void logDeadLetter(ActorSystem system, DeadLetter deadLetter) {
+    for (ActorKind<Courier.Letter, Long> kind : courierKinds) {
+      Courier.Letter letter = deadLetter.decodeMessage(kind);
+      if (letter != null) {
+        courierLog.appendDeadLetter(system, deadLetter, letter.id());
+      }
     }
   }
 
@@ -121,6 +139,11 @@ public final class CheckApplication implements GatewayApplication {
           .allowCreate()
           .allowWatch();
     }
+    courierKinds.forEach(
+        kind ->
+            routes
+                .expose(kind)
+                .addMethod("increment", Courier.Letter.class, (caller, body) -> body));
     alarmKinds.forEach(
         kind -> routes.expose(kind).addMethod("set", Alarm.Request.class, (caller, body) -> body));
     journalKinds.forEach(

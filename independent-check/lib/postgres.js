@@ -5,6 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { startPgBouncer } from "./pgbouncer.js";
 
 const DEBIAN_DIRECTORY = "/usr/lib/postgresql";
 
@@ -22,6 +23,19 @@ function buildCommand(name, ...toolArguments) {
     : [tool, toolArguments];
 }
 
+/**
+ * @param {number} pid of a backend, which may have ended with its connection
+ * @param {NodeJS.Signals} signal
+ */
+function signalIfRunning(pid, signal) {
+  if (existsSync(`/proc/${pid}`)) {
+    process.kill(pid, signal);
+  }
+}
+
+/** @param {number} port */
+const formatUrl = (port) => `jdbc:postgresql://127.0.0.1:${port}/postgres?user=kinetra`;
+
 export class Postgres {
   #options = { cwd: mkdtempSync(join(tmpdir(), "kinetra-postgres-")) };
   #port;
@@ -30,7 +44,7 @@ export class Postgres {
   /** @param {number} port */
   constructor(port) {
     this.#port = port;
-    this.url = `jdbc:postgresql://127.0.0.1:${port}/postgres?user=kinetra`;
+    this.url = formatUrl(port);
     chmodSync(this.#options.cwd, 0o1777);
     const initdb = buildCommand(
       "initdb",
@@ -65,6 +79,22 @@ export class Postgres {
     this.#isRunning = true;
   }
 
+  /** Makes `url` lead through a PgBouncer on the next port. */
+  async startPooler() {
+    await startPgBouncer(this.#options.cwd, this.#port + 1, this.#port);
+    this.url = formatUrl(this.#port + 1);
+  }
+
+  /**
+   * Runs `sql` as another client of the database.
+   *
+   * @param {string} sql
+   */
+  async runSql(sql) {
+    const address = ["-h", "127.0.0.1", "-p", `${this.#port}`, "-U", "kinetra", "postgres"];
+    await promisify(execFile)(...buildCommand("psql", ...address, "-c", sql), this.#options);
+  }
+
   /**
    * Stops the server's processes for `durationMs`, with their connections open.
    *
@@ -74,9 +104,9 @@ export class Postgres {
     const pid = parseInt(readFileSync(join(this.#options.cwd, "data/postmaster.pid"), "utf8"));
     process.kill(pid, "SIGSTOP");
     const children = readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8").match(/\d+/g) ?? [];
-    children.forEach((child) => process.kill(Number(child), "SIGSTOP"));
+    children.forEach((child) => signalIfRunning(Number(child), "SIGSTOP"));
     await sleep(durationMs);
-    [...children, pid].forEach((stopped) => process.kill(Number(stopped), "SIGCONT"));
+    [...children, pid].forEach((stopped) => signalIfRunning(Number(stopped), "SIGCONT"));
   }
 
   crash() {
