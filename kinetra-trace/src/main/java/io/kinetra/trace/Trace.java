@@ -108,6 +108,10 @@ public final class Trace {
     return Collections.unmodifiableList(tornFiles);
   }
 
+  public int getSourceCount() {
+    return sources.size();
+  }
+
   /** Returns the uncompressed length of all streams. */
   public long computeLength() {
     return sources.stream()
@@ -135,6 +139,26 @@ public final class Trace {
   /** Returns a reader of all events, which also computes the digest. */
   public TraceReader read() {
     return new TraceReader(sources, Long.MIN_VALUE / 2, new TraceDigest(sources.size()));
+  }
+
+  /**
+   * Divides {@link #read} among about {@code groupCount} readers, which may run in parallel and
+   * share the digest. Each has consecutive streams of one machine.
+   */
+  public List<TraceReader> readInGroups(int groupCount) {
+    TraceDigest digest = new TraceDigest(sources.size());
+    List<TraceReader> readers = new ArrayList<>();
+    int first = 0;
+    for (int limit = 1; limit <= sources.size(); limit++) {
+      if (limit == sources.size()
+          || sources.get(limit).hostPosition() != sources.get(first).hostPosition()
+          || (long) (limit - first) * groupCount >= sources.size()) {
+        readers.add(
+            new TraceReader(sources, IntStream.range(first, limit), Long.MIN_VALUE / 2, digest));
+        first = limit;
+      }
+    }
+    return readers;
   }
 
   /** Returns a reader of the events at and after {@code timeNanos}. */

@@ -20,10 +20,19 @@ public final class TraceReader {
   private @Nullable Cursor current;
 
   TraceReader(List<Trace.Source> sources, long startNanos, @Nullable TraceDigest digest) {
+    this(sources, IntStream.range(0, sources.size()), startNanos, digest);
+  }
+
+  /** Creates a reader of the {@code sources} with {@code indexes}. */
+  TraceReader(
+      List<Trace.Source> sources,
+      IntStream indexes,
+      long startNanos,
+      @Nullable TraceDigest digest) {
     this.digest = digest;
     this.startNanos = startNanos;
     List<Cursor> positioned =
-        IntStream.range(0, sources.size())
+        indexes
             .parallel()
             .mapToObj(index -> new Cursor(index, sources.get(index)))
             .filter(Cursor::advance)

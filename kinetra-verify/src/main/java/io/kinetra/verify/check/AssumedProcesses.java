@@ -5,11 +5,9 @@ import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.scenario.ScenarioWriter;
 import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.CheckSettings;
-import io.kinetra.trace.EventType;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.trace.Trace;
-import io.kinetra.trace.TraceEvent;
 import io.kinetra.trace.TraceWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,15 +46,14 @@ final class AssumedProcesses {
     return nodes;
   }
 
-  /** Writes the events up to that of {@code next}, before that is written. */
-  void advanceTo(TraceEvent next) {
-    long nowNanos = next.getTimeNanos();
+  /** Writes the events up to {@code nowNanos}; {@code isPhase} marks the time of a phase event. */
+  void advanceTo(long nowNanos, boolean isPhase) {
     if (!hasStarted) {
       hasStarted = true;
       nodes.stream()
           .forEach(node -> writers.apply(node).recordProcess(nowNanos, node, ProcessEvent.START));
     }
-    if (next.getType() == EventType.PHASE) {
+    if (isPhase) {
       loadStartNanos = Math.min(loadStartNanos, nowNanos);
     }
     while (!steps.isEmpty() && steps.getFirst().timeNanos() <= nowNanos - loadStartNanos) {

@@ -43,13 +43,18 @@ final class BatchedStreams {
 
   /** Submits a batch if enough has accumulated; all events before {@code timeNanos} are written. */
   void submitIfDue(long timeNanos) {
+    if (isFull() || timeNanos - batchStartNanos >= MAX_BATCH_NANOS) {
+      submit(timeNanos, false);
+    }
+  }
+
+  /** Returns whether the written events fill a batch. */
+  boolean isFull() {
     long length = 0;
     for (TraceWriter writer : writers) {
       length += writer.getBufferedLength();
     }
-    if (length >= TARGET_BATCH_LENGTH || timeNanos - batchStartNanos >= MAX_BATCH_NANOS) {
-      submit(timeNanos, false);
-    }
+    return length >= TARGET_BATCH_LENGTH;
   }
 
   void submit(long endNanos, boolean isFinal) {

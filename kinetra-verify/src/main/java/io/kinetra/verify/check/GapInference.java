@@ -55,7 +55,15 @@ final class GapInference {
                 : trace.findLastNanos(host) - WRITEBACK_NANOS);
   }
 
-  /** Runs before {@code event}, which the machine at {@code hostPosition} recorded, is written. */
+  /** Returns whether {@link #inspect} needs {@code event}. Several threads may ask at once. */
+  boolean isEvidence(TraceEvent event, int hostPosition) {
+    return switch (event.getType()) {
+      case PHASE, PROCESS, GAP -> true;
+      default -> event.getTimeNanos() >= Math.min(tornNanos, incompleteNanos[hostPosition]);
+    };
+  }
+
+  /** Writes the gaps that {@code event}, of the machine at {@code hostPosition}, reveals. */
   void inspect(TraceEvent event, int hostPosition) {
     int node = event.getNode();
     long nowNanos = event.getTimeNanos();

@@ -2,11 +2,8 @@ package io.kinetra.verify.check;
 
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.codec.MalformedMessageException;
-import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.trace.Trace;
-import io.kinetra.trace.TraceEvent;
-import io.kinetra.trace.TraceReader;
 import io.kinetra.trace.TraceWriter;
 import io.kinetra.verify.history.IndexBuilder;
 import io.kinetra.verify.history.TraceIndex;
@@ -21,12 +18,11 @@ import org.jspecify.annotations.Nullable;
 /** Checks the stored trace of a finished run, from one directory or from one for each machine. */
 public final class RunChecker {
   private static final int MAX_PARTITION_COUNT = 32;
-  private static final long EPOCH_NANOS = 10 * Limits.MILLISECOND;
 
   private final Trace trace;
   private final RunManifest manifest;
-  private final int partitionCount;
-  private final AssumedProcesses assumed;
+
+  private final TracePartitioner partitioner;
   private final HistoryChecker checker;
   private final BatchedStreams streams;
 
@@ -41,9 +37,18 @@ public final class RunChecker {
     long clockErrorNanos =
         trace.getManifests().stream().mapToLong(RunManifest::clockErrorNanos).max().orElse(0);
     manifest = trace.getManifest().withHost(0, 0, clockErrorNanos);
-    partitionCount = Math.min(MAX_PARTITION_COUNT, manifest.nodeCount());
-    assumed = new AssumedProcesses(trace, this::getWriter);
-    checker = new HistoryChecker(manifest, partitionCount, pool, window, assumed.getNodes());
+    int partitionCount = Math.min(MAX_PARTITION_COUNT, manifest.nodeCount());
+    if (index != null) {
+      index.reserveSources(trace.getSourceCount());
+    }
+    partitioner =
+        new TracePartitioner(
+            trace,
+            partitionCount,
+            pool,
+            index == null ? (sourceIndex, node) -> {} : index::noteSource);
+    checker =
+        new HistoryChecker(manifest, partitionCount, pool, window, partitioner.getAssumedNodes());
     streams = new BatchedStreams(partitionCount, pool, this::processBatch);
   }
 
@@ -112,22 +117,7 @@ public final class RunChecker {
   }
 
   private Report run() throws IOException {
-    GapInference gaps = new GapInference(trace, this::getWriter, assumed.getNodes());
-    TraceReader reader = trace.read();
-    long nowNanos = 0;
-    for (TraceEvent event = reader.readNext(); event != null; event = reader.readNext()) {
-      assumed.advanceTo(event);
-      if (event.getTimeNanos() / EPOCH_NANOS > nowNanos / EPOCH_NANOS) {
-        streams.submitIfDue(event.getTimeNanos() / EPOCH_NANOS * EPOCH_NANOS);
-      }
-      nowNanos = event.getTimeNanos();
-      gaps.inspect(event, reader.getHostPosition());
-      getWriter(event.getNode()).copy(event);
-      if (index != null) {
-        index.noteSource(reader.getSourceIndex(), event.getNode());
-      }
-    }
-    streams.submit(nowNanos + 1, true);
+    long endNanos = partitioner.submitAll(streams);
     pool.drain();
     List<String> defects =
         trace.getTornFiles().stream()
@@ -139,21 +129,11 @@ public final class RunChecker {
                         + " was checked")
             .toList();
     Report report =
-        checker.summarize(nowNanos + 1).build(reader.formatDigest(), sumUsage(), defects);
+        checker.summarize(endNanos).build(partitioner.formatDigest(), sumUsage(), defects);
     if (index != null) {
-      index.finish(report, trace.computeLength(), nowNanos + 1);
+      index.finish(report, trace.computeLength(), endNanos);
     }
     return report;
-  }
-
-  private TraceWriter getWriter(int node) {
-    if (node >= manifest.nodeCount()) {
-      throw new BadInputException(
-          "the trace has an event of node=" + node + ", but node_count=" + manifest.nodeCount());
-    }
-    return node == NodeAddresses.NO_NODE
-        ? streams.getGlobalWriter()
-        : streams.getPartitionWriter(node % partitionCount);
   }
 
   private RunManifest.Usage sumUsage() {

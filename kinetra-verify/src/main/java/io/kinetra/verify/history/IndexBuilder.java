@@ -70,12 +70,17 @@ public final class IndexBuilder implements AutoCloseable {
     Arrays.stream(Activity.values()).forEach(unused -> activity.add(new IntArrayList()));
   }
 
-  /** Notes that a stream has events of the node. It may run concurrently with {@link #add}. */
-  public void noteSource(int sourceIndex, int node) {
-    while (nodesBySource.size() <= sourceIndex) {
+  /** Lets {@link #noteSource} run for that many streams at once, and beside {@link #add}. */
+  public void reserveSources(int sourceCount) {
+    while (nodesBySource.size() < sourceCount) {
       nodesBySource.add(new BitSet());
     }
-    if (node != NodeAddresses.NO_NODE) {
+  }
+
+  /** Notes that a stream has events of the node. */
+  public void noteSource(int sourceIndex, int node) {
+    reserveSources(sourceIndex + 1);
+    if (node != NodeAddresses.NO_NODE && !nodesBySource.get(sourceIndex).get(node)) {
       nodesBySource.get(sourceIndex).set(node);
     }
   }
