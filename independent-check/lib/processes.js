@@ -9,7 +9,8 @@ import { promisify } from "node:util";
 
 const DISTRIBUTION = fileURLToPath(new URL("../target/live", import.meta.url));
 const LAUNCHER = join(DISTRIBUTION, "kinetra");
-const JAVA_OPTS = "-XX:+UseSerialGC -Xmx512m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1";
+/** Those of `cluster up`, and a heap that a leaking actor can fill. */
+const JAVA_OPTS = "-XX:+UseSerialGC -Xms64m -Xmn40m -Xmx512m";
 const READY_TIMEOUT_MS = 60_000;
 
 export const APPLICATION_JAR = join(DISTRIBUTION, "application.jar");

@@ -28,7 +28,7 @@ export async function recordSchedule(directory, basePort, schedule) {
   try {
     await cluster.runFaults().finally(() => Promise.all([clients.stop(), writers.stop()]));
     deadLetterCounts = await Promise.all(
-      gateways.map((gateway) => fetchMetricSum(gateway, "kinetra_dead_letters_total")),
+      gateways.map((gateway) => fetchMetricSum(gateway, "kinetra_dead_letters_total", "courier")),
     );
   } finally {
     record.endMs = getNowMs();
