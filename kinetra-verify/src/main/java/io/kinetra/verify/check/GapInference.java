@@ -8,6 +8,8 @@ import io.kinetra.trace.RunManifest;
 import io.kinetra.trace.Trace;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.trace.TraceWriter;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
@@ -22,13 +24,21 @@ final class GapInference {
   /** Linux writes dirty pages back within this time, so a power loss keeps all older events. */
   private static final long WRITEBACK_NANOS = 35 * Limits.SECOND;
 
+  /** By another machine's clock, a start may seem to follow its admission by this much. */
+  private static final long START_DELAY_NANOS = Limits.SECOND;
+
   private static final String TORN_CAUSE = "a file of the trace is truncated or missing";
+
+  private static final String ABSENT_CAUSE = "no directory holds the node's events";
 
   private final int nodeCount;
   private final boolean isReplay;
   private final IntFunction<TraceWriter> writers;
   private final BitSet started = new BitSet();
   private final BitSet marked = new BitSet();
+
+  /** For each member without events, the time at which it counts as absent; earliest first. */
+  private final Int2LongLinkedOpenHashMap startDeadlines = new Int2LongLinkedOpenHashMap();
 
   /** For each machine, the time from which its events may be incomplete. */
   private final long[] incompleteNanos;
@@ -58,9 +68,21 @@ final class GapInference {
   /** Returns whether {@link #inspect} needs {@code event}. Several threads may ask at once. */
   boolean isEvidence(TraceEvent event, int hostPosition) {
     return switch (event.getType()) {
-      case PHASE, PROCESS, GAP -> true;
+      case PHASE, PROCESS, GAP, VIEW -> true;
       default -> event.getTimeNanos() >= Math.min(tornNanos, incompleteNanos[hostPosition]);
     };
+  }
+
+  /** Marks the members that have no events by {@code nowNanos}, since actors can move to them. */
+  void advanceTo(long nowNanos) {
+    while (!startDeadlines.isEmpty()
+        && startDeadlines.get(startDeadlines.firstIntKey()) <= nowNanos) {
+      int member = startDeadlines.firstIntKey();
+      long deadlineNanos = startDeadlines.removeFirstLong();
+      if (!started.get(member)) {
+        mark(deadlineNanos, member, ABSENT_CAUSE);
+      }
+    }
   }
 
   /** Writes the gaps that {@code event}, of the machine at {@code hostPosition}, reveals. */
@@ -86,12 +108,26 @@ final class GapInference {
       ensureStarted(nowNanos, node);
     } else if (nowNanos >= incompleteNanos[hostPosition] && !marked.get(node)) {
       mark(nowNanos, node, isTorn ? TORN_CAUSE : "the machine stopped before the run had finished");
+    } else if (event.getType() == EventType.VIEW
+        && !isReplay
+        && started.nextClearBit(0) < nodeCount) {
+      awaitMembers(nowNanos, Records.ViewChange.read(event).added());
+    }
+  }
+
+  /** {@code added} holds node and generation in turn. */
+  private void awaitMembers(long nowNanos, IntArrayList added) {
+    for (int i = 0; i < added.size(); i += 2) {
+      int member = added.getInt(i);
+      if (member != NodeAddresses.NO_NODE && !started.get(member)) {
+        startDeadlines.putIfAbsent(member, nowNanos + START_DELAY_NANOS);
+      }
     }
   }
 
   private void markAbsentNodes(long nowNanos) {
     for (int node = started.nextClearBit(0); node < nodeCount; node = started.nextClearBit(node)) {
-      mark(nowNanos, node, "no directory holds the node's events");
+      mark(nowNanos, node, ABSENT_CAUSE);
     }
   }
 

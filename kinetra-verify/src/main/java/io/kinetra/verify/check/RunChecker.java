@@ -111,7 +111,7 @@ public final class RunChecker {
         () -> checker.process(chunks, endNanos, isFinal),
         () -> {
           if (index != null) {
-            index.add(chunks, false);
+            index.add(chunks.parallelStream().map(IndexBuilder::removeBulkEvents).toList(), false);
           }
         });
   }

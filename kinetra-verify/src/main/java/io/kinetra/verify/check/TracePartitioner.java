@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.config.BadInputException;
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.trace.EventType;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.Trace;
@@ -24,17 +25,28 @@ final class TracePartitioner {
   private static final int GROUP_COUNT = 64;
   private static final long MIN_SLICE_NANOS = Limits.MILLISECOND;
 
-  /** One writer for the events without a node, and then one for each partition. */
+  /** A list of events, whose memory each second slice reuses. */
+  private static final class Buffer {
+    final TraceWriter writer = new PaddedWriters.Trace();
+    private WireWriter spare = new PaddedWriters.Wire();
+
+    TraceEvent takeEvents() {
+      TraceWriter.Chunk chunk = writer.takeChunk(spare);
+      spare = chunk.bytes();
+      return new TraceEvent().wrap(chunk);
+    }
+  }
+
+  /** One buffer for the events without a node, and then one for each partition. */
   private final class Routes {
-    final List<TraceWriter> writers =
-        Stream.<TraceWriter>generate(PaddedWriters.Trace::new).limit(partitionCount + 1L).toList();
+    final List<Buffer> buffers = Stream.generate(Buffer::new).limit(partitionCount + 1L).toList();
 
     TraceWriter getWriter(int node) {
       if (node >= nodeCount) {
         throw new BadInputException(
             "the trace has an event of node=" + node + ", but node_count=" + nodeCount);
       }
-      return writers.get(node == NodeAddresses.NO_NODE ? 0 : 1 + node % partitionCount);
+      return buffers.get(node == NodeAddresses.NO_NODE ? 0 : 1 + node % partitionCount).writer;
     }
   }
 
@@ -44,7 +56,7 @@ final class TracePartitioner {
     final Routes routes = new Routes();
 
     /** The few events from which others are inferred. */
-    final TraceWriter evidence = new PaddedWriters.Trace();
+    final Buffer evidence = new Buffer();
 
     @Nullable TraceEvent next;
     int hostPosition;
@@ -63,7 +75,7 @@ final class TracePartitioner {
         nowNanos = event.getTimeNanos();
         routes.getWriter(event.getNode()).copy(event);
         if (gaps.isEvidence(event, hostPosition)) {
-          evidence.copy(event);
+          evidence.writer.copy(event);
         }
         sourceListener.accept(reader.getSourceIndex(), event.getNode());
       }
@@ -77,11 +89,11 @@ final class TracePartitioner {
     void accept(int sourceIndex, int node);
   }
 
-  private record Cursor(TraceEvent event, int writerIndex) implements Comparable<Cursor> {
+  private record Cursor(TraceEvent event, int bufferIndex) implements Comparable<Cursor> {
     @Override
     public int compareTo(Cursor other) {
       int order = Long.compare(event.getTimeNanos(), other.event.getTimeNanos());
-      return order != 0 ? order : Integer.compare(writerIndex, other.writerIndex);
+      return order != 0 ? order : Integer.compare(bufferIndex, other.bufferIndex);
     }
   }
 
@@ -152,9 +164,11 @@ final class TracePartitioner {
         groups.stream().map(group -> group.evidence).toList(),
         (event, groupIndex) -> {
           assumed.advanceTo(event.getTimeNanos(), event.getType() == EventType.PHASE);
+          gaps.advanceTo(event.getTimeNanos());
           gaps.inspect(event, groups.get(groupIndex).hostPosition);
         });
     assumed.advanceTo(endNanos - 1, /* isPhase= */ false);
+    gaps.advanceTo(endNanos - 1);
   }
 
   private void mergePartition(int index, BatchedStreams streams) {
@@ -162,23 +176,22 @@ final class TracePartitioner {
         index == 0 ? streams.getGlobalWriter() : streams.getPartitionWriter(index - 1);
     drainInOrder(
         Stream.concat(Stream.of(inferredEvents), groups.stream().map(group -> group.routes))
-            .map(routes -> routes.writers.get(index))
+            .map(routes -> routes.buffers.get(index))
             .toList(),
         (event, unused) -> target.copy(event));
   }
 
-  /** Passes the events of {@code writers} on by time and then by their writer's index. */
-  private static void drainInOrder(List<TraceWriter> writers, ObjIntConsumer<TraceEvent> consumer) {
+  /** Passes the events of {@code buffers} on by time and then by their buffer's index. */
+  private static void drainInOrder(List<Buffer> buffers, ObjIntConsumer<TraceEvent> consumer) {
     PriorityQueue<Cursor> cursors = new PriorityQueue<>();
-    for (int index = 0; index < writers.size(); index++) {
-      TraceEvent event =
-          new TraceEvent().wrap(writers.get(index).takeChunk(new PaddedWriters.Wire()));
+    for (int index = 0; index < buffers.size(); index++) {
+      TraceEvent event = buffers.get(index).takeEvents();
       if (event.advance()) {
         cursors.add(new Cursor(event, index));
       }
     }
     for (Cursor cursor = cursors.poll(); cursor != null; cursor = cursors.poll()) {
-      consumer.accept(cursor.event(), cursor.writerIndex());
+      consumer.accept(cursor.event(), cursor.bufferIndex());
       if (cursor.event().advance()) {
         cursors.add(cursor);
       }

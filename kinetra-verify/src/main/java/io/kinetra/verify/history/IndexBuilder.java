@@ -104,6 +104,23 @@ public final class IndexBuilder implements AutoCloseable {
     }
   }
 
+  /** Returns {@code chunk} without the frequent events that {@link #add} ignores. */
+  public static TraceWriter.Chunk removeBulkEvents(TraceWriter.Chunk chunk) {
+    TraceWriter kept = new TraceWriter();
+    for (TraceEvent next = new TraceEvent().wrap(chunk); next.advance(); ) {
+      boolean isIgnored =
+          switch (next.getType()) {
+            case DATAGRAM, HANDLED, ROUTE, ONE_WAY -> true;
+            case REQUEST -> Records.Request.read(next).result() == RequestResult.OK;
+            default -> false;
+          };
+      if (!isIgnored) {
+        kept.copy(next);
+      }
+    }
+    return kept.takeChunk(new WireWriter());
+  }
+
   /** Completes the file and moves it to its path. */
   public void finish(Report report, long traceLength, long endNanos) throws IOException {
     firstEvents.values().forEach(first -> append(IndexKeys.OVERVIEW, first));

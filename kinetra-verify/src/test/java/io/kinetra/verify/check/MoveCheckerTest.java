@@ -11,9 +11,15 @@ import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.RunPhase;
 import io.kinetra.trace.StateChange;
+import io.kinetra.verify.report.Report;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MoveCheckerTest {
   private final ScriptedHistory history =
@@ -46,6 +52,29 @@ class MoveCheckerTest {
   void rejectsASuccessorWithoutState() {
     history.stopActor(5, 4, 1, StopReason.MIGRATED).actor(7, 1, 2, ActorEvent.STARTED);
     history.assertRejected(20, "S6", "no activation began with it");
+  }
+
+  @Test
+  void acceptsAMoveBeforeTheLoadToAMachineWhoseTraceIsLost(@TempDir Path directory)
+      throws IOException {
+    move(1).removeEvents(1).removeEvents(NodeAddresses.NO_NODE);
+    history.add(
+        20,
+        NodeAddresses.NO_NODE,
+        writer -> writer.recordPhase(ScriptedHistory.toNanos(20), RunPhase.MEASUREMENT_START));
+    history.check(21, 1, directory);
+    Report report = RunChecker.check(List.of(directory));
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.warnings())
+        .anyMatch(text -> text.startsWith("events of nodes 1 are missing"));
+  }
+
+  @Test
+  void reportsAnOverlapIfTheSuccessorsStartComesFirst() {
+    history
+        .actor(4, 1, 2, ActorEvent.STARTED)
+        .changeState(5.1, 1, 2, StateChange.Step.INHERITED, 1);
+    history.stopActor(5, 4, 1, StopReason.MIGRATED).assertRejected(20, "S1", "started while");
   }
 
   @Test

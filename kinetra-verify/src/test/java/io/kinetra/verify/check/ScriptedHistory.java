@@ -113,6 +113,12 @@ public final class ScriptedHistory {
     return this;
   }
 
+  /** Removes the events of {@code node} so far; {@code NO_NODE} removes the start of the load. */
+  public ScriptedHistory removeEvents(int node) {
+    steps.removeIf(step -> step.node() == node);
+    return this;
+  }
+
   public ScriptedHistory atNode(double seconds, int node, Consumer<NodeTrace> action) {
     return add(
         seconds,
