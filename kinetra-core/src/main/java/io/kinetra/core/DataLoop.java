@@ -168,7 +168,7 @@ public final class DataLoop implements Loop {
     if (progress.recordPoll(nowNanos, links.getInputDelayNanos())) {
       output.sendCommand(new ControlCommand.ReportProgress());
     }
-    router.expireRequests();
+
     router.poll();
     time.getTimers().runDue(nowNanos);
     transfers.sendDue();

@@ -4,8 +4,11 @@ package io.kinetra.core.actor;
  * Asks an activation to stop for a move as soon as it is idle.
  *
  * @param maxWaitNanos how long it may take to become idle before it declines
+ * @param admitsActorMessages whether other actors still reach it meanwhile, as a call that it
+ *     awaits may need
  */
-public record HandOverRequest(Mode mode, Urgency urgency, long maxWaitNanos) {
+public record HandOverRequest(
+    Mode mode, Urgency urgency, long maxWaitNanos, boolean admitsActorMessages) {
   /** What happens to an idle actor. */
   public enum Mode {
     /** It stops if its state can move, and declines otherwise. */

@@ -3,6 +3,7 @@ package io.kinetra.core.data;
 import io.kinetra.api.Owner;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 
 /**
@@ -77,5 +78,12 @@ public final class ClusterContext {
 
   public Owner createOwner(int slot, int refutation, long token) {
     return new Owner(getHostName(slot), getView().getGeneration(slot), refutation, token);
+  }
+
+  /** Returns whether the incarnation of {@code owner} is a member that is not marked dead. */
+  public boolean isLive(Owner owner) {
+    int slot = getView().findSlot(NodeAddress.parse(owner.host()));
+    return getView().getGeneration(slot) == owner.generation()
+        && !state.isDead(slot, owner.refutation());
   }
 }

@@ -43,11 +43,6 @@ public final class DataConfig {
           2,
           16_777_216,
           "Limit on cached routes to actors that are not on their shard's primary.");
-  public static final ConfigKey<Boolean> IS_FORWARDING =
-      ConfigKey.ofBoolean(
-          "routing.forwarding",
-          true,
-          "Whether a primary passes a request from outside an actor on to the host, instead of redirecting its caller.");
   public static final ConfigKey<Long> MAX_HELD_SIZE =
       ConfigKey.ofSize(
           "routing.max_held_size",
@@ -78,7 +73,6 @@ public final class DataConfig {
           MAX_PENDING_REQUESTS,
           MAX_PENDING_EFFECTS,
           ROUTE_CACHE_SIZE,
-          IS_FORWARDING,
           MAX_HELD_SIZE,
           TRANSFER_RATE,
           RECLAIM_WINDOW);

@@ -2,7 +2,6 @@ package io.kinetra.core.data;
 
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
-import io.kinetra.core.data.link.AckFence;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
@@ -10,7 +9,6 @@ import io.kinetra.core.wire.Envelope;
 
 /** Encodes the data loop's messages and queues them on their links. */
 public final class DataSender {
-  private static final int MAX_PROBED_MEMBER_COUNT = 64;
 
   private final ClusterContext cluster;
   private final LinkLayer links;
@@ -52,16 +50,6 @@ public final class DataSender {
    */
   public boolean canDeliverDirectly(int slot) {
     return slot == cluster.getSelfSlot() && !links.hasLocalMessages();
-  }
-
-  /**
-   * Returns a fence after everything sent so far. Asking every peer for an acknowledgement would
-   * cost a large cluster more than the wait for their lazy ones.
-   */
-  public AckFence createFence() {
-    return cluster.getView().getMemberCount() <= MAX_PROBED_MEMBER_COUNT || cluster.isDraining()
-        ? links.createFence()
-        : links.createPassiveFence();
   }
 
   public boolean isOversized(int payloadLength) {

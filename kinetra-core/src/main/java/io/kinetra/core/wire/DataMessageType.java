@@ -42,9 +42,7 @@ public enum DataMessageType {
   INVITATION(29, false),
   LOAD_REPORT(30, false),
   LOAD_REQUEST(31, false),
-  LOAD_TRANSFER(32, false),
-  FORWARD(33, false),
-  DEPARTING(34, false);
+  LOAD_TRANSFER(32, false);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[256];
 
@@ -108,8 +106,7 @@ public enum DataMessageType {
       case REFUSED -> RoutingMessages.Refused.read(reader);
       case FAILED -> RoutingMessages.Failed.read(reader);
       case BOUNCE -> RoutingMessages.Bounce.read(reader);
-      case FORWARD -> RoutingMessages.Forward.read(reader);
-      case DEPARTING -> RoutingMessages.Departing.read(reader);
+
       case FLUSH -> RoutingMessages.Flush.read(reader);
       case FLUSHED -> RoutingMessages.Flushed.read(reader);
       case SYNC -> RoutingMessages.Sync.read(reader);

@@ -31,11 +31,8 @@ public record Envelope(
   /** The primary has just found the name free, and chose the receiver to start its actor. */
   public static final int NAME_FREE = 2;
 
-  /** A receiver that knows the host may pass the message on instead of returning it. */
-  public static final int FORWARDABLE = 4;
-
-  /** The message has come through another node than its caller. */
-  public static final int FORWARDED = 8;
+  /** An actor has sent the message, and not a gateway or other code of its node. */
+  public static final int FROM_ACTOR = 4;
 
   /** An earlier message of the caller to this name may still be on another way. */
   public static final int OVERTAKING = 16;
@@ -116,7 +113,7 @@ public record Envelope(
     return (flags & flag) != 0;
   }
 
-  /** Returns the next transmission, which keeps {@link #NAME_FREE} and gets {@code newFlags}. */
+  /** Returns the next transmission, with {@code newFlags} in place of {@link #OVERTAKING}. */
   public Envelope createRetry(long newId, int newFlags) {
     return new Envelope(
         type,
@@ -124,7 +121,7 @@ public record Envelope(
         attempt + 1,
         firstId,
         timeoutMillis,
-        (flags & NAME_FREE) | newFlags,
+        (flags & ~OVERTAKING) | newFlags,
         pinnedToken,
         key,
         payload);

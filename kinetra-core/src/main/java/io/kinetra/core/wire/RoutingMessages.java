@@ -93,19 +93,12 @@ public final class RoutingMessages {
     }
   }
 
-  /**
-   * Returns a message that was not handled; {@code suggestedSlot} is where to try next, or -1. With
-   * {@code needsFlush}, an earlier message may still be on its way from the sender to the host.
-   */
-  public record Bounce(
-      int suggestedSlot, int suggestedGeneration, boolean needsFlush, Envelope envelope)
+  /** Returns a message that was not handled; {@code suggestedSlot} is where to try next, or -1. */
+  public record Bounce(int suggestedSlot, int suggestedGeneration, Envelope envelope)
       implements DataMessage {
     public static Bounce read(WireReader reader) {
       return new Bounce(
-          reader.readVarInt() - 1,
-          reader.readVarInt(),
-          reader.readBoolean(),
-          Envelope.readWithType(reader));
+          reader.readVarInt() - 1, reader.readVarInt(), Envelope.readWithType(reader));
     }
 
     @Override
@@ -116,7 +109,7 @@ public final class RoutingMessages {
     @Override
     public void write(WireWriter writer) {
       writer.writeVarLong(suggestedSlot + 1L);
-      writer.writeVarLong(suggestedGeneration).writeBoolean(needsFlush);
+      writer.writeVarLong(suggestedGeneration);
       envelope.write(writer.writeByte(envelope.type().getCode()));
     }
 
@@ -125,59 +118,6 @@ public final class RoutingMessages {
       fields.put("suggested_slot", suggestedSlot);
       fields.put("suggested_generation", suggestedGeneration);
       envelope.describe(fields);
-    }
-  }
-
-  /** A request of another member, for an actor that the receiver probably hosts. */
-  public record Forward(int callerSlot, int callerGeneration, Envelope envelope)
-      implements DataMessage {
-    public static Forward read(WireReader reader) {
-      return new Forward(reader.readVarInt(), reader.readVarInt(), Envelope.readWithType(reader));
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.FORWARD;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      envelope.write(
-          writer
-              .writeVarLong(callerSlot)
-              .writeVarLong(callerGeneration)
-              .writeByte(envelope.type().getCode()));
-    }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("caller_slot", callerSlot);
-      envelope.describe(fields);
-    }
-  }
-
-  /**
-   * The actor of {@code key} is about to move, so its primary should redirect instead of
-   * forwarding.
-   */
-  public record Departing(ActorKey key) implements DataMessage {
-    public static Departing read(WireReader reader) {
-      return new Departing(ActorKey.read(reader));
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.DEPARTING;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      key.write(writer);
-    }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("name", key.getName());
     }
   }
 
@@ -230,13 +170,10 @@ public final class RoutingMessages {
     }
   }
 
-  /**
-   * Asks for a {@link Synced}; a sender that is leaving must get no further message. With {@code
-   * awaitsForwards}, the answer also follows the arrival of all that the receiver has forwarded.
-   */
-  public record Sync(long id, boolean isLeaving, boolean awaitsForwards) implements DataMessage {
+  /** Asks for a {@link Synced}; a sender that is leaving must get no further message. */
+  public record Sync(long id, boolean isLeaving) implements DataMessage {
     public static Sync read(WireReader reader) {
-      return new Sync(reader.readVarLong(), reader.readBoolean(), reader.readBoolean());
+      return new Sync(reader.readVarLong(), reader.readBoolean());
     }
 
     @Override
@@ -247,7 +184,7 @@ public final class RoutingMessages {
     @Override
     public void write(WireWriter writer) {
       writer.writeVarLong(id);
-      writer.writeBoolean(isLeaving).writeBoolean(awaitsForwards);
+      writer.writeBoolean(isLeaving);
     }
 
     @Override

@@ -194,7 +194,8 @@ class ActorExecutorTest {
     script = (context, reply) -> replies.add(reply);
     HandOver handOver =
         new HandOver(
-            new HandOverRequest(HandOverRequest.Mode.MOVE, HandOverRequest.Urgency.NORMAL, 1));
+            new HandOverRequest(
+                HandOverRequest.Mode.MOVE, HandOverRequest.Urgency.NORMAL, 1, false));
     assertThat(runTurn(activation, createRequest(), handOver).getOutputs()).isEmpty();
 
     script =

@@ -64,18 +64,12 @@ class DataMessageTest {
             new RoutingMessages.Refused(1, Refusal.QUARANTINED, "x"), false, "06 01 08 0178"),
         new Golden(new RoutingMessages.Failed(1, "x"), false, "07 01 0178"),
         new Golden(
-            new RoutingMessages.Bounce(-1, 3, true, createEnvelope(DataMessageType.ASK)),
+            new RoutingMessages.Bounce(-1, 3, createEnvelope(DataMessageType.ASK)),
             false,
-            "08 00 03 01 01 ac02 00 00 KEY 5566"),
+            "08 00 03 01 ac02 00 00 KEY 5566"),
         new Golden(new RoutingMessages.Flush(2, KEY, true), false, "09 02 KEY 01"),
         new Golden(new RoutingMessages.Flushed(2, KEY), false, "0a 02 KEY"),
-        new Golden(new RoutingMessages.Sync(2, true, false), false, "0b 02 01 00"),
-        new Golden(
-            new RoutingMessages.Forward(
-                2, 3, createEnvelope(DataMessageType.ASK).withFlags(Envelope.FORWARDED)),
-            false,
-            "21 02 03 01 ac02 08 00 KEY 5566"),
-        new Golden(new RoutingMessages.Departing(KEY), false, "22 KEY"),
+        new Golden(new RoutingMessages.Sync(2, true), false, "0b 02 01"),
         new Golden(new RoutingMessages.Synced(2), false, "0c 02"));
   }
 
@@ -154,7 +148,7 @@ class DataMessageTest {
     assertThatThrownBy(() -> decode(new byte[] {(byte) 200}))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("code=200");
-    assertThatThrownBy(() -> decode(new byte[] {8, 0, 0, 0, 8}))
+    assertThatThrownBy(() -> decode(new byte[] {8, 0, 0, 8}))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("type=BOUNCE");
   }

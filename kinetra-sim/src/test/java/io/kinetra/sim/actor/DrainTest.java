@@ -78,6 +78,24 @@ class DrainTest {
     }
   }
 
+  /** Replies once the rest of a chain of calls through three members has. */
+  private static final class RingMember implements Actor<Long, Long> {
+    @Override
+    public void onMessage(ActorContext<Long, Long> context, Long hopCount, Reply<Long> reply) {
+      if (hopCount == 0) {
+        reply.send(0L);
+      } else {
+        ActorRef<Long, Long> next = context.getSelf().kind().getRef("member-" + (hopCount - 1) % 3);
+        context.ask(next, hopCount - 1, outcome -> reply.send(getValue(outcome)));
+      }
+    }
+
+    @Override
+    public byte[] saveState() {
+      return new byte[0];
+    }
+  }
+
   private final Ledger ledger = new Ledger();
   private final ActorKind<Long, Long> counterKind =
       ActorKind.of("counter", Codecs.LONG, Codecs.LONG, Counter::new).withActivationOnDemand();
@@ -296,6 +314,60 @@ class DrainTest {
             .as("count of %s", ref)
             .isEqualTo(lostNames.contains(ref.getName()) ? 1 : 2);
       }
+    }
+  }
+
+  @Test
+  void movesAnActorOfACycleThatClientsKeepCalling() {
+    ActorKind<Long, Long> kind = ActorKind.of("ring", Codecs.LONG, Codecs.LONG, RingMember::new);
+    try (SimulatedCluster cluster =
+        createBuilder(1, 4, node -> false)
+            .addApplication(builder -> builder.addKind(kind))
+            .setConfig("placement.enabled", "false")
+            .start()) {
+      for (int index = 0; index < 3; index++) {
+        getValue(cluster.create(index + 1, kind.getRef("member-" + index), Placement.LOCAL));
+      }
+      cluster.execute(
+          0,
+          system ->
+              system.scheduleAtFixedRate(
+                  100_000,
+                  (skippedCount, latenessNanos) -> {
+                    if (isCalling) {
+                      system.ask(kind.getRef("member-0"), 6L, outcomes::add);
+                    }
+                  }));
+
+      drain(cluster.runFor(Duration.ofMillis(50)), 1, Duration.ofSeconds(2));
+
+      isCalling = false;
+      cluster.runFor(Duration.ofSeconds(3));
+      assertThat(outcomes).hasSizeGreaterThan(1_000).allMatch(Outcome.Ok.class::isInstance);
+      assertThat(lostNames).isEmpty();
+    }
+  }
+
+  @Test
+  void movesAnActorElsewhereIfItFailsToStartOnItsTarget() {
+    try (SimulatedCluster cluster = createBuilder(1, 3, node -> false).start()) {
+      List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 1, "actor-", 20);
+      for (ActorRef<Command, Long> ref : refs) {
+        getValue(cluster.ask(0, ref, new Append(1)));
+        ledger.startScripts.put(
+            ref.getName(),
+            context -> {
+              if (cluster.findNode(context.getNodeAddress()) == 2) {
+                throw new IllegalStateException("expected by the test");
+              }
+            });
+      }
+
+      drain(cluster, 1, Duration.ofSeconds(3));
+
+      assertThat(refs).anyMatch(ref -> ledger.findActors(ref).size() > 2);
+      assertThat(lostNames).isEmpty();
+      refs.forEach(ref -> assertThat(getValue(cluster.ask(0, ref, new Append(2)))).isEqualTo(2));
     }
   }
 }

@@ -7,6 +7,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
@@ -48,6 +49,8 @@ final class Ledger implements Application {
 
   /** What the actors with these names do when they start. */
   final Map<String, Consumer<ActorContext<Command, Long>>> startScripts = new TreeMap<>();
+
+  final List<DeadLetter> deadLetters = new ArrayList<>();
 
   private final List<LedgerActor> actors = new ArrayList<>();
 
@@ -109,7 +112,10 @@ final class Ledger implements Application {
 
   @Override
   public void configure(ApplicationBuilder builder) {
-    builder.addKind(explicitKind).addKind(onDemandKind);
+    builder
+        .addKind(explicitKind)
+        .addKind(onDemandKind)
+        .addDeadLetterHandler((system, letter) -> deadLetters.add(letter));
   }
 
   ClusterBuilder createBuilder(long seed, int nodeCount) {

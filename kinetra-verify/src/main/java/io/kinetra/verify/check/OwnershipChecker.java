@@ -72,7 +72,16 @@ final class OwnershipChecker {
     for (Activation other = names.findNewest(activation.nameId);
         other != null;
         other = other.previous) {
-      if (other != activation && !other.hasEnded() && other.stateNanos <= transition.timeNanos()) {
+      // One node can resume an actor, stop it and start its successor on one clock reading.
+      boolean isLocalSuccessor =
+          other.previous == activation
+              && other.process == activation.process
+              && activation.hasEnded()
+              && activation.stateNanos <= other.startNanos;
+      if (other != activation
+          && !isLocalSuccessor
+          && !other.hasEnded()
+          && other.stateNanos <= transition.timeNanos()) {
         checkPair(transition, other, nowNanos);
       }
     }

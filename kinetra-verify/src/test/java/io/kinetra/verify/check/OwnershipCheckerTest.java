@@ -119,4 +119,24 @@ class OwnershipCheckerTest {
   private ScriptedHistory freezeAndEvictHost() {
     return history.pause(10, 30, 4).evictLastNode(16).expireLease(19, 4);
   }
+
+  @Test
+  void followsTheOrderOfOneNodesEventsWithinAnInstant() {
+    history
+        .actor(4, 4, 1, ActorEvent.SUSPENDED)
+        .actor(5, 4, 1, ActorEvent.RESUMED)
+        .actor(5, 4, 1, ActorEvent.STOPPED)
+        .actor(5, 4, 2, ActorEvent.STARTED)
+        .assertAccepted(10);
+  }
+
+  @Test
+  void rejectsAResumptionThatFollowsItsSuccessorsStartWithinAnInstant() {
+    history
+        .actor(4, 4, 1, ActorEvent.SUSPENDED)
+        .actor(5, 4, 2, ActorEvent.STARTED)
+        .actor(5, 4, 1, ActorEvent.RESUMED)
+        .actor(5, 4, 1, ActorEvent.STOPPED)
+        .assertRejected(10, "S4", "resumed although");
+  }
 }

@@ -11,13 +11,15 @@ import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.migration.MoveResult;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.registry.Registrar;
-import io.kinetra.core.data.routing.Responder;
+import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +33,10 @@ final class Activations {
   private final LoopTime time;
   private final EventSink events;
   private final Registrar<HostedActor> registrar;
-  private final Responder responder;
+  private final Moves moves;
   private final Mailboxes mailboxes;
   private final Subscriptions subscriptions;
-  private final Releases releases;
+
   private final Object2ObjectOpenHashMap<HostedActor, PendingHandOver> handOvers =
       new Object2ObjectOpenHashMap<>(0);
 
@@ -46,18 +48,16 @@ final class Activations {
       LoopTime time,
       EventSink events,
       Registrar<HostedActor> registrar,
-      Responder responder,
+      Moves moves,
       Mailboxes mailboxes,
-      Subscriptions subscriptions,
-      Releases releases) {
+      Subscriptions subscriptions) {
     this.cluster = cluster;
     this.time = time;
     this.events = events;
     this.registrar = registrar;
-    this.responder = responder;
+    this.moves = moves;
     this.mailboxes = mailboxes;
     this.subscriptions = subscriptions;
-    this.releases = releases;
   }
 
   void setGeneration(int generation) {
@@ -81,6 +81,7 @@ final class Activations {
     if (actor.phase == HostedActor.NEW) {
       PendingStart cause = Objects.requireNonNull(mailboxes.getMailbox(actor).pendingStart);
       start(actor, cause.getReason(), cause.getState());
+      cause.onStarting(actor);
     } else if (actor.phase == HostedActor.SUSPENDED) {
       setPhase(actor, HostedActor.RUNNING, ActorEvent.RESUMED);
       ActorMailbox mailbox = mailboxes.getMailbox(actor);
@@ -121,7 +122,12 @@ final class Activations {
       registrar.release(actor);
     } else if (actor.mailbox != null) {
       // Their callers have given up, and their senders may have had successors since.
-      actor.mailbox.removeMessages(message -> mailboxes.release(actor, message));
+      actor.mailbox.removeMessages(
+          message -> {
+            mailboxes.release(actor, message);
+            moves.arrivals.refuse(
+                ((Delivery) message).toBuffered(cluster.getState(), 0), DeadLetters.LEASE_LOST);
+          });
       mailboxes.schedule(actor.mailbox);
     }
   }
@@ -143,7 +149,7 @@ final class Activations {
 
   void handleDeclined(HostedActor actor, boolean isBusy) {
     cancelHandOver(actor);
-    actor.declineMove(isBusy ? MoveResult.BUSY : MoveResult.IMMOVABLE);
+    moves.departures.handleDecline(actor, isBusy ? MoveResult.BUSY : MoveResult.IMMOVABLE);
   }
 
   /**
@@ -162,49 +168,41 @@ final class Activations {
     emitEvent(
         events, actor, reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
     subscriptions.terminate(actor);
-    boolean isStartFailure =
-        actor.mailbox != null && actor.mailbox.isStarting && reason != StopReason.LOST;
-    returnMessages(
-        actor,
-        isStartFailure
-            ? new Outcome.Refused<>(Refusal.START_FAILED, cause == null ? "" : cause)
-            : null);
+    boolean hasFailed = reason == StopReason.FAILED;
+    ActorMailbox mailbox = mailboxes.getMailbox(actor);
+    PendingStart start = mailbox.pendingStart;
+    byte[] nextState = actor.hostedKind.movedStates.wrapState(actor, state);
+    if (hasFailed && start != null && moves.departures.tryStartReturn(actor, start)) {
+      mailbox.pendingStart = null;
+      nextState = start.getState();
+    } else if (mailbox.isStarting && reason != StopReason.LOST) {
+      refuseMessages(
+          actor, new Outcome.Refused<>(Refusal.START_FAILED, cause == null ? "" : cause));
+    }
     completeStart(actor, Refusal.START_FAILED);
     notifyStartListeners(actor);
-    if (!actor.reportEnd(
-            actor.hostedKind.movedStates.wrapState(actor, state),
-            reason == StopReason.FAILED ? null : cause)
-        && actor.isRegistered()) {
-      releases.add(actor);
-    }
+    moves.departures.handleEnd(actor, nextState, hasFailed ? null : cause, takeMessages(actor));
   }
 
-  /**
-   * Empties the mailbox of an actor that has ended. Its messages get {@code refusal}, or if that is
-   * null go back to their callers to find a successor, unless a later message may have done so.
-   */
-  void returnMessages(HostedActor actor, @Nullable Outcome<?> refusal) {
+  /** Refuses what is left in the mailbox of an actor that has ended. */
+  void refuseMessages(HostedActor actor, Outcome.Refused<?> refusal) {
+    takeMessages(actor).forEach(message -> moves.arrivals.refuse(message, refusal));
+  }
+
+  /** Empties the mailbox of an actor that has ended, and returns the messages among its inputs. */
+  private List<BufferedMessage> takeMessages(HostedActor actor) {
+    List<BufferedMessage> messages = new ArrayList<>(0);
     ActorMailbox mailbox = actor.mailbox;
-    if (mailbox == null) {
-      return;
-    }
-    mailbox.urgentInput = mailbox.urgentInput instanceof Input.Stop ? mailbox.urgentInput : null;
-    boolean mayBounce = refusal == null && actor.isRegistered() && !actor.isHoldingMessages();
-    for (Input input = mailbox.poll(false); input != null; input = mailbox.poll(false)) {
-      mailboxes.release(actor, input);
-      if (input instanceof Delivery message && message.hasCaller(cluster.getState())) {
-        if (mayBounce
-            && message.isDirect
-            && responder.canBounceLate(message.callerSlot, message.envelope)) {
-          responder.bounce(message.callerSlot, message.envelope, cluster.getSelfSlot());
-        } else {
-          responder.reject(
-              message.callerSlot,
-              message.envelope,
-              refusal == null ? new Outcome.Refused<>(Refusal.UNAVAILABLE) : refusal);
+    if (mailbox != null) {
+      mailbox.urgentInput = mailbox.urgentInput instanceof Input.Stop ? mailbox.urgentInput : null;
+      for (Input input = mailbox.poll(false); input != null; input = mailbox.poll(false)) {
+        mailboxes.release(actor, input);
+        if (input instanceof Delivery message) {
+          messages.add(message.toBuffered(cluster.getState(), message.getQueuedNanos()));
         }
       }
     }
+    return messages;
   }
 
   void emitEvent(EventSink sink, HostedActor actor, ActorEvent event, @Nullable StopReason reason) {
@@ -241,7 +239,7 @@ final class Activations {
     }
     mailbox.pendingStart = null;
     if (refusal == null) {
-      cause.onStarted(actor.getFencingToken());
+      cause.onStarted(actor);
     } else {
       cause.onRefused(refusal);
     }

@@ -4,7 +4,6 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
-import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ApplicationCatalog;
@@ -21,11 +20,13 @@ import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.RegistrationPrefetcher;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.registry.TransferQueue;
+import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.ActorEvent;
@@ -36,7 +37,6 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.RegistryMessages;
-import io.kinetra.core.wire.RoutingMessages;
 import io.kinetra.core.wire.WatchMessages;
 import java.util.Comparator;
 import java.util.List;
@@ -63,7 +63,7 @@ public final class ActorRuntime {
   private final Effects effects;
   private final Watches watches;
   private final Subscriptions subscriptions;
-  private final Releases releases;
+
   private final Activations activations;
   private final HostedKinds kinds;
   private final Router router;
@@ -101,11 +101,10 @@ public final class ActorRuntime {
     scheduler = createScheduler(config, driver, environment, callbacks);
     effects = new Effects(config, catalog, time, output, environment.nodeAddress());
     watches = new Watches(config, cluster, sender, router, mailboxes, admission);
-    subscriptions = new Subscriptions(cluster, sender, config.get(DataConfig.MAX_PENDING_REQUESTS));
-    releases = new Releases(registrar, sender, cluster, time);
-    activations =
-        new Activations(
-            cluster, time, events, registrar, responder, mailboxes, subscriptions, releases);
+    subscriptions =
+        new Subscriptions(
+            cluster, sender.getLinks(), responder, config.get(DataConfig.MAX_PENDING_REQUESTS));
+
     kinds = createKinds(catalog, callbacks);
     moves =
         new Moves(
@@ -121,9 +120,12 @@ public final class ActorRuntime {
             output,
             new SeededRandom(
                 SeededRandom.deriveSeed(identity.randomSeed(), PLACEMENT_STREAM_LABEL)));
+    activations =
+        new Activations(cluster, time, events, registrar, moves, mailboxes, subscriptions);
     deliveries =
         new Deliveries(
             cluster,
+            time,
             registrar,
             directory,
             responder,
@@ -215,12 +217,11 @@ public final class ActorRuntime {
       case UNWATCH -> subscriptions.remove(slot, ((WatchMessages.Unwatch) message).watchId());
       case GRANT -> registrar.handleGrant(slot, (RegistryMessages.Grant) message);
       case DENY -> registrar.handleDeny(slot, (RegistryMessages.Deny) message);
-      case MIGRATE -> moves.arrivals.handleMigrate(slot, (HostingMessages.Migrate) message);
+      case MIGRATE -> moves.departures.handleMigrate(slot, (HostingMessages.Migrate) message);
       case MIGRATED -> moves.departures.handleMigrated(slot, (HostingMessages.Migrated) message);
       case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
           moves.policy.handleMessage(slot, message);
-      case FORWARD -> deliveries.handleForward((RoutingMessages.Forward) message);
-      case DEPARTING -> router.handleMessage(slot, message);
+
       case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->
           throw new IllegalArgumentException("type=" + message.type() + " is not a host's message");
@@ -247,7 +248,7 @@ public final class ActorRuntime {
       quarantine.add(actor.getKey());
       events.onApplicationFailure(time.getNowNanos(), actor.toString(), evidence);
       activations.end(actor, StopReason.FAILED, null, cause);
-      activations.returnMessages(actor, null);
+      activations.refuseMessages(actor, DeadLetters.LEASE_LOST); // If it had lost its name before.
     }
   }
 
@@ -301,9 +302,9 @@ public final class ActorRuntime {
     scheduler.runFastTurns();
   }
 
-  /** Advances releases and moves. */
+  /** Advances moves and stops. */
   public void poll() {
-    releases.poll();
+
     moves.poll();
   }
 
@@ -312,9 +313,7 @@ public final class ActorRuntime {
       return time.getNowNanos();
     }
     return isRunning
-        ? Math.min(
-            cluster.getState().leaseExpiryNanos(),
-            Math.min(moves.getNextDeadlineNanos(), releases.getNextDeadlineNanos()))
+        ? Math.min(cluster.getState().leaseExpiryNanos(), moves.getNextDeadlineNanos())
         : Long.MAX_VALUE;
   }
 
@@ -391,7 +390,7 @@ public final class ActorRuntime {
 
     @Override
     public void onLateTurn(HostedActor actor) {
-      activations.returnMessages(actor, new Outcome.Refused<>(Refusal.UNAVAILABLE));
+      activations.refuseMessages(actor, DeadLetters.LEASE_LOST);
     }
 
     @Override
@@ -410,8 +409,8 @@ public final class ActorRuntime {
     }
 
     @Override
-    public void deliverBuffered(HostedActor actor, int slot, Envelope envelope) {
-      deliveries.deliverBuffered(actor, slot, envelope);
+    public void deliverBuffered(HostedActor actor, BufferedMessage message) {
+      deliveries.deliverBuffered(actor, message);
     }
   }
 }

@@ -5,19 +5,22 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Arrivals;
+import io.kinetra.core.data.migration.BufferedMessage;
+import io.kinetra.core.data.migration.DepartureBuffers;
 import io.kinetra.core.data.migration.HostSelector;
+import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.Resolution;
 import io.kinetra.core.data.routing.LocalReceiver;
 import io.kinetra.core.data.routing.Responder;
-import io.kinetra.core.model.View;
+import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
-import io.kinetra.core.wire.RoutingMessages;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +37,9 @@ final class Deliveries implements LocalReceiver {
     }
 
     @Override
-    public void onStarted(long token) {
+    public void onStarted(MovableActor actor) {
       if (request.hasCaller(cluster.getState())) {
-        responder.sendOwner(request.callerSlot, request.envelope, token);
+        responder.sendOwner(actor, request.callerSlot, request.envelope);
       }
     }
 
@@ -49,12 +52,14 @@ final class Deliveries implements LocalReceiver {
   }
 
   private final ClusterContext cluster;
+  private final LoopTime time;
   private final Registrar<HostedActor> registrar;
   private final Directory directory;
   private final Responder responder;
   private final HostedKinds kinds;
   private final HostSelector hosts;
   private final Arrivals arrivals;
+  private final DepartureBuffers buffers;
   private final Activations activations;
   private final Subscriptions subscriptions;
   private final Mailboxes mailboxes;
@@ -62,6 +67,7 @@ final class Deliveries implements LocalReceiver {
 
   Deliveries(
       ClusterContext cluster,
+      LoopTime time,
       Registrar<HostedActor> registrar,
       Directory directory,
       Responder responder,
@@ -72,12 +78,14 @@ final class Deliveries implements LocalReceiver {
       Mailboxes mailboxes,
       Admission admission) {
     this.cluster = cluster;
+    this.time = time;
     this.registrar = registrar;
     this.directory = directory;
     this.responder = responder;
     this.kinds = kinds;
     hosts = moves.hosts;
     arrivals = moves.arrivals;
+    buffers = moves.buffers;
     this.activations = activations;
     this.subscriptions = subscriptions;
     this.mailboxes = mailboxes;
@@ -88,26 +96,25 @@ final class Deliveries implements LocalReceiver {
     refuseIfSet(slot, envelope, route(slot, envelope, null));
   }
 
-  /** Handles a request that another member has passed on, unless its caller has left. */
-  void handleForward(RoutingMessages.Forward forward) {
-    View view = cluster.getView();
-    if (view.isOccupied(forward.callerSlot())
-        && view.getGeneration(forward.callerSlot()) == forward.callerGeneration()) {
-      handleEnvelope(forward.callerSlot(), forward.envelope());
-    }
-  }
-
   @Override
   public @Nullable Refusal receiveLocally(Envelope envelope, @Nullable ActorKey sender) {
     return route(cluster.getSelfSlot(), envelope, sender);
   }
 
-  /** Handles a message that waited for a move, and so has already been admitted. */
-  void deliverBuffered(HostedActor actor, int slot, Envelope envelope) {
-    refuseIfSet(
-        slot,
-        envelope,
-        dispatch(actor, new Delivery(cluster.getState(), slot, envelope, null, false)));
+  /** Handles a message that waited for a move or a stop, and so has already been admitted. */
+  void deliverBuffered(HostedActor actor, BufferedMessage buffered) {
+    Delivery message =
+        new Delivery(
+            cluster.getState(),
+            buffered.slot(),
+            buffered.envelope(),
+            null,
+            buffered.hasCaller(cluster.getView()));
+    if (isForHandler(actor, message.envelope)) {
+      mailboxes.addBuffered(actor, message, buffered.receivedNanos());
+    } else {
+      refuseIfSet(message.callerSlot, message.envelope, answerWithoutHandler(actor, message));
+    }
   }
 
   /** Returns null, or the refusal that the caller must get. */
@@ -128,9 +135,10 @@ final class Deliveries implements LocalReceiver {
     if (actor == null || !(actor.isRegistered() || actor.isInTransit())) {
       return handleUnhosted(message, isBlocked || actor != null);
     }
-    if (isBlocked || !actor.tryBuffer(message.callerSlot, message.envelope)) {
-      int target = actor.getRedirectSlot();
-      bounce(message, target < 0 ? cluster.getSelfSlot() : target);
+    // A move's target is named only once it has confirmed, so until then callers keep their
+    // messages.
+    if (isBlocked || !buffers.tryBuffer(actor, toBuffered(message))) {
+      bounce(message, cluster.getSelfSlot());
     }
     return null;
   }
@@ -144,16 +152,15 @@ final class Deliveries implements LocalReceiver {
         && !isPrimary(envelope)
         && kinds.canHost(envelope.key())) {
       Refusal refusal = checkStart(envelope);
-      return refusal != null ? refusal : arrivals.tryStart(message.callerSlot, envelope);
+      if (refusal == null) {
+        arrivals.startDelegated(toBuffered(message));
+      }
+      return refusal;
     }
     if (resolution.status() == Resolution.Status.ELSEWHERE) {
-      if (isPrimary(envelope)) {
-        responder.redirect(message.callerSlot, envelope, resolution.slot());
-      } else {
-        bounce(message, resolution.slot());
-      }
+      bounce(message, resolution.slot());
     } else if (resolution.status() == Resolution.Status.UNAVAILABLE) {
-      return Refusal.UNAVAILABLE;
+      return handleUnavailable(message);
     } else if (!kinds.canHost(envelope.key())) {
       return delegateStart(message, mustWait);
     } else if (mustWait) {
@@ -162,6 +169,24 @@ final class Deliveries implements LocalReceiver {
       return tryStart(message);
     }
     return null;
+  }
+
+  /**
+   * Unless a member has failed, the shard only waits for a slow one, and so does a one-way message.
+   */
+  private @Nullable Refusal handleUnavailable(Delivery message) {
+    ClusterState state = cluster.getState();
+    if (message.envelope.type() != DataMessageType.TELL
+        || !state.deadSlots().isEmpty()
+        || time.getNowNanos() < state.fenceNanos()) {
+      return Refusal.UNAVAILABLE;
+    }
+    bounce(message, cluster.getSelfSlot());
+    return null;
+  }
+
+  private BufferedMessage toBuffered(Delivery message) {
+    return message.toBuffered(cluster.getState(), time.getNowNanos());
   }
 
   private boolean isPrimary(Envelope envelope) {
@@ -192,10 +217,7 @@ final class Deliveries implements LocalReceiver {
    * Returns null if {@code envelope} may start an actor for its free name here, or else why not.
    */
   private @Nullable Refusal checkStart(Envelope envelope) {
-    return envelope.type() == DataMessageType.CREATE
-            || (envelope.isActivating() && kinds.isActivatedOnDemand(envelope.key()))
-        ? kinds.checkAdmission(envelope.key())
-        : Refusal.NOT_FOUND;
+    return kinds.isStartedBy(envelope) ? kinds.checkAdmission(envelope.key()) : Refusal.NOT_FOUND;
   }
 
   /** Starts the actor of a free name in an own shard; returns null, or why it did not. */
@@ -221,24 +243,36 @@ final class Deliveries implements LocalReceiver {
 
   /** Handles a message for an actor that is running. */
   private @Nullable Refusal dispatch(HostedActor actor, Delivery message) {
-    Envelope envelope = message.envelope;
-    if (envelope.pinnedToken() != 0 && envelope.pinnedToken() != actor.getFencingToken()) {
-      return Refusal.NOT_FOUND;
-    }
-    if (!actor.tryAcceptInOrder(cluster.getView(), message.callerSlot, envelope)) {
+    if (!actor.tryAcceptInOrder(cluster.getView(), message.callerSlot, message.envelope)) {
       return Refusal.UNAVAILABLE;
     }
-    if (!message.isRequest() && envelope.type() != DataMessageType.TELL) {
-      ActorMailbox mailbox = actor.mailbox;
-      return mailbox != null && mailbox.isStarting
-          ? answerAfterStart(mailbox, message)
-          : answerWithOwner(actor, message);
+    if (!isForHandler(actor, message.envelope)) {
+      return answerWithoutHandler(actor, message);
     }
-    if (message.isDirect && !admission.tryAdmit(actor, message)) {
+    if (!admission.tryAdmit(actor, message)) {
       return Refusal.OVERLOADED;
     }
     mailboxes.add(actor, message);
     return null;
+  }
+
+  private static boolean isForHandler(HostedActor actor, Envelope envelope) {
+    return (envelope.type() == DataMessageType.ASK || envelope.type() == DataMessageType.TELL)
+        && !isPinnedToOther(actor, envelope);
+  }
+
+  private static boolean isPinnedToOther(HostedActor actor, Envelope envelope) {
+    return envelope.pinnedToken() != 0 && envelope.pinnedToken() != actor.getFencingToken();
+  }
+
+  private @Nullable Refusal answerWithoutHandler(HostedActor actor, Delivery message) {
+    if (isPinnedToOther(actor, message.envelope)) {
+      return Refusal.NOT_FOUND;
+    }
+    ActorMailbox mailbox = actor.mailbox;
+    return mailbox != null && mailbox.isStarting
+        ? answerAfterStart(mailbox, message)
+        : answerWithOwner(actor, message);
   }
 
   /** An activation is no owner until its start callback has returned. */
@@ -274,8 +308,7 @@ final class Deliveries implements LocalReceiver {
             Codecs.fromBytes(Codecs.LONG, envelope.payload()))) {
       return Refusal.OVERLOADED;
     }
-    responder.sendOwner(message.callerSlot, envelope, actor.getFencingToken());
-    actor.noteOutput(message.callerSlot);
+    responder.sendOwner(actor, message.callerSlot, envelope);
     return null;
   }
 

@@ -2,6 +2,7 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessageType;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class Delivery extends Input.Message {
   final Envelope envelope;
   final int callerSlot;
-
-  /** Whether the caller sent it here, and not to a host that has passed it on. */
-  final boolean isDirect;
 
   /** The view in which the message arrived. */
   private final View view;
@@ -27,14 +25,19 @@ final class Delivery extends Input.Message {
       int callerSlot,
       Envelope envelope,
       @Nullable ActorKey sender,
-      boolean isDirect) {
+      boolean hasCaller) {
     super(envelope.payload(), envelope.type() == DataMessageType.ASK);
     this.envelope = envelope;
     this.callerSlot = callerSlot;
     this.sender = sender;
-    this.isDirect = isDirect;
+
     view = state.view();
-    hostGeneration = state.generation();
+    hostGeneration = hasCaller ? state.generation() : -1;
+  }
+
+  BufferedMessage toBuffered(ClusterState state, long receivedNanos) {
+    int generation = hasCaller(state) ? view.getGeneration(callerSlot) : 0;
+    return new BufferedMessage(callerSlot, generation, envelope, receivedNanos);
   }
 
   @Override

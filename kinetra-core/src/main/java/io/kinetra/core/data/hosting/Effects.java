@@ -33,6 +33,10 @@ final class Effects {
   private static final int MAX_BATCH_COUNT = 1_024;
   private static final int MAX_BATCH_BYTES = 8 << 20;
 
+  private static final String STORE_EFFECT_PREFIX = "kinetra.checkpoint.";
+  private static final long SLOW_STORE_NANOS = 250_000_000;
+  private static final long STORE_RECOVERY_NANOS = 5_000_000_000L;
+
   /** The calls of one effect; a batch counts once in {@code runningCount}. */
   private static final class EffectQueue {
     final String name;
@@ -82,6 +86,9 @@ final class Effects {
         timeout.cancel();
         pendingCount--;
         queue.failedCount += outcome instanceof Outcome.Ok ? 0 : 1;
+        if (!(outcome instanceof Outcome.Ok) && queue.name.startsWith(STORE_EFFECT_PREFIX)) {
+          storeRecoveryEndNanos = time.getNowNanos() + STORE_RECOVERY_NANOS;
+        }
         callback.accept(outcome);
         callback = null;
       }
@@ -99,6 +106,7 @@ final class Effects {
   private final Long2ObjectOpenHashMap<List<Invocation>> running = new Long2ObjectOpenHashMap<>();
   private long nextId = 1;
   private int pendingCount;
+  private long storeRecoveryEndNanos = Long.MIN_VALUE;
 
   Effects(
       Config config,
@@ -129,6 +137,18 @@ final class Effects {
   /** Returns the number of calls whose callers have no outcome yet. */
   int getPendingCount() {
     return pendingCount;
+  }
+
+  /** Returns whether no call to the checkpoint store is slow now or has failed lately. */
+  boolean isStoreResponsive() {
+    long nowNanos = time.getNowNanos();
+    return nowNanos >= storeRecoveryEndNanos
+        && running.values().stream()
+            .map(batch -> batch.get(0))
+            .noneMatch(
+                call ->
+                    nowNanos - call.startNanos > SLOW_STORE_NANOS
+                        && call.queue.name.startsWith(STORE_EFFECT_PREFIX));
   }
 
   List<EffectStatus> getStatuses() {

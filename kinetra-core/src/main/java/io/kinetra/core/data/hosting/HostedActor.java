@@ -6,9 +6,8 @@ import io.kinetra.core.actor.ActivationRecord;
 import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.migration.MoveResult;
+import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.placement.PlacedActor;
-import io.kinetra.core.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
 
     void requestHandOver(HostedActor actor, HandOverRequest request);
 
-    void deliverBuffered(HostedActor actor, int slot, Envelope envelope);
+    void deliverBuffered(HostedActor actor, BufferedMessage message);
   }
 
   // Bytes, because an idle actor may take only 256 of them.
@@ -131,15 +130,6 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
     recentMessageCount = recentMessageCount * decay + messageCount;
   }
 
-  /** Passes the end of the activation to its move; returns whether that releases the name. */
-  boolean reportEnd(byte @Nullable [] state, @Nullable String loss) {
-    return reportStop(state, loss);
-  }
-
-  void declineMove(MoveResult result) {
-    reportDecline(result);
-  }
-
   @Override
   protected void onGranted() {
     hostedKind.listener.onGranted(this);
@@ -156,8 +146,8 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   }
 
   @Override
-  protected void deliverBuffered(int slot, Envelope envelope) {
-    hostedKind.listener.deliverBuffered(this, slot, envelope);
+  protected void deliverBuffered(BufferedMessage message) {
+    hostedKind.listener.deliverBuffered(this, message);
   }
 
   private float getDecay(long nowNanos) {

@@ -9,6 +9,8 @@ import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.Predecessor;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.List;
@@ -85,8 +87,19 @@ final class HostedKinds implements ActorHost {
   }
 
   @Override
-  public boolean isActivatedOnDemand(ActorKey key) {
-    return getKind(key).kind.isActivatedOnDemand();
+  public boolean isStartedBy(Envelope envelope) {
+    return envelope.type() == DataMessageType.CREATE
+        || (envelope.isActivating() && getKind(envelope.key()).kind.isActivatedOnDemand());
+  }
+
+  @Override
+  public boolean isQuarantined(ActorKey key) {
+    return admission.checkStart(key, 0) == Refusal.QUARANTINED;
+  }
+
+  @Override
+  public boolean isStoreResponsive() {
+    return effects.isStoreResponsive();
   }
 
   @Override

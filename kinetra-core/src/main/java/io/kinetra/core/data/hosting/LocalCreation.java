@@ -8,6 +8,7 @@ import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
 import java.util.function.Consumer;
 
@@ -43,7 +44,8 @@ final class LocalCreation implements PendingStart {
   }
 
   @Override
-  public void onStarted(long token) {
+  public void onStarted(MovableActor actor) {
+    long token = actor.getFencingToken();
     Owner owner =
         cluster.createOwner(cluster.getSelfSlot(), cluster.getState().refutation(), token);
     complete(new Outcome.Ok<>(owner, owner.host(), token));

@@ -38,6 +38,13 @@ final class Mailboxes {
     }
   }
 
+  /** Queues a message for {@code actor} that has waited on this node since {@code queuedNanos}. */
+  void addBuffered(HostedActor actor, Input input, long queuedNanos) {
+    ActorMailbox mailbox = getMailbox(actor);
+    mailbox.add(input, queuedNanos);
+    accept(mailbox, input);
+  }
+
   /** Queues {@code input} before the other inputs of {@code actor}. */
   void addFirst(HostedActor actor, Input input) {
     ActorMailbox mailbox = getMailbox(actor);

@@ -8,6 +8,7 @@ import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Arrivals;
+import io.kinetra.core.data.migration.DepartureBuffers;
 import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
@@ -15,7 +16,6 @@ import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
-import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.random.SeededRandom;
@@ -24,6 +24,7 @@ import io.kinetra.core.random.SeededRandom;
 final class Moves implements PlacementPolicy.Counters {
   final HostSelector hosts;
   final Arrivals arrivals;
+  final DepartureBuffers buffers;
   final Departures departures;
   final PlacementPolicy policy;
   private final HostedKinds kinds;
@@ -42,13 +43,15 @@ final class Moves implements PlacementPolicy.Counters {
       DataOutput output,
       SeededRandom random) {
     this.kinds = kinds;
-    Responder responder = router.getResponder();
+
     hosts = new HostSelector(cluster);
-    arrivals = new Arrivals(cluster, sender, kinds, directory, registrar, responder);
+    arrivals =
+        new Arrivals(cluster, time, sender, kinds, directory, registrar, router.getResponder());
+    buffers = new DepartureBuffers(config, cluster, time, arrivals);
     departures =
         new Departures(
-            cluster, time, sender, events, kinds, router, responder, directory, registrar, hosts,
-            arrivals);
+            cluster, time, sender, events, kinds, router, directory, registrar, hosts, arrivals,
+            buffers);
     policy =
         new PlacementPolicy(
             config,

@@ -116,9 +116,7 @@ final class OutputDispatcher {
     if (output instanceof Output.Answer answer) {
       Delivery request = (Delivery) answer.request();
       if (source != null && canSend && request.hasCaller(cluster.getState())) {
-        source.noteOutput(request.callerSlot);
-        responder.reply(
-            request.callerSlot, request.envelope.id(), source.getFencingToken(), answer.payload());
+        responder.reply(source, request.callerSlot, request.envelope.id(), answer.payload());
       }
     } else if (output instanceof Call<?> call) {
       startCall(source, call, canSend);
@@ -143,7 +141,7 @@ final class OutputDispatcher {
   private boolean sendOneWay(@Nullable HostedActor source, Output.Tell tell, boolean canSend) {
     Refusal refusal =
         canSend
-            ? router.sendOneWay(tell.target(), tell.payload(), noteOutput(source, tell.target()))
+            ? router.sendOneWay(tell.target(), tell.payload(), getKey(source))
             : Refusal.UNAVAILABLE;
     observe(source, tell.target());
     // The tell of a parallel kind has already returned true.
@@ -162,7 +160,7 @@ final class OutputDispatcher {
     if (output instanceof Output.Cancel cancel) {
       cancel.subscription().cancelRegistration();
     } else if (output instanceof Watch<?> watch) {
-      noteOutput(source, watch.getTarget());
+
       watches.start(source, watch, canSend);
     } else if (output instanceof Output.Drop drop) {
       router.getDeadLetters().drop(drop.key(), drop.payload(), drop.refusal());
@@ -183,9 +181,7 @@ final class OutputDispatcher {
     if (output instanceof Output.Publish publish && source.isRunning()) {
       subscriptions.publish(source, publish.payload());
     } else if (output instanceof Output.Rejection rejection && source.isRunning()) {
-      Delivery request = (Delivery) rejection.request();
-      source.noteOutput(request.callerSlot);
-      reject(request, rejection.outcome());
+      reject((Delivery) rejection.request(), rejection.outcome());
     } else if (output instanceof Output.Started) {
       activations.handleStarted(source);
     } else if (output instanceof Output.Stopped stopped) {
@@ -220,10 +216,7 @@ final class OutputDispatcher {
               : call.getType() == Call.Type.LOOKUP
                   ? DataMessageType.LOOKUP
                   : DataMessageType.CREATE;
-      router.sendRequest(
-          new CallRequest(type, source, call),
-          call.takePayload(),
-          noteOutput(source, call.getTarget()));
+      router.sendRequest(new CallRequest(type, source, call), call.takePayload(), getKey(source));
       if (type == DataMessageType.ASK) {
         observe(source, call.getTarget());
       }
@@ -250,13 +243,7 @@ final class OutputDispatcher {
     }
   }
 
-  /** Notes that {@code source} sends to {@code target}, and returns its name. */
-  private static @Nullable ActorKey noteOutput(
-      @Nullable HostedActor source, ActorRef<?, ?> target) {
-    if (source == null) {
-      return null;
-    }
-    source.noteOutput(target.key());
-    return source.getKey();
+  private static @Nullable ActorKey getKey(@Nullable HostedActor source) {
+    return source == null ? null : source.getKey();
   }
 }

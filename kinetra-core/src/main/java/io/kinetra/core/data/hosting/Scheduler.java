@@ -2,6 +2,7 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ActivationRecord;
 import io.kinetra.core.actor.ActorExecutor;
@@ -208,13 +209,20 @@ final class Scheduler implements DirectPort {
     turn.cancel();
     assignedNanos -= assignment.weightNanos();
     ActorMailbox mailbox = assignment.mailbox();
+    Outcome.Refused<?> refusal = new Outcome.Refused<>(Refusal.QUARANTINED, cause);
     for (int index = 0; index < turn.getInputCount(); index++) {
       Input input = turn.getInput(index);
       if (!input.isUrgent()) {
         mailboxes.release(mailbox.actor, input);
       }
       if (input instanceof Delivery message) {
-        listener.reject(message, new Outcome.Unknown<>(cause, true));
+        boolean isDropped = !message.isRequest() && index > turn.getHandledCount();
+        listener.reject(message, isDropped ? refusal : new Outcome.Unknown<>(cause, true));
+      }
+    }
+    for (Object output : turn.getOutputs().toArray()) { // The stuck thread may still add some.
+      if (output instanceof Output.Tell tell) {
+        listener.release(null, new Output.Drop(tell.target().key(), tell.payload(), refusal));
       }
     }
     return mailbox.actor; // The mailbox stays in its turn, so the activation never runs again.
@@ -275,7 +283,8 @@ final class Scheduler implements DirectPort {
     int count = hasSerialThread ? mailbox.getCount() : 0;
     long startNanos = time.getNowNanos();
     for (int index = 1; index <= count; index++) {
-      nodeScope.runCallback(time.getNowNanos(), Objects.requireNonNull(mailbox.poll(false)));
+      nodeScope.runCallback(
+          time.getNowNanos(), recheckLookup(Objects.requireNonNull(mailbox.poll(false))));
       if (index % CLOCK_STRIDE == 0 || index == count) {
         refreshTime();
         releaseNodeCalls();
@@ -425,10 +434,20 @@ final class Scheduler implements DirectPort {
             new Outcome.Refused<>(
                 Refusal.OVERLOADED, "the request waited too long in the actor's mailbox"));
       } else {
-        turn.addInput(input);
+        turn.addInput(recheckLookup(input));
         expectedNanos += actor.getCostNanos();
       }
     }
+  }
+
+  /** Returns {@code input}, or a refusal if it names an owner that has died while it waited. */
+  private Input recheckLookup(Input input) {
+    return input instanceof Input.Result result
+            && result.call.getType() == Call.Type.LOOKUP
+            && result.outcome instanceof Outcome.Ok<?> ok
+            && !(cluster.isLeased() && cluster.isLive((Owner) ok.value()))
+        ? new Input.Result(result.call, new Outcome.Refused<>(Refusal.UNAVAILABLE))
+        : input;
   }
 
   /** The lease is checked on the clock reading that followed the last handler. */

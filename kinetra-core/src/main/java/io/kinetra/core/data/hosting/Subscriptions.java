@@ -2,8 +2,9 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.link.LinkLayer;
+import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.wire.WatchMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -32,15 +33,18 @@ final class Subscriptions {
   }
 
   private final ClusterContext cluster;
-  private final DataSender sender;
+  private final LinkLayer links;
+  private final Responder responder;
   private final int maxSubscriberCount;
   private final Object2ObjectOpenHashMap<ActorKey, Topic> topics = new Object2ObjectOpenHashMap<>();
   private final Object2ObjectLinkedOpenHashMap<Subscriber, Topic> topicsBySubscriber =
       new Object2ObjectLinkedOpenHashMap<>();
 
-  Subscriptions(ClusterContext cluster, DataSender sender, int maxSubscriberCount) {
+  Subscriptions(
+      ClusterContext cluster, LinkLayer links, Responder responder, int maxSubscriberCount) {
     this.cluster = cluster;
-    this.sender = sender;
+    this.links = links;
+    this.responder = responder;
     this.maxSubscriberCount = maxSubscriberCount;
   }
 
@@ -72,12 +76,12 @@ final class Subscriptions {
     topic.sequence++;
 
     for (Subscriber subscriber : topic.subscribers) {
-      if (sender.getLinks().hasCapacity(subscriber.slot(), body.length)) {
-        sender.send(
+      if (links.hasCapacity(subscriber.slot(), body.length)) {
+        responder.sendAnswer(
+            publisher,
             subscriber.slot(),
             new WatchMessages.Update(
                 subscriber.watchId(), publisher.getFencingToken(), topic.sequence, body));
-        publisher.noteOutput(subscriber.slot());
       }
     }
   }
@@ -88,8 +92,8 @@ final class Subscriptions {
     if (topic != null) {
       for (Subscriber subscriber : topic.subscribers) {
         topicsBySubscriber.remove(subscriber);
-        sender.send(subscriber.slot(), new WatchMessages.Terminated(subscriber.watchId()));
-        publisher.noteOutput(subscriber.slot());
+        responder.sendAnswer(
+            publisher, subscriber.slot(), new WatchMessages.Terminated(subscriber.watchId()));
       }
     }
   }

@@ -106,7 +106,10 @@ final class Watches {
     watch.setRegistration(attachment);
     if (canSend && !watch.isRefused() && attachments.size() < maxWatchCount) {
       attachments.put(attachment.watchId, attachment);
-      router.sendRequest(attachment, Codecs.toBytes(Codecs.LONG, attachment.watchId), null);
+      router.sendRequest(
+          attachment,
+          Codecs.toBytes(Codecs.LONG, attachment.watchId),
+          watcher == null ? null : watcher.getKey());
     } else {
       attachment.terminate();
     }

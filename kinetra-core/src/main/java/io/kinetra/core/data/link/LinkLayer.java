@@ -180,12 +180,21 @@ public final class LinkLayer implements Loop {
 
   /** Like {@link #createFence()}, for the messages to one member. */
   public AckFence createFence(int slot) {
+    return createFence(slot, /* isUrgent= */ true);
+  }
+
+  /** Like {@link #createPassiveFence()}, for the messages to one member. */
+  public AckFence createPassiveFence(int slot) {
+    return createFence(slot, /* isUrgent= */ false);
+  }
+
+  private AckFence createFence(int slot, boolean isUrgent) {
     SnapshotFence fence = new SnapshotFence();
     if (slot == table.getState().selfSlot()) {
       fence.addLoopback(loopback);
     }
-    outgoing.addLinkTo(fence, slot, /* isUrgent= */ true);
-    routed.addStreamTo(fence, slot, /* isUrgent= */ true);
+    outgoing.addLinkTo(fence, slot, isUrgent);
+    routed.addStreamTo(fence, slot, isUrgent);
     return fence;
   }
 

@@ -2,6 +2,7 @@ package io.kinetra.core.data.migration;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.Predecessor;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,12 @@ public interface ActorHost {
   /** Returns null if this node may take one more actor of this kind now, or else why not. */
   @Nullable Refusal checkAdmission(ActorKey key);
 
-  /** Returns whether the kind of {@code key}, which this node runs, is activated on demand. */
-  boolean isActivatedOnDemand(ActorKey key);
+  /**
+   * Returns whether {@code envelope}, whose kind this node runs, starts an actor for a free name.
+   */
+  boolean isStartedBy(Envelope envelope);
+
+  boolean isQuarantined(ActorKey key);
 
   /**
    * Adds an activation, in place of any record of {@code key}, that starts once it has the name.
@@ -20,4 +25,9 @@ public interface ActorHost {
 
   /** Returns whether this node awaits no effect. */
   boolean areEffectsComplete();
+
+  /**
+   * Returns whether a successor could restore a durable state promptly, as far as this node sees.
+   */
+  boolean isStoreResponsive();
 }

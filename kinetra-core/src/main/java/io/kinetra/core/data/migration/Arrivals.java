@@ -1,10 +1,12 @@
 package io.kinetra.core.data.migration;
 
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Responder;
@@ -13,53 +15,48 @@ import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.HostingMessages.Answer;
 import io.kinetra.core.wire.Predecessor;
-import java.util.Objects;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts the actors that another member has chosen this node for: those that move here, and new
- * ones whose primary does not run their kind. Their messages wait until the name is granted.
+ * Starts the successors of ended activations, and new actors whose primary does not run their kind.
+ * Further messages bounce until the name is granted, because a claim can be denied.
  */
 public final class Arrivals {
+  /** From this attempt on, a one-way message waits for its claim, to learn why the start fails. */
+  private static final int MIN_KEPT_ATTEMPT = 8;
 
   /** One activation that waits for its name. */
-  private final class Arrival implements PendingStart, Transit {
-    private final StartReason reason;
+  private final class Arrival implements PendingStart {
     private final byte @Nullable [] state;
 
-    /** The messages that came with the state, which stay the source's until the name is granted. */
-    private final MessageBuffer carried;
+    /** The first messages, which stay their previous holder's unless the actor starts. */
+    private final ArrayDeque<BufferedMessage> messages;
 
-    private final MessageBuffer received = new MessageBuffer();
-    private final Consumer<Answer> listener;
-    private @Nullable MovableActor actor;
+    /** The first message, if it is the creation that this activation answers. */
+    private final @Nullable BufferedMessage creation;
 
-    /** Whether the first received message is the creation that this activation answers. */
-    private boolean isCreationUnanswered;
+    private final Consumer<@Nullable Refusal> listener;
+    private @Nullable Predecessor origin;
 
     Arrival(
-        StartReason reason,
         byte @Nullable [] state,
-        MessageBuffer carried,
-        Consumer<Answer> listener) {
-      this.reason = reason;
+        ArrayDeque<BufferedMessage> messages,
+        Consumer<@Nullable Refusal> listener) {
       this.state = state;
-      this.carried = carried;
+      this.messages = messages;
       this.listener = listener;
-      isCreationUnanswered = reason == StartReason.CREATED;
-    }
-
-    void claim(ActorKey key, @Nullable Predecessor predecessor, @Nullable Watermarks watermarks) {
-      directory.removeMoveHint(key);
-      actor = host.claim(key, predecessor, this);
-      actor.transit = this;
-      actor.watermarks = watermarks;
+      BufferedMessage first = state == null ? messages.peek() : null;
+      creation = first != null && first.envelope().type() == DataMessageType.CREATE ? first : null;
     }
 
     @Override
     public StartReason getReason() {
-      return reason;
+      if (state != null) {
+        return StartReason.MIGRATED;
+      }
+      return creation == null ? StartReason.ON_DEMAND : StartReason.CREATED;
     }
 
     @Override
@@ -68,86 +65,59 @@ public final class Arrivals {
     }
 
     @Override
-    public void onStarted(long token) {
-      MovableActor started = finish(Answer.STARTED);
-      carried.forEach(cluster.getView(), (slot, envelope) -> deliver(started, slot, envelope));
-      received.forEach(
-          cluster.getView(),
-          (slot, envelope) -> {
-            if (isCreationUnanswered && envelope.type() == DataMessageType.CREATE) {
-              isCreationUnanswered = false;
-              responder.sendOwner(slot, envelope, token);
-            } else {
-              deliver(started, slot, envelope);
-            }
-          });
+    public @Nullable Predecessor getOrigin() {
+      return origin;
+    }
+
+    @Override
+    public void onStarting(MovableActor actor) {
+      if (creation != null) {
+        messages.remove();
+      }
+      deliverAll(actor, messages);
+    }
+
+    @Override
+    public void onStarted(MovableActor actor) {
+      if (creation != null && creation.hasCaller(cluster.getView())) {
+        responder.sendOwner(actor, creation.slot(), creation.envelope());
+      }
+      listener.accept(null);
     }
 
     @Override
     public void onRefused(Refusal refusal) {
-      boolean wasGranted = refusal == Refusal.START_FAILED;
-      finish(wasGranted ? Answer.FAILED : Answer.REJECTED);
-      MessageBuffer.Handler refuser =
-          (slot, envelope) ->
-              responder.refuse(
-                  slot,
-                  envelope,
-                  wasGranted || envelope.type() == DataMessageType.CREATE
-                      ? refusal
-                      : Refusal.UNAVAILABLE);
-      if (wasGranted) {
-        carried.forEach(cluster.getView(), refuser);
+      if (creation != null && refusal == Refusal.START_FAILED) {
+        refuse(creation, new Outcome.Refused<>(refusal));
       }
-      received.forEach(cluster.getView(), refuser);
-    }
-
-    @Override
-    public boolean isHoldingMessages() {
-      return true;
-    }
-
-    @Override
-    public boolean tryBuffer(int slot, Envelope envelope) {
-      return budget.tryAdd(received, slot, envelope);
-    }
-
-    @Override
-    public int getRedirectSlot() {
-      return -1;
-    }
-
-    private MovableActor finish(Answer answer) {
-      MovableActor finished = Objects.requireNonNull(actor);
-      finished.transit = null;
-      budget.release(received);
-      listener.accept(answer);
-      return finished;
+      listener.accept(refusal);
     }
   }
 
   private final ClusterContext cluster;
+  private final LoopTime time;
   private final DataSender sender;
   private final ActorHost host;
   private final Directory directory;
   private final Registrar<? extends MovableActor> registrar;
   private final Responder responder;
-  private final BufferBudget budget;
   private long moveCount;
 
   public Arrivals(
       ClusterContext cluster,
+      LoopTime time,
       DataSender sender,
       ActorHost host,
       Directory directory,
       Registrar<? extends MovableActor> registrar,
       Responder responder) {
     this.cluster = cluster;
+    this.time = time;
     this.sender = sender;
     this.host = host;
     this.directory = directory;
     this.registrar = registrar;
     this.responder = responder;
-    budget = new BufferBudget(cluster, sender);
   }
 
   /** Returns the number of actors that have moved here since the process started. */
@@ -155,64 +125,105 @@ public final class Arrivals {
     return moveCount;
   }
 
-  /** Handles the state that the member in {@code slot} offers. */
-  public void handleMigrate(int slot, HostingMessages.Migrate message) {
+  /**
+   * Handles the state that the member in {@code slot} offers.
+   *
+   * @param returnFailureListener present if that member returns an actor that failed to start there
+   */
+  void handleMigrate(
+      int slot, HostingMessages.Migrate message, @Nullable Runnable returnFailureListener) {
     ActorKey key = message.key();
     int generation = cluster.getView().getGeneration(slot);
-    Consumer<Answer> listener =
-        answer -> {
-          moveCount += answer == Answer.STARTED ? 1 : 0;
+    Consumer<@Nullable Refusal> listener =
+        refusal -> {
+          moveCount += refusal == null ? 1 : 0;
+          if (refusal != null && returnFailureListener != null) {
+            returnFailureListener.run();
+          }
+          Answer failure = refusal == Refusal.START_FAILED ? Answer.FAILED : Answer.REJECTED;
           if (cluster.getView().getGeneration(slot) == generation) {
-            sender.send(slot, new HostingMessages.Migrated(answer, key));
+            sender.send(
+                slot,
+                new HostingMessages.Migrated(refusal == null ? Answer.STARTED : failure, key));
           }
         };
-    if (host.checkAdmission(key) != null || registrar.find(key) != null) {
-      listener.accept(Answer.REJECTED);
+    if (returnFailureListener == null
+        && (host.checkAdmission(key) != null || registrar.find(key) != null)) {
+      listener.accept(Refusal.UNAVAILABLE);
     } else {
       Predecessor predecessor = new Predecessor(slot, generation, message.token(), 0);
-      startSuccessor(
-          key,
-          predecessor,
-          message.state(),
-          Watermarks.decode(message.watermarks()),
-          MessageBuffer.fromBytes(message.messages()),
-          listener);
+      Arrival arrival =
+          new Arrival(
+              message.state(),
+              BufferedMessage.decodeAll(message.messages(), time.getNowNanos()),
+              listener);
+      arrival.origin =
+          returnFailureListener == null && message.state() != null ? predecessor : null;
+      claim(key, predecessor, Watermarks.decode(message.watermarks()), arrival);
     }
+  }
+
+  /** Starts the actor of a name that its primary has found free for {@code message}. */
+  public void startDelegated(BufferedMessage message) {
+    Envelope envelope = message.envelope();
+    ArrayDeque<BufferedMessage> messages = new ArrayDeque<>(1);
+    if (envelope.type() == DataMessageType.TELL && envelope.attempt() < MIN_KEPT_ATTEMPT) {
+      responder.bounce(message.slot(), envelope, cluster.getSelfSlot());
+    } else {
+      messages.add(message);
+    }
+    boolean isCreation = envelope.type() == DataMessageType.CREATE;
+    Consumer<@Nullable Refusal> listener =
+        refusal -> {
+          if (refusal != null) {
+            refuseAll(messages, new Outcome.Refused<>(isCreation ? refusal : Refusal.UNAVAILABLE));
+          }
+        };
+    claim(envelope.key(), null, null, null, messages, listener);
   }
 
   /**
-   * Starts the actor of a name that its primary has found free, for the creation or message that
-   * asked for it. Returns null, or why it did not.
+   * Claims {@code key}, and starts its actor with {@code state}, or else for the first message. It
+   * empties {@code messages} if the name is granted. {@code listener} receives null after the
+   * start, or what {@link PendingStart#onRefused} does.
    */
-  public @Nullable Refusal tryStart(int slot, Envelope envelope) {
-    StartReason reason =
-        envelope.type() == DataMessageType.CREATE ? StartReason.CREATED : StartReason.ON_DEMAND;
-    Arrival arrival = new Arrival(reason, null, new MessageBuffer(), answer -> {});
-    if (!arrival.tryBuffer(slot, envelope)) {
-      return Refusal.OVERLOADED;
-    }
-    arrival.claim(envelope.key(), null, null);
-    return null;
-  }
-
-  /** Starts the successor of a stopped actor: with its state, or else on demand. */
-  void startSuccessor(
+  void claim(
       ActorKey key,
-      Predecessor predecessor,
+      @Nullable Predecessor predecessor,
       byte @Nullable [] state,
       @Nullable Watermarks watermarks,
-      MessageBuffer carried,
-      Consumer<Answer> listener) {
-    StartReason reason = state == null ? StartReason.ON_DEMAND : StartReason.MIGRATED;
-    new Arrival(reason, state, carried, listener).claim(key, predecessor, watermarks);
+      ArrayDeque<BufferedMessage> messages,
+      Consumer<@Nullable Refusal> listener) {
+    claim(key, predecessor, watermarks, new Arrival(state, messages, listener));
   }
 
-  /** Delivers a buffered message, or refuses it if an earlier one has ended the actor. */
-  void deliver(MovableActor actor, int slot, Envelope envelope) {
-    if (actor.isRunning()) {
-      actor.deliverBuffered(slot, envelope);
-    } else {
-      responder.refuse(slot, envelope, Refusal.UNAVAILABLE);
+  private void claim(
+      ActorKey key,
+      @Nullable Predecessor predecessor,
+      @Nullable Watermarks watermarks,
+      Arrival arrival) {
+    directory.removeMoveHint(key);
+    host.claim(key, predecessor, arrival).watermarks = watermarks;
+  }
+
+  /** Empties {@code messages} into the mailbox of {@code actor}. */
+  void deliverAll(MovableActor actor, ArrayDeque<BufferedMessage> messages) {
+    for (BufferedMessage message = messages.poll(); message != null; message = messages.poll()) {
+      if (message.isPending(cluster.getView())) {
+        actor.deliverBuffered(message);
+      }
+    }
+  }
+
+  void refuseAll(ArrayDeque<BufferedMessage> messages, Outcome.Refused<?> refusal) {
+    messages.forEach(message -> refuse(message, refusal));
+    messages.clear();
+  }
+
+  /** Refuses a request if its caller is still a member, or drops a one-way message. */
+  public void refuse(BufferedMessage message, Outcome.Refused<?> refusal) {
+    if (message.isPending(cluster.getView())) {
+      responder.reject(message.slot(), message.envelope(), refusal);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.migration;
 
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
@@ -7,26 +8,33 @@ import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.migration.Departure.Phase;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
-import io.kinetra.core.data.routing.Responder;
+import io.kinetra.core.data.routing.DeadLetters;
+import io.kinetra.core.data.routing.OutputLog;
 import io.kinetra.core.data.routing.Router;
-import io.kinetra.core.data.routing.SendBarrier;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.View;
-import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.HostingMessages.Answer;
 import io.kinetra.core.wire.Predecessor;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Moves actors from this node to others, each independently of the rest. */
+/**
+ * Ends activations, each independently of the rest: it buffers an actor's input, waits until its
+ * output is accepted, and then starts a successor, here or on another member, or releases the name.
+ */
 public final class Departures {
   private static final int MAX_ACTIVE_COUNT = 256;
 
@@ -38,11 +46,15 @@ public final class Departures {
    */
   private static final long MOVE_INTERVAL_NANOS = 20_000;
 
+  /** A move is postponed if a member that it needs does not answer within this time. */
+  private static final long PREPARATION_TIMEOUT_NANOS = 500_000_000;
+
+  private static final HandOverRequest STOP_REQUEST =
+      new HandOverRequest(
+          HandOverRequest.Mode.MOVE_OR_SHUT_DOWN, HandOverRequest.Urgency.FORCED, 0, false);
+
   private static final int MAX_TARGET_COUNT = 8;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
-
-  /** A barrier can involve every peer, so outside a drain the moves of this long share one. */
-  private static final long BARRIER_INTERVAL_NANOS = 250_000_000;
 
   private final ClusterContext cluster;
   private final LoopTime time;
@@ -50,31 +62,30 @@ public final class Departures {
   private final EventSink events;
   private final ActorHost host;
   private final Router router;
-  private final Responder responder;
+  private final OutputLog outputs;
   private final Directory directory;
   private final Registrar<? extends MovableActor> registrar;
   private final HostSelector hosts;
   private final Arrivals arrivals;
-  private final BufferBudget budget;
+  private final DepartureBuffers buffers;
 
-  /** The attempts that have not stopped their actor, oldest first. */
-  private final ArrayDeque<Departure> preparing = new ArrayDeque<>();
+  private final ObjectLinkedOpenHashSet<Departure> pending = new ObjectLinkedOpenHashSet<>(0);
 
+  /** The prepared moves that wait for their turn, oldest first. */
+  private final ArrayDeque<Departure> prepared = new ArrayDeque<>();
+
+  /** The moves from STOPPING on, and the stops from FLUSHED on. */
   private final List<Departure> active = new ArrayList<>();
 
-  /** Covers the unlogged output of the first {@link #coveredCount} preparing actors. */
-  private @Nullable SendBarrier barrier;
-
-  private int coveredCount;
-
-  /** The number of leading preparing actors whose unlogged output has been handled. */
-  private int readyCount;
+  /** For each actor that came back, the members on which it failed to start. */
+  private final Object2ObjectOpenHashMap<ActorKey, IntSet> failedSlotsByName =
+      new Object2ObjectOpenHashMap<>(0);
 
   /** The time by which the moves so far would have started at the paced rate. */
   private long pacedNanos = Long.MIN_VALUE;
 
   private int drainingNeighborCount;
-  private long nextBarrierNanos = Long.MIN_VALUE;
+
   private long moveCount;
 
   public Departures(
@@ -84,28 +95,28 @@ public final class Departures {
       EventSink events,
       ActorHost host,
       Router router,
-      Responder responder,
       Directory directory,
       Registrar<? extends MovableActor> registrar,
       HostSelector hosts,
-      Arrivals arrivals) {
+      Arrivals arrivals,
+      DepartureBuffers buffers) {
     this.cluster = cluster;
     this.time = time;
     this.sender = sender;
     this.events = events;
     this.host = host;
     this.router = router;
-    this.responder = responder;
+    outputs = router.getOutputs();
     this.directory = directory;
     this.registrar = registrar;
     this.hosts = hosts;
     this.arrivals = arrivals;
-    budget = new BufferBudget(cluster, sender);
+    this.buffers = buffers;
   }
 
-  /** Returns the number of attempts that have not ended. */
+  /** Returns the number of moves and stops that are not complete. */
   public int getPendingCount() {
-    return preparing.size() + active.size();
+    return pending.size();
   }
 
   /** Returns the number of actors that have moved to another node since the process started. */
@@ -114,8 +125,7 @@ public final class Departures {
   }
 
   /**
-   * Starts to move a running actor that is not in transit. {@code listener} runs once, unless this
-   * node's generation ends first.
+   * Starts to move a running actor that is not in transit. {@code listener} runs once.
    *
    * @param targetSlot the member to move it to; a drain takes any other if that fails or is -1
    */
@@ -125,65 +135,165 @@ public final class Departures {
       MoveCause cause,
       HandOverRequest request,
       Consumer<MoveResult> listener) {
-    if (actor.transit != null) {
+    if (actor.departure != null) {
       throw new IllegalStateException("actor=" + actor + " is already in transit");
     }
-    Departure departure =
-        new Departure(actor, cause, request, listener, router.createOutputLog(), budget);
+    Departure departure = add(new Departure(actor, cause, request, listener));
     departure.targetSlot = targetSlot;
     departure.targetGeneration = cluster.getView().getGeneration(targetSlot);
-    actor.transit = departure;
-    if (!cluster.isDraining()) { // Nothing is forwarded to a draining member.
-      router.announceDeparture(actor.getKey());
+    departure.rejectingSlots.addAll(failedSlotsByName.getOrDefault(actor.getKey(), IntSet.of()));
+    if (cause != MoveCause.DRAIN) {
+      outputs.addAnswer(
+          actor.getKey(), targetSlot); // The wait below then probes these members too.
+      outputs.addAnswer(actor.getKey(), getPrimary(actor));
     }
-    preparing.add(departure);
+    if (request.urgency() != HandOverRequest.Urgency.FORCED) {
+      departure.timer =
+          time.scheduleAfter(
+              PREPARATION_TIMEOUT_NANOS, () -> finish(departure, MoveResult.POSTPONED));
+    }
+    outputs.awaitEarlierOutput(
+        actor.getKey(),
+        () -> {
+          if (departure.phase == Phase.PREPARING) {
+            departure.timer.cancel();
+            prepared.add(departure);
+          }
+        });
+  }
+
+  /**
+   * Arranges that the state of a moved actor, whose {@code start} has thrown, goes back at its end.
+   */
+  public boolean tryStartReturn(MovableActor actor, PendingStart start) {
+    Predecessor origin = start.getOrigin();
+    if (origin == null || actor.departure != null || host.isQuarantined(actor.getKey())) {
+      return false;
+    }
+    Departure departure =
+        add(
+            new Departure(
+                actor,
+                MoveCause.DRAIN,
+                STOP_REQUEST,
+                result -> start.onRefused(Refusal.START_FAILED)));
+    departure.isReturn = true;
+    departure.targetSlot = origin.slot();
+    departure.targetGeneration = origin.generation();
+    return true;
+  }
+
+  /**
+   * Takes over an activation that has ended, for any reason and after its last output.
+   *
+   * @param state its saved state if it stopped with {@code MIGRATED}
+   * @param loss what a stop for a move has lost, or null
+   * @param unhandled the messages that were left in its mailbox
+   */
+  public void handleEnd(
+      MovableActor actor,
+      byte @Nullable [] state,
+      @Nullable String loss,
+      List<BufferedMessage> unhandled) {
+    Departure departure =
+        actor.departure == null
+            ? add(new Departure(actor, MoveCause.DRAIN, STOP_REQUEST, result -> {}))
+            : actor.departure;
+    boolean isActive = departure.phase == Phase.STOPPING;
+    if (!isActive) {
+      buffers.startBuffering(departure);
+    }
+    departure.phase = Phase.STOPPED;
+    departure.state = state;
+    buffers.addUnhandled(departure, unhandled);
+    if (loss != null) {
+      reportLoss(departure, loss);
+    }
+    if (!actor.isRegistered()) {
+      discard(departure, DeadLetters.LEASE_LOST);
+      return;
+    }
+    outputs.awaitAllOutput(
+        actor.getKey(),
+        () -> {
+          departure.phase = Phase.FLUSHED;
+          if (!isActive) {
+            active.add(departure);
+          }
+        });
+  }
+
+  /**
+   * Ends the move of an actor that keeps running; {@code result} is {@code BUSY} or {@code
+   * IMMOVABLE}.
+   */
+  public void handleDecline(MovableActor actor, MoveResult result) {
+    Departure departure = actor.departure;
+    if (departure != null && departure.phase == Phase.STOPPING) {
+      finish(departure, result);
+      arrivals.deliverAll(actor, departure.messages);
+    }
   }
 
   public long getNextDeadlineNanos() {
-    if (getPendingCount() == 0) {
-      return Long.MAX_VALUE;
-    }
-    long pollNanos = time.getNowNanos() + POLL_INTERVAL_NANOS;
-    boolean isWaitingForBarrier = active.isEmpty() && coveredCount == 0 && !cluster.isDraining();
-    return isWaitingForBarrier ? Math.max(pollNanos, nextBarrierNanos) : pollNanos;
+    return active.isEmpty() && prepared.isEmpty()
+        ? Long.MAX_VALUE
+        : time.getNowNanos() + POLL_INTERVAL_NANOS;
   }
 
   public void poll() {
-    if (getPendingCount() == 0 || !cluster.isLeased()) {
+    if ((active.isEmpty() && prepared.isEmpty()) || !cluster.isLeased()) {
       return;
     }
-    pollBarrier();
+
     active.removeIf(this::advance);
     long stateBytes = 0;
     for (Departure departure : active) {
       stateBytes += departure.phase == Phase.ORPHANED ? 0 : departure.getStateLength();
     }
     pacedNanos = Math.max(pacedNanos, time.getNowNanos() - POLL_INTERVAL_NANOS);
-    while (readyCount > 0
+    while (!prepared.isEmpty()
         && pacedNanos <= time.getNowNanos()
         && active.size() < MAX_ACTIVE_COUNT
         && stateBytes < MAX_ACTIVE_STATE_BYTES) {
       pacedNanos += MOVE_INTERVAL_NANOS * Math.max(1, drainingNeighborCount);
-      readyCount--;
-      coveredCount--;
-      Departure departure = preparing.remove();
-      if (tryRequestStop(departure) && !advance(departure)) {
-        active.add(departure);
-        stateBytes += departure.getStateLength();
+      Departure departure = prepared.remove();
+      if (departure.phase == Phase.PREPARING) {
+        requestStop(departure);
       }
     }
   }
 
   /** Handles the answer of the member in {@code slot} to an offered state. */
   public void handleMigrated(int slot, HostingMessages.Migrated message) {
+    Departure departure = findOffer(slot, message.key());
+    if (departure != null) {
+      handleAnswer(departure, message.answer());
+    }
+  }
+
+  /** Handles an offered state, which may be one that the member in {@code slot} returns. */
+  public void handleMigrate(int slot, HostingMessages.Migrate message) {
+    Departure departure = findOffer(slot, message.key());
+    if (departure == null || !departure.actor.isRegistered()) {
+      arrivals.handleMigrate(slot, message, null);
+    } else {
+      failedSlotsByName.computeIfAbsent(message.key(), unused -> new IntArraySet(1)).add(slot);
+      finish(departure, MoveResult.REJECTED);
+      arrivals.handleMigrate(
+          slot, message, () -> reportLoss(departure, "it failed to start on its target and here"));
+    }
+  }
+
+  private @Nullable Departure findOffer(int slot, ActorKey key) {
     for (Departure departure : active) {
       if (departure.phase == Phase.OFFERED
           && departure.targetSlot == slot
-          && departure.actor.getKey().equals(message.key())) {
-        handleAnswer(departure, message.answer());
-        return;
+          && departure.actor.getKey().equals(key)) {
+        return departure;
       }
     }
+    return null;
   }
 
   public void handleView() {
@@ -204,109 +314,99 @@ public final class Departures {
   }
 
   public void handleGenerationEnd() {
-    for (Departure departure : active) {
+    for (Departure departure : new ArrayList<>(pending)) {
       if (departure.state != null) {
         reportLoss(departure, "its node was evicted during the move");
       }
-    }
-    active.addAll(preparing);
-    active.forEach(this::detach);
-    active.clear();
-    preparing.clear();
-    barrier = null;
-    coveredCount = 0;
-    readyCount = 0;
-  }
-
-  /** One barrier serves all attempts that began before it, and their actors run meanwhile. */
-  private void pollBarrier() {
-    if (barrier == null
-        && coveredCount < preparing.size()
-        && (cluster.isDraining() || time.getNowNanos() >= nextBarrierNanos)) {
-      nextBarrierNanos = time.getNowNanos() + BARRIER_INTERVAL_NANOS;
-      barrier = router.startBarrier(false);
-      coveredCount = preparing.size();
-    }
-    if (barrier != null && barrier.pollCompletion()) {
-      barrier = null;
-      readyCount = coveredCount;
-    }
-  }
-
-  /** Asks the actor to stop; ends the attempt instead if the move could not complete now. */
-  private boolean tryRequestStop(Departure departure) {
-    MovableActor actor = departure.actor;
-    HandOverRequest.Mode mode = departure.request.mode();
-    boolean needsTarget =
-        mode == HandOverRequest.Mode.MOVE || mode == HandOverRequest.Mode.MOVE_OR_SHUT_DOWN;
-    int primary = cluster.getShards().getPrimary(ShardTable.getShard(actor.getKey()));
-    if (!actor.isRunning()) {
+      if (departure.isBufferOpen()) {
+        arrivals.refuseAll(departure.messages, DeadLetters.LEASE_LOST);
+      }
       finish(departure, MoveResult.ENDED);
-    } else if (!router.isFlushable(departure.outputs)
-        || (needsTarget && (cluster.isUnresponsive(primary) || selectTarget(departure) < 0))) {
-      finish(departure, MoveResult.POSTPONED);
+    }
+    active.clear();
+    prepared.clear();
+  }
+
+  private Departure add(Departure departure) {
+    departure.actor.departure = departure;
+    pending.add(departure);
+    return departure;
+  }
+
+  private int getPrimary(MovableActor actor) {
+    return cluster.getShards().getPrimary(ShardTable.getShard(actor.getKey()));
+  }
+
+  /** Asks the actor to stop; postpones the move instead if it could not complete now. */
+  private void requestStop(Departure departure) {
+    MovableActor actor = departure.actor;
+    if ((departure.cause != MoveCause.DRAIN && !host.isStoreResponsive())
+        || (departure.needsTarget()
+            && (cluster.isUnresponsive(getPrimary(actor)) || selectTarget(departure) < 0))) {
+      finish(
+          departure,
+          departure.rejectingSlots.isEmpty() ? MoveResult.POSTPONED : MoveResult.REJECTED);
     } else {
       departure.phase = Phase.STOPPING;
-      departure.stopNanos = time.getNowNanos();
+      buffers.startBuffering(departure);
+      active.add(departure);
       actor.requestHandOver(departure.request);
-      return true;
     }
-    return false;
   }
 
-  /** Takes the steps that are possible now; returns whether the attempt has ended. */
+  /** Takes the step that is possible now; returns whether the departure is complete. */
   private boolean advance(Departure departure) {
-    if (departure.phase == Phase.STOPPING && departure.declineResult != null) {
-      MovableActor actor = departure.actor;
-      finish(departure, departure.declineResult);
-      departure.messages.forEach(
-          cluster.getView(), (slot, envelope) -> arrivals.deliver(actor, slot, envelope));
-      return true;
-    }
-    if (departure.phase == Phase.STOPPED) {
-      pollOutput(departure);
-    }
     if (departure.phase == Phase.ORPHANED && time.getNowNanos() >= departure.fenceNanos) {
       restartLocally(departure, departure.offerViewNumber);
-      return true;
-    }
-    return departure.phase == Phase.FLUSHED && offer(departure);
-  }
-
-  private void pollOutput(Departure departure) {
-    if (departure.barrier == null) {
-      departure.barrier = router.startBarrier(departure.outputs);
-      if (departure.loss != null) {
-        reportLoss(departure, departure.loss);
+    } else if (departure.phase == Phase.FLUSHED) {
+      Outcome.Refused<?> refusal = checkSuccessor(departure);
+      if (refusal == null) {
+        startSuccessor(departure);
+      } else {
+        discard(departure, refusal);
       }
     }
-    if (departure.barrier.pollCompletion()) {
-      departure.phase = Phase.FLUSHED;
-    }
+    return departure.phase == Phase.FINISHED;
   }
 
-  /** Sends the state and the buffered messages; returns whether the attempt has ended instead. */
-  private boolean offer(Departure departure) {
-    MovableActor actor = departure.actor;
-    boolean needsSuccessor =
-        departure.state != null
-            || (departure.messages.hasActivatingMessage()
-                && host.isActivatedOnDemand(actor.getKey()));
-    if (!needsSuccessor || !actor.isRegistered()) {
-      discard(departure, actor.isRegistered() ? Refusal.NOT_FOUND : Refusal.UNAVAILABLE);
-      return true;
+  /**
+   * Returns null if the actor gets a successor, or else why not. Without a state, a message must
+   * start one.
+   */
+  private Outcome.@Nullable Refused<?> checkSuccessor(Departure departure) {
+    if (!departure.actor.isRegistered()) {
+      return DeadLetters.LEASE_LOST;
     }
+    if (departure.state != null) {
+      return null;
+    }
+    Outcome.Refused<?> notFound = new Outcome.Refused<>(Refusal.NOT_FOUND);
+    ArrayDeque<BufferedMessage> messages = departure.messages;
+    while (!messages.isEmpty() && !host.isStartedBy(messages.element().envelope())) {
+      arrivals.refuse(messages.remove(), notFound);
+    }
+    if (messages.isEmpty()) {
+      return notFound;
+    }
+    return host.isQuarantined(departure.actor.getKey())
+        ? new Outcome.Refused<>(Refusal.QUARANTINED)
+        : null;
+  }
+
+  /** Offers the state and the buffered messages to a target, or else keeps the actor here. */
+  private void startSuccessor(Departure departure) {
+    MovableActor actor = departure.actor;
     int target = selectTarget(departure);
-    if (target < 0) {
-      if (departure.state == null && cluster.isDraining()) {
-        discard(departure, Refusal.UNAVAILABLE);
+    long length = departure.getStateLength() + departure.bufferedBytes;
+    if (target < 0 || length > LinkLayer.MAX_MESSAGE_LENGTH) {
+      if (departure.state == null
+          && !(departure.needsTarget() && hosts.hasHost(actor.getKey().getKindId()))) {
+        discard(
+            departure, new Outcome.Refused<>(Refusal.UNAVAILABLE, "no member can run the actor"));
       } else {
         restartLocally(departure, 0);
       }
-      return true;
-    }
-    int length = departure.getStateLength() + departure.messages.getLength();
-    if (sender.getLinks().hasCapacity(target, length)) {
+    } else if (sender.getLinks().hasCapacity(target, (int) length)) {
       sender.send(
           target,
           new HostingMessages.Migrate(
@@ -314,21 +414,21 @@ public final class Departures {
               actor.getFencingToken(),
               departure.state,
               Watermarks.encode(actor.watermarks, cluster.getView()),
-              departure.messages.toBytes()));
-
+              BufferedMessage.encodeAll(departure.messages)));
       departure.phase = Phase.OFFERED;
       departure.targetSlot = target;
       departure.targetGeneration = cluster.getView().getGeneration(target);
       departure.offerViewNumber = cluster.getView().getNumber();
+    } else if (departure.isOverdue) {
+      departure.rejectingSlots.add(target);
     }
-    return false;
   }
 
   /** Returns the member to offer the actor to, or -1. */
   private int selectTarget(Departure departure) {
     ActorKey key = departure.actor.getKey();
     if (hasSameTarget(departure)
-        && hosts.canHost(departure.targetSlot, key.getKindId())
+        && (departure.isReturn || hosts.canHost(departure.targetSlot, key.getKindId()))
         && isAvailable(departure, departure.targetSlot)) {
       return departure.targetSlot;
     }
@@ -355,7 +455,6 @@ public final class Departures {
       departure.phase = Phase.FLUSHED;
       return;
     }
-    active.remove(departure);
     registrar.release(actor);
     directory.addMoveHint(actor.getKey(), target);
     boolean hasMoved = departure.state != null && answer == Answer.STARTED;
@@ -383,7 +482,7 @@ public final class Departures {
   private void restartLocally(Departure departure, int offerViewNumber) {
     MovableActor actor = departure.actor;
     if (actor.isRegistered()) {
-      arrivals.startSuccessor(
+      arrivals.claim(
           actor.getKey(),
           new Predecessor(
               cluster.getSelfSlot(),
@@ -393,8 +492,11 @@ public final class Departures {
           departure.state,
           actor.watermarks,
           departure.messages,
-          answer -> {
-            if (answer != Answer.STARTED && departure.state != null) {
+          refusal -> {
+            if (offerViewNumber == 0) { // Otherwise the failed target may have handled them.
+              arrivals.refuseAll(departure.messages, DeadLetters.LEASE_LOST);
+            }
+            if (refusal != null && departure.state != null) {
               reportLoss(
                   departure,
                   offerViewNumber == 0
@@ -407,26 +509,24 @@ public final class Departures {
   }
 
   /** Frees the name of an actor that has no successor, and refuses its buffered messages. */
-  private void discard(Departure departure, Refusal refusal) {
-    registrar.release(departure.actor);
-    departure.messages.forEach(
-        cluster.getView(),
-        (slot, envelope) ->
-            responder.refuse(
-                slot,
-                envelope,
-                envelope.type() == DataMessageType.CREATE ? Refusal.UNAVAILABLE : refusal));
+  private void discard(Departure departure, Outcome.Refused<?> refusal) {
+    if (departure.actor.isRegistered()) { // A record with an outstanding reclaim awaits the answer.
+      registrar.release(departure.actor);
+    }
+    arrivals.refuseAll(departure.messages, refusal);
     finish(departure, MoveResult.ENDED);
   }
 
   private void finish(Departure departure, MoveResult result) {
-    detach(departure);
+    departure.phase = Phase.FINISHED;
+    departure.timer.cancel();
+    departure.actor.departure = null;
+    pending.remove(departure);
+    if (result == MoveResult.MOVED || result == MoveResult.ENDED) {
+      failedSlotsByName.remove(departure.actor.getKey());
+    }
+    buffers.handleFinish(departure);
     departure.listener.accept(result);
-  }
-
-  private void detach(Departure departure) {
-    departure.actor.transit = null;
-    budget.release(departure.messages);
   }
 
   private void reportLoss(Departure departure, String reason) {

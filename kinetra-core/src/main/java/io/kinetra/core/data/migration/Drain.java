@@ -11,7 +11,6 @@ import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.link.AckFence;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
-import io.kinetra.core.data.routing.SendBarrier;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.ControlCommand;
@@ -24,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Moves every actor off a draining node, and then asks to leave.
  *
  * <p>A busy actor gets no messages for a time that doubles with each attempt, and gets them again
- * in between, because a reply that it owes may depend on one. When no actor is left, a last barrier
- * tells all peers to stop sending.
+ * in between, because a reply that it owes may depend on one. Every second attempt lets the
+ * messages of actors pass, because a call that it awaits may lead back to it. When no actor is
+ * left, all peers are told to stop sending.
  */
 public final class Drain {
   /**
@@ -86,7 +86,8 @@ public final class Drain {
   private long startNanos = NOT_STARTED;
   private long graceEndNanos;
   private long nextListingNanos = Long.MIN_VALUE;
-  private @Nullable SendBarrier lastBarrier;
+  private boolean isLeaving;
+  private boolean havePeersStopped;
   private @Nullable AckFence lastFence;
   private boolean hasAskedToLeave;
   private boolean isHeapLow;
@@ -150,7 +151,8 @@ public final class Drain {
     candidates.clear();
     attemptsByName.clear();
     startNanos = NOT_STARTED;
-    lastBarrier = null;
+    isLeaving = false;
+    havePeersStopped = false;
     lastFence = null;
     hasAskedToLeave = false;
   }
@@ -202,7 +204,11 @@ public final class Drain {
         actor,
         targetSlot,
         MoveCause.DRAIN,
-        new HandOverRequest(selectMode(key, isOverdue && attempts.wasRejected), urgency, waitNanos),
+        new HandOverRequest(
+            selectMode(key, isOverdue && attempts.wasRejected),
+            urgency,
+            waitNanos,
+            attempts.count % 2 == 1),
         result -> {
           if (result == MoveResult.MOVED || result == MoveResult.ENDED) {
             attemptsByName.remove(key);
@@ -225,11 +231,12 @@ public final class Drain {
   }
 
   private void leave() {
-    if (lastBarrier == null) {
-      lastBarrier = router.startBarrier(true);
+    if (!isLeaving) {
+      isLeaving = true;
+      router.getOutputs().startLeaving(() -> havePeersStopped = true);
     }
     if (lastFence == null) {
-      if (lastBarrier.pollCompletion()
+      if (havePeersStopped
           && router.getStatus().pendingRequestCount() == 0
           && host.areEffectsComplete()) {
         lastFence = sender.getLinks().createFence();

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The data loop's record of an activation, as far as moves are concerned. */
 public abstract class MovableActor extends Registration {
-  @Nullable Transit transit;
+  @Nullable Departure departure;
 
   @Nullable Watermarks watermarks;
 
@@ -23,44 +23,23 @@ public abstract class MovableActor extends Registration {
 
   /**
    * Asks the running actor to stop after the messages that it has received. It answers through
-   * {@link #reportStop} or {@link #reportDecline}.
+   * {@link Departures#handleEnd} or {@link Departures#handleDecline}.
    */
   protected abstract void requestHandOver(HandOverRequest request);
 
-  /** Passes a message that was buffered to the running actor. */
-  protected abstract void deliverBuffered(int slot, Envelope envelope);
+  /** Passes a message that was buffered to the actor, which has not ended. */
+  protected abstract void deliverBuffered(BufferedMessage message);
 
   public final boolean isInTransit() {
-    return transit != null;
+    return departure != null;
   }
 
-  /** Returns whether a message must go to {@link #tryBuffer} although the actor may be running. */
+  /**
+   * Returns whether messages must go to {@link DepartureBuffers#tryBuffer}, although the actor
+   * runs.
+   */
   public final boolean isHoldingMessages() {
-    return transit != null && transit.isHoldingMessages();
-  }
-
-  /** Keeps a message until the move is over; returns false if it has to be returned instead. */
-  public final boolean tryBuffer(int slot, Envelope envelope) {
-    return transit != null && transit.tryBuffer(slot, envelope);
-  }
-
-  /** Returns the member that has been sent this actor's state, or -1. */
-  public final int getRedirectSlot() {
-    return transit == null ? -1 : transit.getRedirectSlot();
-  }
-
-  /** Notes that the actor sends a message or request to {@code target}. */
-  public final void noteOutput(ActorKey target) {
-    if (transit instanceof Departure departure) {
-      departure.outputs.addName(target);
-    }
-  }
-
-  /** Notes that the actor sends a reply or an update to the member in {@code slot}. */
-  public final void noteOutput(int slot) {
-    if (transit instanceof Departure departure) {
-      departure.outputs.addSlot(slot);
-    }
+    return departure != null && departure.phase == Departure.Phase.STOPPING;
   }
 
   /** Returns false if a later message of the caller in {@code slot} has overtaken this one. */
@@ -72,23 +51,5 @@ public abstract class MovableActor extends Registration {
     boolean isAccepted = marks.tryAccept(view, slot, envelope);
     watermarks = marks.isEmpty() ? null : marks;
     return isAccepted;
-  }
-
-  /**
-   * Reports the end of the activation, for any reason and after its last output.
-   *
-   * @param state its saved state if it stopped with {@code MIGRATED}
-   * @param loss what a stop for a move has lost, or null
-   * @return whether a move releases the name; otherwise the caller must
-   */
-  protected final boolean reportStop(byte @Nullable [] state, @Nullable String loss) {
-    return transit instanceof Departure departure && departure.handleStop(state, loss);
-  }
-
-  /** Reports that the actor keeps running; {@code result} is {@code BUSY} or {@code IMMOVABLE}. */
-  protected final void reportDecline(MoveResult result) {
-    if (transit instanceof Departure departure) {
-      departure.handleDecline(result);
-    }
   }
 }

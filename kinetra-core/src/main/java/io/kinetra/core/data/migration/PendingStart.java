@@ -2,9 +2,13 @@ package io.kinetra.core.data.migration;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
+import io.kinetra.core.wire.Predecessor;
 import org.jspecify.annotations.Nullable;
 
-/** The cause of an activation that waits for its name; exactly one of its callbacks runs. */
+/**
+ * The cause of an activation that waits for its name; it ends in {@link #onStarted} or {@link
+ * #onRefused}.
+ */
 public interface PendingStart {
   default StartReason getReason() {
     return StartReason.CREATED;
@@ -15,7 +19,15 @@ public interface PendingStart {
     return null;
   }
 
-  void onStarted(long token);
+  /** Returns the activation on another member that gets the state back if the start throws. */
+  default @Nullable Predecessor getOrigin() {
+    return null;
+  }
+
+  /** Runs when the actor has its name and takes messages, before its start callback. */
+  default void onStarting(MovableActor actor) {}
+
+  void onStarted(MovableActor actor);
 
   /** Runs with {@code START_FAILED} if the name was granted, and with another reason if not. */
   void onRefused(Refusal refusal);

@@ -16,7 +16,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 final class Mover {
   /** An actor that is not idle within 10 ms stays, which bounds the delay of its messages. */
   private static final HandOverRequest REQUEST =
-      new HandOverRequest(HandOverRequest.Mode.MOVE, HandOverRequest.Urgency.OPTIONAL, 10_000_000);
+      new HandOverRequest(
+          HandOverRequest.Mode.MOVE, HandOverRequest.Urgency.OPTIONAL, 10_000_000, false);
 
   private static final long BUSY_REST_NANOS = 2_000_000_000;
   private static final long IMMOVABLE_REST_NANOS = 60_000_000_000L;

@@ -8,21 +8,19 @@ import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 
 /**
  * The members that this node has stopped waiting for, with messages perhaps still on the way.
  *
- * <p>Such a message is refused if it bounces. It can also reach its actor late, because that member
- * forwards it or the actor moves there. So until the member has answered a {@code SYNC}, or all
- * have removed it, later messages of the same shards are flagged {@link Envelope#OVERTAKING}, and
- * their actors refuse older ones.
+ * <p>Such a message is refused if it bounces. It can also reach its actor late, because the actor
+ * moves there. So until the member has answered a {@code SYNC}, or all have removed it, later
+ * messages of the same shards are flagged {@link Envelope#OVERTAKING}, and their actors refuse
+ * older ones.
  */
 final class AbandonedRoutes {
   private static final long CHECK_INTERVAL_NANOS = 100_000_000;
@@ -52,9 +50,6 @@ final class AbandonedRoutes {
   private final DataSender sender;
   private final LongSupplier idAllocator;
 
-  /** For each slot, the next id at the time when it was last abandoned. */
-  private final Int2LongOpenHashMap lastAbandonIds = new Int2LongOpenHashMap();
-
   private final List<Unresolved> unresolved = new ArrayList<>();
   private final BitSet flaggedShards = new BitSet(0);
   private boolean isCheckScheduled;
@@ -71,13 +66,7 @@ final class AbandonedRoutes {
    * Stops waiting for the messages of {@code shard} to {@code slot} with ids below {@code nextId}.
    */
   void add(int slot, int shard, long nextId) {
-    lastAbandonIds.put(slot, nextId);
-    addUnresolved(slot, cluster.getView().getGeneration(slot), shard, nextId);
-  }
-
-  /** Notes that a removed generation may have forwarded messages of {@code shard}. */
-  void addUnresolved(int slot, int generation, int shard, long nextId) {
-    Unresolved member = findOrAdd(slot, generation);
+    Unresolved member = findOrAdd(slot, cluster.getView().getGeneration(slot));
     member.abandonedBeforeIds.put(shard, nextId);
     member.syncId = 0;
     flaggedShards.set(shard);
@@ -92,15 +81,6 @@ final class AbandonedRoutes {
   boolean contains(int slot, int shard, long id) {
     return unresolved.stream()
         .anyMatch(member -> member.slot == slot && id < member.abandonedBeforeIds.get(shard));
-  }
-
-  /** Passes on the members that a message with at least {@code id} may have been abandoned at. */
-  void forEachSlotSince(long id, IntConsumer action) {
-    for (Int2LongMap.Entry entry : lastAbandonIds.int2LongEntrySet()) {
-      if (entry.getLongValue() > id) {
-        action.accept(entry.getIntKey());
-      }
-    }
   }
 
   void handleSynced(int slot, long id) {
@@ -151,8 +131,7 @@ final class AbandonedRoutes {
     }
     if (member.syncId == 0 && !cluster.isUnresponsive(member.slot)) {
       member.syncId = idAllocator.getAsLong();
-      sender.send(
-          member.slot, new RoutingMessages.Sync(member.syncId, false, /* awaitsForwards= */ true));
+      sender.send(member.slot, new RoutingMessages.Sync(member.syncId, false));
     }
     return false;
   }

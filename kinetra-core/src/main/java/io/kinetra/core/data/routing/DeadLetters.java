@@ -22,6 +22,10 @@ public final class DeadLetters {
   public static final Outcome.Refused<?> LEASE_LOST =
       new Outcome.Refused<>(Refusal.UNAVAILABLE, "the node lost its lease");
 
+  /** The refusal of a message that would be handled out of order. */
+  public static final Outcome.Refused<?> OVERTAKEN =
+      new Outcome.Refused<>(Refusal.UNAVAILABLE, "later messages went around an unresponsive node");
+
   /** Kind ids come from the network, so all that no member runs share one name. */
   private static final String UNKNOWN_KIND_NAME = "unknown";
 

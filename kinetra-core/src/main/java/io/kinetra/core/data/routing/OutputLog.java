@@ -1,37 +1,370 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.link.AckFence;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RoutingMessages;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** The destinations of one actor's output from some moment on, for a barrier over these alone. */
+/**
+ * The output of this node that may not have been accepted yet, with the actor that it came from.
+ *
+ * <p>A message is accepted once it is refused or in its target's mailbox or move buffer. A link's
+ * acknowledgement does not show that, because a bounce may be on its way back; the answer to a
+ * {@code SYNC} does. A reply cannot bounce, so its acknowledgement suffices. Output to a removed
+ * member counts until that member's lease has expired.
+ *
+ * <p>Sending only appends an entry. Scans drop the accepted ones and find out who still waits, so
+ * an activation needs no memory for this.
+ */
 public final class OutputLog {
-  /** With more names than this, the barrier covers the output of the whole node. */
-  private static final int MAX_NAME_COUNT = 1_024;
+  /** The source id of code outside actors. */
+  static final int NODE_SOURCE = 0;
 
-  /** The id of the first message that the node submitted after the log began. */
-  final long sinceId;
+  // An entry's bits, from the highest: source id (32), shard (14), type (2) and slot (16).
+  private static final int SLOT_MASK = 0xFFFF;
+  private static final int TYPE_MASK = 3 << 16;
+  private static final int SHARD_SHIFT = 18;
+  private static final int ANSWER = 0;
+  private static final int REQUEST = 1 << 16;
+  private static final int ONE_WAY = 2 << 16;
+  private static final int TO_REMOVED_MEMBER = 3 << 16;
+  private static final long BOUNCED_ENTRY = -1;
 
-  final ObjectOpenHashSet<ActorKey> names = new ObjectOpenHashSet<>(0);
-  final IntOpenHashSet slots = new IntOpenHashSet(0);
+  private static final int MIN_TRIM_COUNT = 4_096;
+  private static final long TRIM_INTERVAL_NANOS = 1_000_000_000;
 
-  OutputLog(long sinceId) {
-    this.sinceId = sinceId;
+  /** If nobody waits, a member gets a {@code SYNC} for this many one-way messages, or in turn. */
+  private static final int ONE_WAY_COUNT_PER_SYNC = 64;
+
+  private static final int TRIM_INTERVALS_PER_SYNC = 8;
+
+  /** Keeps scans below about a tenth of the loop's time. */
+  private static final long SCAN_DELAY_NANOS_PER_ENTRY = 50;
+
+  /** Thirty nodes that drain together must not overflow the queue of their machine's link. */
+  private static final int MAX_SYNC_COUNT_PER_SCAN = 32;
+
+  private static final long SCAN_DELAY_NANOS_PER_SYNC = 62_500;
+
+  /** Waits for the entries of {@code source} below {@code endId}, and for its held messages. */
+  private record Waiter(int source, long endId, Runnable callback) {}
+
+  /** How far one member has confirmed the output to it. */
+  private static final class Peer {
+    long ackedId;
+    long syncedId;
+    long sentSyncId;
+    int oneWayCount;
+    long fenceId;
+
+    /** Follows the entries below {@link #fenceId}. */
+    @Nullable AckFence fence;
   }
 
-  /** Adds the target of a message or request. */
-  public void addName(ActorKey key) {
-    if (isComplete()) {
-      names.add(key);
+  private final ClusterContext cluster;
+  private final LoopTime time;
+  private final DataSender sender;
+  private final RouteTable routes;
+  private final PendingRequests requests;
+
+  /** For each entry, in ascending order: its message's id, or for an answer the latest id. */
+  private final LongArrayList ids = new LongArrayList(0);
+
+  private final LongArrayList entries = new LongArrayList(0);
+  private final Int2ObjectOpenHashMap<Peer> peers = new Int2ObjectOpenHashMap<>(0);
+  private final Int2IntOpenHashMap heldCounts = new Int2IntOpenHashMap(0);
+
+  /** The lower halves of the one-way messages among the first {@link #indexedCount} entries. */
+  private final IntOpenHashSet oneWayTargets = new IntOpenHashSet(0);
+
+  private int indexedCount;
+  private List<Waiter> waiters = new ArrayList<>(0);
+  private int trimCount = MIN_TRIM_COUNT;
+  private long nextTrimNanos = Long.MIN_VALUE;
+  private int syncTurn;
+  private long nextScanNanos = Long.MIN_VALUE;
+  private boolean isScanScheduled;
+  private boolean isLeaving;
+
+  OutputLog(
+      ClusterContext cluster,
+      LoopTime time,
+      DataSender sender,
+      RouteTable routes,
+      PendingRequests requests) {
+    this.cluster = cluster;
+    this.time = time;
+    this.sender = sender;
+    this.routes = routes;
+    this.requests = requests;
+  }
+
+  /** Two actors with the same id only wait for each other's output. */
+  static int getSourceId(@Nullable ActorKey source) {
+    return source == null ? NODE_SOURCE : source.hashCode() | 1;
+  }
+
+  /** Adds a reply or an update that {@code source} has just sent to {@code slot}. */
+  public void addAnswer(@Nullable ActorKey source, int slot) {
+    if (!sender.canDeliverDirectly(slot)) {
+      add(routes.peekId() - 1, getSourceId(source), ANSWER | slot);
     }
   }
 
-  /** Adds the receiver of a reply or an update. */
-  public void addSlot(int slot) {
-    slots.add(slot);
+  /**
+   * Runs {@code callback} once the output so far of a running actor has been accepted or sent
+   * again.
+   */
+  public void awaitEarlierOutput(ActorKey source, Runnable callback) {
+    waiters.add(new Waiter(getSourceId(source), routes.allocateId(), callback));
+    scheduleScan();
   }
 
-  boolean isComplete() {
-    return names.size() <= MAX_NAME_COUNT;
+  /**
+   * Runs {@code callback} once all output of {@code source} is accepted, unless this generation
+   * ends first.
+   */
+  public void awaitAllOutput(@Nullable ActorKey source, Runnable callback) {
+    waiters.add(new Waiter(getSourceId(source), Long.MAX_VALUE, callback));
+    scheduleScan();
+  }
+
+  /**
+   * Refuses further messages and tells every member to stop sending. {@code callback} runs once
+   * they have, and the messages from outside actors are accepted.
+   */
+  public void startLeaving(Runnable callback) {
+    isLeaving = true;
+    for (int slot = 0; slot < cluster.getView().getSlotCount(); slot++) {
+      if (cluster.getView().isOccupied(slot)) {
+        addAnswer(null, slot);
+      }
+    }
+    awaitAllOutput(null, callback);
+  }
+
+  boolean isLeaving() {
+    return isLeaving;
+  }
+
+  /**
+   * Adds a message that was just sent to {@code slot}, unless this node has accepted it at once.
+   */
+  void addMessage(int source, int slot, Envelope envelope) {
+    boolean isOneWay = envelope.type() == DataMessageType.TELL;
+    // A leaving node waits for the outcomes of its own requests.
+    if ((isOneWay || source != NODE_SOURCE) && !sender.canDeliverDirectly(slot)) {
+      add(envelope.id(), source, isOneWay ? getOneWayTarget(slot, envelope.key()) : REQUEST | slot);
+    }
+  }
+
+  /** Removes the message with {@code id}, which has bounced, and returns its source id. */
+  int removeMessage(long id) {
+    int index = LongArrays.binarySearch(ids.elements(), 0, ids.size(), id);
+    while (index > 0 && ids.getLong(index - 1) == id) {
+      index--;
+    }
+    for (; index >= 0 && index < ids.size() && ids.getLong(index) == id; index++) {
+      if ((entries.getLong(index) & TYPE_MASK) != ANSWER) {
+        return getSource(entries.set(index, BOUNCED_ENTRY));
+      }
+    }
+    return NODE_SOURCE;
+  }
+
+  /** Counts the messages of {@code source} that wait here for a new route. */
+  void addHeldCount(int source, int delta) {
+    if (heldCounts.addTo(source, delta) + delta == 0) {
+      heldCounts.remove(source);
+      scheduleScan();
+    }
+  }
+
+  /** Returns whether {@code slot} may yet return a one-way message for the shard of {@code key}. */
+  boolean hasOneWayMessage(int slot, ActorKey key) {
+    for (; indexedCount < entries.size(); indexedCount++) {
+      if ((entries.getLong(indexedCount) & TYPE_MASK) == ONE_WAY) {
+        oneWayTargets.add((int) entries.getLong(indexedCount));
+      }
+    }
+    return oneWayTargets.contains(getOneWayTarget(slot, key));
+  }
+
+  void handleSynced(int slot, long id) {
+    Peer peer = peers.get(slot);
+    if (peer != null) {
+      peer.syncedId = Math.max(peer.syncedId, id);
+      scheduleScan();
+    }
+  }
+
+  void handleView(ShardTable previous) {
+    IntPredicate isRemoved = slot -> !cluster.getShards().hasSameMember(slot, previous);
+    // A fence also completes when its link is dropped.
+    peers.forEach((slot, peer) -> peer.fence = isRemoved.test(slot) ? null : peer.fence);
+    removeAccepted();
+    peers.keySet().removeIf(isRemoved);
+    entries.replaceAll(
+        (long entry) -> isRemoved.test(getSlot(entry)) ? entry | TO_REMOVED_MEMBER : entry);
+    if (!cluster.getState().isMember()) {
+      waiters.clear();
+      isLeaving = false;
+    }
+    scheduleScan();
+    time.scheduleAt(cluster.getState().fenceNanos(), this::scheduleScan);
+  }
+
+  /** Bounds the log by asking, without urgency, for the confirmation of what it holds. */
+  void trimIfDue() {
+    boolean isIntervalOver = time.getNowNanos() >= nextTrimNanos;
+    if (!isIntervalOver && entries.size() < trimCount) {
+      return;
+    }
+    nextTrimNanos = isIntervalOver ? time.getNowNanos() + TRIM_INTERVAL_NANOS : nextTrimNanos;
+    syncTurn = (syncTurn + (isIntervalOver ? 1 : 0)) % TRIM_INTERVALS_PER_SYNC;
+    removeAccepted();
+    long fenceId = entries.isEmpty() ? 0 : routes.allocateId();
+    for (int index = 0; index < entries.size(); index++) {
+      int slot = getSlot(entries.getLong(index));
+      long type = entries.getLong(index) & TYPE_MASK;
+      Peer peer = getPeer(slot);
+      if (type == ONE_WAY) {
+        boolean isInTurn = isIntervalOver && slot % TRIM_INTERVALS_PER_SYNC == syncTurn;
+        if (peer.sentSyncId <= peer.syncedId
+            && (++peer.oneWayCount >= ONE_WAY_COUNT_PER_SYNC || isInTurn)) {
+          sendSync(slot);
+        }
+      } else if (peer.fence == null && type != TO_REMOVED_MEMBER) {
+        peer.fenceId = fenceId;
+        peer.fence = sender.getLinks().createPassiveFence(slot);
+      }
+    }
+    trimCount = entries.size() + Math.max(MIN_TRIM_COUNT, entries.size() / 2);
+    ids.trim(4 * trimCount);
+    entries.trim(4 * trimCount);
+    scheduleScan();
+  }
+
+  private void add(long id, int source, int target) {
+    ids.add(id);
+    entries.add((long) source << Integer.SIZE | Integer.toUnsignedLong(target));
+  }
+
+  private void removeAccepted() {
+    for (Peer peer : peers.values()) {
+      peer.oneWayCount = 0;
+      if (peer.fence != null && peer.fence.isComplete()) {
+        peer.ackedId = peer.fenceId;
+        peer.fence = null;
+      }
+    }
+    int count = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      if (!isAccepted(ids.getLong(index), entries.getLong(index))) {
+        ids.set(count, ids.getLong(index));
+        entries.set(count++, entries.getLong(index));
+      }
+    }
+    ids.size(count);
+    entries.size(count);
+    oneWayTargets.clear();
+    indexedCount = 0;
+    if (count == 0) {
+      peers.clear();
+    }
+  }
+
+  private boolean isAccepted(long id, long entry) {
+    long type = entry & TYPE_MASK;
+    if (type == TO_REMOVED_MEMBER) {
+      return entry == BOUNCED_ENTRY
+          || (cluster.getState().isMember()
+              && time.getNowNanos() >= cluster.getState().fenceNanos());
+    }
+    Peer peer = getPeer(getSlot(entry));
+    // A request that has its outcome is not sent again if it bounces.
+    return id < peer.syncedId
+        || (id < peer.ackedId
+            && (type == ANSWER || (type == REQUEST && requests.find(id) == null)));
+  }
+
+  private void scheduleScan() {
+    if (!isScanScheduled && !waiters.isEmpty()) {
+      isScanScheduled = true;
+      time.scheduleAt(Math.max(nextScanNanos, time.getNowNanos()), this::scan);
+    }
+  }
+
+  /** Runs the waiters that are done, and sends the {@code SYNC}s that the others need. */
+  private void scan() {
+    long delayNanos = SCAN_DELAY_NANOS_PER_ENTRY * (entries.size() + 10L * waiters.size());
+    removeAccepted();
+    Int2LongOpenHashMap oldestIds = new Int2LongOpenHashMap(waiters.size());
+    waiters.forEach(waiter -> oldestIds.put(waiter.source(), Long.MAX_VALUE));
+    int syncCount = 0;
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      long entry = entries.getLong(index);
+      if (oldestIds.containsKey(getSource(entry))) {
+        oldestIds.put(getSource(entry), ids.getLong(index));
+        if ((entry & TYPE_MASK) != TO_REMOVED_MEMBER
+            && getPeer(getSlot(entry)).sentSyncId <= ids.getLong(index)
+            && syncCount < MAX_SYNC_COUNT_PER_SCAN) {
+          syncCount++;
+          sendSync(getSlot(entry));
+        }
+      }
+    }
+    nextScanNanos = time.getNowNanos() + delayNanos + SCAN_DELAY_NANOS_PER_SYNC * syncCount;
+    isScanScheduled = false;
+    if (syncCount == MAX_SYNC_COUNT_PER_SCAN) {
+      scheduleScan();
+    }
+    List<Waiter> scanned = waiters;
+    waiters = new ArrayList<>(0);
+    for (Waiter waiter : scanned) {
+      long oldestId = oldestIds.get(waiter.source());
+      if (heldCounts.containsKey(waiter.source()) || oldestId < waiter.endId()) {
+        waiters.add(waiter);
+      } else {
+        waiter.callback().run();
+      }
+    }
+  }
+
+  private void sendSync(int slot) {
+    long id = routes.allocateId();
+    getPeer(slot).sentSyncId = id;
+    sender.send(slot, new RoutingMessages.Sync(id, isLeaving));
+  }
+
+  private Peer getPeer(int slot) {
+    return peers.computeIfAbsent(slot, unused -> new Peer());
+  }
+
+  private static int getOneWayTarget(int slot, ActorKey key) {
+    return ShardTable.getShard(key) << SHARD_SHIFT | ONE_WAY | slot;
+  }
+
+  private static int getSource(long entry) {
+    return (int) (entry >> Integer.SIZE);
+  }
+
+  private static int getSlot(long entry) {
+    return (int) entry & SLOT_MASK;
   }
 }

@@ -20,7 +20,7 @@ public abstract class Request {
   final long timeoutNanos;
   long id;
   long deadlineNanos;
-  boolean isForwardable;
+
   int slot = NOT_IN_FLIGHT;
 
   protected Request(DataMessageType type, ActorRef<?, ?> target, long timeoutNanos) {

@@ -6,10 +6,11 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.registry.Registration;
+import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
@@ -25,19 +26,18 @@ public final class Responder {
   private final Int2ObjectOpenHashMap<Object2LongOpenHashMap<ActorKey>> blockedNames =
       new Int2ObjectOpenHashMap<>();
 
-  private final Int2LongOpenHashMap barrierIds = new Int2LongOpenHashMap(0);
   private final PendingRequests requests;
-  private final Forwarder forwarder;
+  private final OutputLog outputs;
   private final DeadLetters deadLetters;
 
   Responder(
       ClusterContext cluster,
       DataSender sender,
       PendingRequests requests,
-      Forwarder forwarder,
+      OutputLog outputs,
       DeadLetters deadLetters) {
     this.deadLetters = deadLetters;
-    this.forwarder = forwarder;
+    this.outputs = outputs;
     this.requests = requests;
     this.cluster = cluster;
     this.sender = sender;
@@ -51,22 +51,28 @@ public final class Responder {
     return names != null && names.containsKey(key);
   }
 
-  /** Sends the reply of the activation with {@code token}, unless the link is backlogged. */
-  public void reply(int slot, long id, long token, byte[] payload) {
+  /** Sends the reply of the activation {@code source}, unless the link is backlogged. */
+  public void reply(Registration source, int slot, long id, byte[] payload) {
     if (sender.canDeliverDirectly(slot)) {
-      requests.handleReply(id, slot, cluster.getState().refutation(), token, payload);
+      requests.handleReply(
+          id, slot, cluster.getState().refutation(), source.getFencingToken(), payload);
     } else if (!sender.getLinks().isBacklogged(slot)) {
-      sendReply(slot, id, token, payload);
+      sendAnswer(source, slot, new RoutingMessages.Reply(id, source.getFencingToken(), payload));
     }
   }
 
-  private void sendReply(int slot, long id, long token, byte[] payload) {
-    sender.send(slot, new RoutingMessages.Reply(id, token, payload));
+  /** Answers a creation, lookup or watch with the token of {@code owner}. */
+  public void sendOwner(Registration owner, int slot, Envelope envelope) {
+    sendAnswer(
+        owner,
+        slot,
+        new RoutingMessages.Reply(envelope.id(), owner.getFencingToken(), Router.NO_PAYLOAD));
   }
 
-  /** Answers a creation, lookup or watch with the token of the activation on this node. */
-  public void sendOwner(int slot, Envelope envelope, long token) {
-    sendReply(slot, envelope.id(), token, Router.NO_PAYLOAD);
+  /** Sends output that must arrive before a successor of {@code source} starts. */
+  public void sendAnswer(Registration source, int slot, DataMessage answer) {
+    sender.send(slot, answer);
+    outputs.addAnswer(source.getKey(), slot);
   }
 
   public void refuse(int slot, Envelope envelope, Refusal refusal) {
@@ -88,39 +94,14 @@ public final class Responder {
     }
   }
 
-  /**
-   * Returns whether a message that has waited in a mailbox may still bounce. After a flush or a
-   * barrier its caller takes it as handled, and may have sent later ones on another route.
-   */
-  public boolean canBounceLate(int slot, Envelope envelope) {
-    return envelope.id() > barrierIds.get(slot);
-  }
-
-  /** Notes the id of a flush or a barrier from {@code slot}. */
-  void noteBarrier(int slot, long id) {
-    barrierIds.put(slot, Math.max(id, barrierIds.get(slot)));
-  }
-
-  /** Forwards a message to {@code hostSlot} if it allows that, and otherwise bounces it. */
-  public void redirect(int slot, Envelope envelope, int hostSlot) {
-    if (!envelope.hasFlag(Envelope.FORWARDABLE)
-        || isBlocked(slot, envelope.key())
-        || !forwarder.tryForward(slot, envelope, hostSlot)) {
-      bounce(slot, envelope, hostSlot);
-    }
-  }
-
   /** Returns an unhandled message to its caller, naming {@code suggestedSlot} or -1. */
   public void bounce(int slot, Envelope envelope, int suggestedSlot) {
-    sendBounce(slot, envelope.withFlags(envelope.flags() & Envelope.FORWARDED), suggestedSlot);
+    sendBounce(slot, envelope.withFlags(envelope.flags() & ~Envelope.NAME_FREE), suggestedSlot);
   }
 
   /** Returns a message for a free name to its caller, to start the actor on {@code hostSlot}. */
   public void delegateStart(int slot, Envelope envelope, int hostSlot) {
-    sendBounce(
-        slot,
-        envelope.withFlags((envelope.flags() & Envelope.FORWARDED) | Envelope.NAME_FREE),
-        hostSlot);
+    sendBounce(slot, envelope.withFlags(envelope.flags() | Envelope.NAME_FREE), hostSlot);
   }
 
   private void sendBounce(int slot, Envelope envelope, int suggestedSlot) {
@@ -134,10 +115,7 @@ public final class Responder {
     sender.send(
         slot,
         new RoutingMessages.Bounce(
-            suggestedSlot,
-            cluster.getView().getGeneration(suggestedSlot),
-            forwarder.hasForward(slot, envelope.key()),
-            envelope));
+            suggestedSlot, cluster.getView().getGeneration(suggestedSlot), envelope));
   }
 
   void handleFlush(int slot, RoutingMessages.Flush flush) {
@@ -152,13 +130,12 @@ public final class Responder {
       }
     }
     if (flush.expectsAnswer()) {
-      noteBarrier(slot, flushId);
-      forwarder.sendFlushed(slot, new RoutingMessages.Flushed(flushId, key));
+      sender.send(slot, new RoutingMessages.Flushed(flushId, key));
     }
   }
 
   void handleView(ShardTable previous) {
-    barrierIds.keySet().removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
+
     blockedNames
         .keySet()
         .removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));

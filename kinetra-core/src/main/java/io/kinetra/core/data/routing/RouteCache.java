@@ -18,7 +18,7 @@ final class RouteCache {
    * A half grows past its capacity for this long, so that evicted routes rarely have anything in
    * flight.
    */
-  private static final long MIN_HALF_AGE_NANOS = 1_000_000_000;
+  private static final long MIN_HALF_AGE_NANOS = RouteChanges.ONE_WAY_FLUSH_TIMEOUT_NANOS;
 
   private static final int MAX_EXCESS_COUNT = 65_536;
 

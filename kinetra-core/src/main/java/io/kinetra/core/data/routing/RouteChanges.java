@@ -6,19 +6,25 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.function.IntPredicate;
-import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the messages of names whose route is changing, and sends them again in order. */
 final class RouteChanges {
+  /**
+   * How long an unresponsive member may take to return a one-way message before it is overtaken.
+   */
+  static final long ONE_WAY_FLUSH_TIMEOUT_NANOS = 4_000_000_000L;
+
   private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
   private static final long MIN_BACKOFF_NANOS = 1_000_000;
   private static final int MAX_BACKOFF_SHIFT = 6;
@@ -26,17 +32,27 @@ final class RouteChanges {
   /** After about 250 ms, the wait is for a whole rebuild, and the backoff doubles once more. */
   private static final int LONG_WAIT_ATTEMPT_COUNT = 11;
 
-  /** Ends the retries of a one-way message, which has no deadline, after about four seconds. */
-  private static final int MAX_TELL_ATTEMPT_COUNT = 41;
+  /** About 20 s, in which a move whose target has failed is taken back. */
+  private static final int MAX_ONE_WAY_ATTEMPT_COUNT = 166;
+
+  /** A request with less than this part of its timeout left is refused, lest it end unknown. */
+  private static final int MIN_REMAINING_TIMEOUT_DIVISOR = 3;
 
   private static final int HELD_OVERHEAD_BYTES = 128;
+  private static final Outcome.Refused<?> OVERLOADED = new Outcome.Refused<>(Refusal.OVERLOADED);
+  private static final Outcome.Refused<?> UNREACHABLE =
+      new Outcome.Refused<>(Refusal.UNAVAILABLE, "no host took the message");
+
+  /** A message with its {@link OutputLog#getSourceId}. */
+  private record Held(Envelope envelope, int source) {}
 
   /** One name's held messages; the bounced ones are older than those never sent. */
   private static final class RouteChange {
     final ActorKey key;
     final int oldSlot;
-    final List<Envelope> bounced = new ArrayList<>();
-    final List<Envelope> unsent = new ArrayList<>();
+    final long startNanos;
+    final List<Held> bounced = new ArrayList<>();
+    final ArrayDeque<Held> unsent;
 
     /** The flush that {@code oldSlot} has yet to answer, or 0. */
     long flushId;
@@ -44,9 +60,15 @@ final class RouteChanges {
     int suggestedSlot = -1;
     int suggestedGeneration;
 
-    RouteChange(ActorKey key, int oldSlot) {
+    RouteChange(ActorKey key, int oldSlot, long startNanos, ArrayDeque<Held> unsent) {
       this.key = key;
       this.oldSlot = oldSlot;
+      this.startNanos = startNanos;
+      this.unsent = unsent;
+    }
+
+    int getAttempt() {
+      return bounced.isEmpty() ? 0 : bounced.get(0).envelope().attempt();
     }
   }
 
@@ -55,32 +77,31 @@ final class RouteChanges {
   private final DataSender sender;
   private final RouteTable routes;
   private final PendingRequests requests;
+  private final OutputLog outputs;
   private final DeadLetters deadLetters;
-  private final ObjIntConsumer<Envelope> resendListener;
   private final long maxHeldBytes;
   private final Object2ObjectOpenHashMap<ActorKey, RouteChange> routeChanges =
       new Object2ObjectOpenHashMap<>();
   private long heldBytes;
   private long bounceCount;
 
-  /** Creates the table; {@code resendListener} receives each held message as it is sent. */
   RouteChanges(
       ClusterContext cluster,
       LoopTime time,
       DataSender sender,
       RouteTable routes,
       PendingRequests requests,
+      OutputLog outputs,
       DeadLetters deadLetters,
-      long maxHeldBytes,
-      ObjIntConsumer<Envelope> resendListener) {
+      long maxHeldBytes) {
     this.cluster = cluster;
     this.time = time;
     this.sender = sender;
     this.routes = routes;
     this.requests = requests;
+    this.outputs = outputs;
     this.deadLetters = deadLetters;
     this.maxHeldBytes = maxHeldBytes;
-    this.resendListener = resendListener;
   }
 
   boolean contains(ActorKey key) {
@@ -91,39 +112,11 @@ final class RouteChanges {
     return bounceCount;
   }
 
-  /**
-   * Returns the node that {@code key} is being routed away from, or -1 if it has no route change.
-   */
-  int findOldSlot(ActorKey key) {
-    RouteChange change = routeChanges.get(key);
-    return change == null ? -1 : change.oldSlot;
-  }
-
-  /**
-   * Returns whether a message submitted before {@code id} is held for {@code names} or, if null,
-   * any.
-   */
-  boolean holdsMessageBefore(long id, @Nullable Set<ActorKey> names) {
-    for (ActorKey key : names == null || routeChanges.isEmpty() ? routeChanges.keySet() : names) {
-      RouteChange change = routeChanges.get(key);
-      if (change != null) {
-        List<Envelope> oldest = change.bounced.isEmpty() ? change.unsent : change.bounced;
-        if (!oldest.isEmpty() && oldest.get(0).firstId() < id) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   /** Starts holding the messages for {@code key} until {@code oldSlot} has answered a flush. */
   void begin(ActorKey key, int oldSlot) {
-    RouteChange change = new RouteChange(key, oldSlot);
-    routeChanges.put(key, change);
-    if (cluster.isUnresponsive(oldSlot)) {
-      routes.abandon(oldSlot, key);
-
-      scheduleRelease(change);
+    RouteChange change = add(key, oldSlot, new ArrayDeque<>(1));
+    if (cluster.isUnresponsive(oldSlot) && canAbandon(change)) {
+      abandon(change);
     } else {
       requestFlush(change);
     }
@@ -132,29 +125,29 @@ final class RouteChanges {
   /**
    * Holds a new message for a name that has a route change; returns false if the limit is reached.
    */
-  boolean tryHold(Envelope envelope) {
+  boolean tryHold(Envelope envelope, int source) {
     RouteChange change = routeChanges.get(envelope.key());
-    return change != null && tryAdd(change.unsent, envelope);
+    return change != null && tryAdd(change.unsent, new Held(envelope, source));
   }
 
   void handleBounce(int slot, RoutingMessages.Bounce bounce) {
     Envelope envelope = bounce.envelope();
-
+    int source = outputs.removeMessage(envelope.id());
     bounceCount++;
     Request request = requests.find(envelope.id());
     if (request != null) {
       request.slot = Request.NOT_IN_FLIGHT;
     }
-    RouteChange change = findRouteChangeForBounce(slot, envelope, bounce.needsFlush());
+    RouteChange change = findRouteChangeForBounce(slot, envelope);
     if (change == null) {
       sendFlush(envelope.key(), slot, envelope.id(), false);
-      refuse(envelope, Refusal.UNAVAILABLE);
+      refuse(envelope, DeadLetters.OVERTAKEN);
       return;
     }
     change.suggestedSlot = bounce.suggestedSlot();
     change.suggestedGeneration = bounce.suggestedGeneration();
-    if (!tryAdd(change.bounced, envelope)) {
-      refuse(envelope, Refusal.OVERLOADED);
+    if (!tryAdd(change.bounced, new Held(envelope, source))) {
+      refuse(envelope, OVERLOADED);
     }
     if (change.flushId == 0) {
       scheduleRelease(change);
@@ -172,36 +165,65 @@ final class RouteChanges {
     }
   }
 
-  /** Stops waiting for flushes from the slots that match {@code filter}. */
-  void abandonFlushes(IntPredicate filter) {
-    for (RouteChange change : new ArrayList<>(routeChanges.values())) {
-      if (change.flushId != 0 && filter.test(change.oldSlot)) {
-        routes.abandon(change.oldSlot, change.key);
-        change.flushId = 0;
-        scheduleRelease(change);
+  /** Stops waiting for the flushes of a member that does not acknowledge. */
+  void handleStall(int slot) {
+    abandonFlushes(change -> change.oldSlot == slot && canAbandon(change));
+  }
+
+  void handleView(ShardTable previous) {
+    abandonFlushes(change -> !cluster.getShards().hasSameMember(change.oldSlot, previous));
+  }
+
+  /** Refuses every held message, because its sender may have a successor by the next generation. */
+  void handleGenerationEnd() {
+    for (RouteChange change : routeChanges.values()) {
+      change.bounced.forEach(held -> refuse(take(held), DeadLetters.LEASE_LOST));
+      change.unsent.forEach(held -> refuse(take(held), DeadLetters.LEASE_LOST));
+    }
+    routeChanges.clear();
+  }
+
+  private RouteChange add(ActorKey key, int oldSlot, ArrayDeque<Held> unsent) {
+    RouteChange change = new RouteChange(key, oldSlot, time.getNowNanos(), unsent);
+    routeChanges.put(key, change);
+    return change;
+  }
+
+  /** A message that is overtaken is refused, which only the caller of a request can make up for. */
+  private boolean canAbandon(RouteChange change) {
+    return time.getNowNanos() - change.startNanos >= ONE_WAY_FLUSH_TIMEOUT_NANOS
+        || cluster.isMarkedDead(change.oldSlot)
+        || !outputs.hasOneWayMessage(change.oldSlot, change.key);
+  }
+
+  private void abandonFlushes(Predicate<RouteChange> filter) {
+    for (RouteChange change : routeChanges.values()) {
+      if (change.flushId != 0 && filter.test(change)) {
+        abandon(change);
       }
     }
+  }
+
+  private void abandon(RouteChange change) {
+    routes.abandon(change.oldSlot, change.key);
+    change.flushId = 0;
+    scheduleRelease(change);
   }
 
   /**
    * Returns the route change that may send a bounced message again, or null if that could reorder.
    */
-  private @Nullable RouteChange findRouteChangeForBounce(
-      int slot, Envelope envelope, boolean needsFlush) {
+  private @Nullable RouteChange findRouteChangeForBounce(int slot, Envelope envelope) {
     ActorKey key = envelope.key();
-    boolean wasForwarded = envelope.hasFlag(Envelope.FORWARDED);
-    if (wasForwarded
-        ? contains(key) || !routes.isLastUncached(key, envelope.id())
-        : routes.mayBeOvertaken(slot, key, envelope.id())) {
+    if (routes.mayBeOvertaken(slot, key, envelope.id())) {
       return null;
     }
     RouteChange change = routeChanges.get(key);
     if (change != null) {
       return change.oldSlot == slot && change.flushId != 0 ? change : null;
     }
-    change = new RouteChange(key, slot);
-    routeChanges.put(key, change);
-    if (wasForwarded || (!needsFlush && routes.getLastSentId(slot) == envelope.id())) {
+    change = add(key, slot, new ArrayDeque<>(1));
+    if (routes.getLastSentId(slot) == envelope.id()) {
       // Nothing was sent that way after this message, so no further bounce can follow.
       sendFlush(key, slot, envelope.id(), false);
     } else {
@@ -221,77 +243,110 @@ final class RouteChanges {
   }
 
   private void scheduleRelease(RouteChange change) {
-    int attempt = change.bounced.isEmpty() ? 0 : change.bounced.get(0).attempt();
+    int attempt = change.getAttempt();
     int maxShift = MAX_BACKOFF_SHIFT + (attempt < LONG_WAIT_ATTEMPT_COUNT ? 0 : 1);
     int shift = Math.min(attempt - IMMEDIATE_ATTEMPT_COUNT, maxShift);
     if (shift < 0) {
       time.defer(() -> release(change));
     } else {
-      time.scheduleAt(time.getNowNanos() + (MIN_BACKOFF_NANOS << shift), () -> release(change));
+      time.scheduleAfter(MIN_BACKOFF_NANOS << shift, () -> release(change));
     }
   }
 
+  /**
+   * Sends the held messages. After repeated bounces, the oldest goes alone until it is accepted.
+   */
   private void release(RouteChange change) {
-    routeChanges.remove(change.key);
-    int slot = -1;
-    if (cluster.isLeased()) {
-      boolean isSuggestionValid =
-          change.suggestedGeneration != 0
-              && cluster.getView().getGeneration(change.suggestedSlot)
-                  == change.suggestedGeneration;
-      slot =
-          routes.reroute(change.key, isSuggestionValid ? change.suggestedSlot : -1, change.oldSlot);
+    if (!routeChanges.remove(change.key, change)) {
+      return; // Its generation has ended.
     }
-    change.bounced.addAll(change.unsent);
-    for (Envelope message : change.bounced) {
-      heldBytes -= getSize(message);
-      if (slot < 0 || cluster.isMarkedDead(slot)) {
-        refuse(message, Refusal.UNAVAILABLE);
-      } else if (sender.getLinks().isBacklogged(slot)) {
-        refuse(message, Refusal.OVERLOADED);
-      } else {
-        resend(message, slot);
+    boolean isSuggestionValid =
+        change.suggestedGeneration != 0
+            && cluster.getView().getGeneration(change.suggestedSlot) == change.suggestedGeneration;
+    int slot =
+        routes.reroute(change.key, isSuggestionValid ? change.suggestedSlot : -1, change.oldSlot);
+    ArrayDeque<Held> queue = change.unsent;
+    for (int index = change.bounced.size() - 1; index >= 0; index--) {
+      queue.addFirst(change.bounced.get(index));
+    }
+    boolean isProbing =
+        change.getAttempt() >= IMMEDIATE_ATTEMPT_COUNT && !cluster.isUnresponsive(slot);
+    while (!queue.isEmpty()) {
+      if (tryResend(queue.remove(), slot, change.getAttempt()) && isProbing && !queue.isEmpty()) {
+        RouteChange next = add(change.key, slot, queue);
+        next.suggestedSlot = slot;
+        next.suggestedGeneration = cluster.getView().getGeneration(slot);
+        requestFlush(next);
+        return;
       }
     }
   }
 
-  private void resend(Envelope message, int slot) {
+  /** Sends or refuses {@code held}; {@code attempt} is that of the name's oldest message. */
+  private boolean tryResend(Held held, int slot, int attempt) {
+    Envelope message = take(held);
     Envelope retry = message.createRetry(routes.allocateId(), routes.getFlags(message.key()));
-    if (retry.type() != DataMessageType.TELL) {
-      Request request = requests.find(message.id());
-      if (request == null) {
-        return; // It expired while it was held, and was reported as refused.
-      }
-      requests.remove(request);
-      requests.add(request, retry.id());
-      request.slot = slot;
-    } else if (retry.attempt() > MAX_TELL_ATTEMPT_COUNT) {
-      refuse(message, Refusal.UNAVAILABLE);
-      return;
+    boolean isOneWay = message.type() == DataMessageType.TELL;
+    if (cluster.isMarkedDead(slot) || (isOneWay && attempt >= MAX_ONE_WAY_ATTEMPT_COUNT)) {
+      refuse(message, UNREACHABLE);
+      return false;
     }
-    sender.send(slot, retry);
+    if (isOneWay) {
+      sender.send(slot, retry);
+    } else if (!tryResendRequest(requests.find(message.id()), slot, retry)) {
+      return false;
+    }
     routes.noteSent(slot, retry);
-    resendListener.accept(retry, slot);
+    outputs.addMessage(held.source(), slot, retry);
+    return true;
   }
 
-  private boolean tryAdd(List<Envelope> queue, Envelope message) {
+  private boolean tryResendRequest(@Nullable Request request, int slot, Envelope retry) {
+    if (request == null) {
+      return false; // It expired while it was held, and was reported as refused.
+    }
+    long remainingNanos = request.deadlineNanos - time.getNowNanos();
+    if (!cluster.isLeased()
+        || remainingNanos < request.timeoutNanos / MIN_REMAINING_TIMEOUT_DIVISOR) {
+      requests.refuse(request, Refusal.UNAVAILABLE);
+      return false;
+    }
+    if (!sender.trySendRequest(slot, retry)) {
+      requests.refuse(
+          request, cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED);
+      return false;
+    }
+    requests.remove(request);
+    requests.add(request, retry.id());
+    request.slot = slot;
+    return true;
+  }
+
+  private boolean tryAdd(Collection<Held> queue, Held held) {
     if (heldBytes >= maxHeldBytes) {
       return false;
     }
-    heldBytes += getSize(message);
-    return queue.add(message);
+    heldBytes += getSize(held);
+    outputs.addHeldCount(held.source(), 1);
+    return queue.add(held);
   }
 
-  private void refuse(Envelope message, Refusal refusal) {
-    Request request = requests.find(message.id());
-    if (request != null) {
-      requests.refuse(request, refusal);
-    } else if (message.type() == DataMessageType.TELL) {
-      deadLetters.drop(message.key(), message.payload(), new Outcome.Refused<>(refusal));
+  /** Stops counting {@code held}, which the caller sends or refuses. */
+  private Envelope take(Held held) {
+    heldBytes -= getSize(held);
+    outputs.addHeldCount(held.source(), -1);
+    return held.envelope();
+  }
+
+  private void refuse(Envelope message, Outcome.Refused<?> refusal) {
+    if (message.type() == DataMessageType.TELL) {
+      deadLetters.drop(message.key(), message.payload(), refusal);
+    } else {
+      requests.handleRejection(message.id(), refusal);
     }
   }
 
-  private static int getSize(Envelope message) {
-    return message.payload().length + HELD_OVERHEAD_BYTES;
+  private static int getSize(Held held) {
+    return held.envelope().payload().length + HELD_OVERHEAD_BYTES;
   }
 }

@@ -6,7 +6,6 @@ import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.event.EventSink;
-import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -14,9 +13,6 @@ import java.util.Arrays;
 
 /** Chooses the node for each message, and knows where earlier messages may still be in flight. */
 final class RouteTable {
-  private static final int UNCACHED_ID_COUNT = 4_096;
-  private static final int SMALL_CACHE_COUNT = 4_096;
-  private static final int REPLIED_HASH_COUNT = 2_048;
 
   private final ClusterContext cluster;
   private final LoopTime time;
@@ -33,15 +29,6 @@ final class RouteTable {
   /** For each shard with a negative target, the id of the first flush. */
   private final Int2LongOpenHashMap shardFlushIds = new Int2LongOpenHashMap();
 
-  /**
-   * For each residue of shards, the lower bits of the id of its last message without a cached
-   * route.
-   */
-  private final int[] lastUncachedIds = new int[UNCACHED_ID_COUNT];
-
-  /** Hashes of names whose host a reply has shown once; a route is cached at the second time. */
-  private final int[] repliedHashes = new int[REPLIED_HASH_COUNT];
-
   private final AbandonedRoutes abandoned;
 
   private final IntOpenHashSet leavingSlots = new IntOpenHashSet();
@@ -50,7 +37,6 @@ final class RouteTable {
   private long[] lastDefaultIds = new long[0];
 
   private long[] lastSentIds = new long[0];
-  private long[] lastOneWayIds = new long[0];
   private long nextId = 1;
 
   RouteTable(
@@ -96,36 +82,16 @@ final class RouteTable {
     return shardTargets[shard] + (int) lastSentIds[slot];
   }
 
-  /** Makes the next barrier over the whole node exchange a {@code SYNC} with {@code slot}. */
-  void requireSync(int slot) {
-    lastOneWayIds[slot] = allocateId();
-  }
-
-  long getLastOneWayId(int slot) {
-    return lastOneWayIds[slot];
-  }
-
   void noteSent(int slot, Envelope envelope) {
     lastSentIds[slot] = envelope.id();
-    if (envelope.type() == DataMessageType.TELL) {
-      lastOneWayIds[slot] = envelope.id();
-    }
   }
 
   /** Forgets the members that {@code previous} had and the current view lacks. */
   void handleView(ShardTable previous) {
     lastSentIds = Arrays.copyOf(lastSentIds, cluster.getView().getSlotCount());
-    lastOneWayIds = Arrays.copyOf(lastOneWayIds, lastSentIds.length);
     lastDefaultIds = Arrays.copyOf(lastDefaultIds, lastSentIds.length);
     defaults.handleView(previous);
     leavingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
-    for (int shard = 0; shard < shardTargets.length && cluster.getState().isMember(); shard++) {
-      int slot = Math.abs(shardTargets[shard]) - 1;
-      if (previous.getView().isOccupied(slot)
-          && !cluster.getShards().hasSameMember(slot, previous)) {
-        abandoned.addUnresolved(slot, previous.getView().getGeneration(slot), shard, nextId);
-      }
-    }
   }
 
   void markLeaving(int slot) {
@@ -135,7 +101,7 @@ final class RouteTable {
   /**
    * Returns the slot for the next message, or {@code ~slot} of a node that must be flushed first.
    */
-  int selectSlot(ActorKey key, long id) {
+  int selectSlot(ActorKey key, long id, OutputLog outputs) {
     int cached = cache.findSlot(key, id);
     if (cached >= 0) {
       return isLeaving(cached) ? ~cached : cached;
@@ -146,7 +112,7 @@ final class RouteTable {
     if (previous != target
         && cluster.getView().isOccupied(previous)
         && lastDefaultIds[previous] != 0) {
-      if (!cluster.isUnresponsive(previous)) {
+      if (!cluster.isUnresponsive(previous) || outputs.hasOneWayMessage(previous, key)) {
         if (shardTargets[shard] > 0) {
           shardTargets[shard] = (short) -shardTargets[shard];
           shardFlushIds.put(shard, id);
@@ -157,30 +123,7 @@ final class RouteTable {
     }
     shardTargets[shard] = (short) (target + 1);
     lastDefaultIds[target] = id;
-    lastUncachedIds[shard % UNCACHED_ID_COUNT] = (int) id;
     return target;
-  }
-
-  /**
-   * Returns whether message {@code id} had no cached route, and none for {@code key} has followed.
-   */
-  boolean isLastUncached(ActorKey key, long id) {
-    return lastUncachedIds[ShardTable.getShard(key) % UNCACHED_ID_COUNT] == (int) id;
-  }
-
-  /**
-   * Notes that {@code hostSlot} has answered a request that went to another member, and that
-   * nothing else is in flight for {@code key}. Names that are used once would fill a large cache
-   * with routes that slow down the lookups of the others.
-   */
-  void learnHost(ActorKey key, int hostSlot) {
-    int index = (int) (key.getHash() >>> Integer.SIZE) & (REPLIED_HASH_COUNT - 1);
-    if ((cache.getCount() < SMALL_CACHE_COUNT || repliedHashes[index] == key.hashCode())
-        && !isLeaving(hostSlot)) {
-      cache.put(key, hostSlot, nextId);
-      events.onRoute(time.getNowNanos(), key, cluster.getView().getAddress(hostSlot));
-    }
-    repliedHashes[index] = key.hashCode();
   }
 
   /** Returns whether the next message for {@code key} would go to {@code slot}. */
@@ -215,7 +158,6 @@ final class RouteTable {
    */
   int reroute(ActorKey key, int suggestedSlot, int bouncerSlot) {
     int shard = ShardTable.getShard(key);
-    lastUncachedIds[shard % UNCACHED_ID_COUNT] = (int) allocateId();
     int primary = cluster.getShards().getPrimary(shard);
     if (suggestedSlot >= 0 && suggestedSlot != primary) {
       defaults.noteRemoteName(primary);

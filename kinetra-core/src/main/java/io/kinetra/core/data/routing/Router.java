@@ -15,8 +15,6 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -34,13 +32,10 @@ public final class Router {
   private final RouteChanges routeChanges;
   private final int maxPendingCount;
   private final long defaultTimeoutNanos;
-  private final Barriers barriers;
+  private final OutputLog outputs;
   private final Responder responder;
   private final DeadLetters deadLetters;
-  private final Forwarder forwarder;
-  private final boolean isForwarding;
   private @Nullable LocalReceiver localReceiver;
-  private boolean isLeaving;
 
   public Router(
       Config config, ClusterContext cluster, LoopTime time, DataSender sender, EventSink events) {
@@ -50,10 +45,9 @@ public final class Router {
     maxPendingCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
     routes = new RouteTable(cluster, time, sender, events, config.get(DataConfig.ROUTE_CACHE_SIZE));
     requests = new PendingRequests(time);
-    forwarder = new Forwarder(cluster, time, sender);
-    isForwarding = config.get(DataConfig.IS_FORWARDING);
+    outputs = new OutputLog(cluster, time, sender, routes, requests);
     deadLetters = new DeadLetters(cluster, time, events);
-    responder = new Responder(cluster, sender, requests, forwarder, deadLetters);
+    responder = new Responder(cluster, sender, requests, outputs, deadLetters);
     routeChanges =
         new RouteChanges(
             cluster,
@@ -61,11 +55,10 @@ public final class Router {
             sender,
             routes,
             requests,
+            outputs,
             deadLetters,
-            config.get(DataConfig.MAX_HELD_SIZE),
-            this::handleResend);
+            config.get(DataConfig.MAX_HELD_SIZE));
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
-    barriers = new Barriers(cluster, time, sender, routes, routeChanges, requests);
   }
 
   public DeadLetters getDeadLetters() {
@@ -95,46 +88,8 @@ public final class Router {
     submitRequest(request, payload, source);
   }
 
-  /**
-   * Starts a barrier over everything that this node has sent.
-   *
-   * @param isLastBarrier whether to refuse all further messages and tell every peer to stop sending
-   */
-  public SendBarrier startBarrier(boolean isLastBarrier) {
-    isLeaving |= isLastBarrier;
-    return barriers.startForNode(isLastBarrier);
-  }
-
-  /** Starts a barrier over the output in {@code log}. */
-  public SendBarrier startBarrier(OutputLog log) {
-    return barriers.startFor(log);
-  }
-
-  /**
-   * Asks the primary of {@code key} to stop forwarding to this node. Its last forward arrives
-   * before the next barrier over the whole node completes.
-   */
-  public void announceDeparture(ActorKey key) {
-    int primary = cluster.getShards().getPrimary(ShardTable.getShard(key));
-    if (primary != cluster.getSelfSlot()) {
-      sender.send(primary, new RoutingMessages.Departing(key));
-      routes.requireSync(primary);
-    }
-  }
-
-  /** Returns a log for the output from now on, which the caller adds to it. */
-  public OutputLog createOutputLog() {
-    return new OutputLog(routes.peekId());
-  }
-
-  /** Returns whether every member that a barrier over {@code log} would wait for is responsive. */
-  public boolean isFlushable(OutputLog log) {
-    IntList slots = new IntArrayList();
-    barriers.forEachPeer(log, slots::add);
-    return time.getNowNanos() >= cluster.getState().fenceNanos()
-        && slots
-            .intStream()
-            .noneMatch(slot -> cluster.getView().isOccupied(slot) && cluster.isUnresponsive(slot));
+  public OutputLog getOutputs() {
+    return outputs;
   }
 
   /** Returns the member to which the last message for {@code key} went, or -1. */
@@ -164,15 +119,6 @@ public final class Router {
   }
 
   public void handleReply(int slot, int refutation, RoutingMessages.Reply reply) {
-    Request request = requests.find(reply.id());
-    if (request != null && request.slot != slot) {
-      ActorKey key = request.target.key();
-      if (routes.isLastUncached(key, request.id)
-          && !routeChanges.contains(key)
-          && request.isForwardable) {
-        routes.learnHost(key, slot);
-      }
-    }
     requests.handleReply(reply.id(), slot, refutation, reply.token(), reply.payload());
   }
 
@@ -189,20 +135,22 @@ public final class Router {
       responder.handleFlush(slot, flush);
     } else if (message instanceof RoutingMessages.Flushed flushed) {
       routeChanges.handleFlushed(slot, flushed);
-    } else if (message instanceof RoutingMessages.Departing departing) {
-      forwarder.handleDeparting(departing.key());
+
     } else if (message instanceof RoutingMessages.Sync sync) {
-      handleSync(slot, sync);
+      if (sync.isLeaving()) {
+        routes.markLeaving(slot);
+      }
+      sender.send(slot, new RoutingMessages.Synced(sync.id()));
     } else {
       long id = ((RoutingMessages.Synced) message).id();
-      barriers.handleSynced(slot, id);
+      outputs.handleSynced(slot, id);
       routes.getAbandoned().handleSynced(slot, id);
     }
   }
 
   /** Routes around a peer that has stopped acknowledging. */
   public void handleStall(int slot) {
-    routeChanges.abandonFlushes(candidate -> candidate == slot);
+    routeChanges.handleStall(slot);
     // A stalled link admits no new request, so a lookup without another route keeps waiting there.
     retryLookups(
         lookup ->
@@ -216,28 +164,22 @@ public final class Router {
     routes.handleView(previous);
     deadLetters.handleView(previous);
     responder.handleView(previous);
-    routeChanges.abandonFlushes(isRemoved);
+    routeChanges.handleView(previous);
     retryLookups(lookup -> isRemoved.test(lookup.slot));
     requests
         .findAll(request -> request.slot >= 0 && isRemoved.test(request.slot))
         .forEach(request -> handleHostRemoval(request, previous));
-    barriers.handleView();
+    outputs.handleView(previous);
   }
 
   public void handleGenerationEnd() {
-    barriers.clear();
-    forwarder.handleGenerationEnd();
+    routeChanges.handleGenerationEnd();
     routes.getAbandoned().handleGenerationEnd();
-    isLeaving = false;
   }
 
-  /** Sends the answers that waited for acknowledgements. */
   public void poll() {
-    forwarder.poll();
-  }
-
-  public void expireRequests() {
     requests.expireDue();
+    outputs.trimIfDue();
   }
 
   public long getNextDeadlineNanos() {
@@ -249,8 +191,7 @@ public final class Router {
         requests.getCount(),
         requests.getRefusedCount(),
         requests.getUnknownCount(),
-        routeChanges.getBounceCount(),
-        forwarder.getForwardCount());
+        routeChanges.getBounceCount());
   }
 
   RouteTable getRoutes() {
@@ -259,10 +200,6 @@ public final class Router {
 
   PendingRequests getRequests() {
     return requests;
-  }
-
-  private void handleResend(Envelope envelope, int slot) {
-    barriers.handleResend(envelope, slot);
   }
 
   /** A request to a member that has drained may have moved with its actor, which then answers. */
@@ -280,18 +217,6 @@ public final class Router {
     return request == null || request.timeoutNanos <= defaultTimeoutNanos
         ? 0
         : (int) Math.min(Integer.MAX_VALUE, request.timeoutNanos / 1_000_000 + 1);
-  }
-
-  private void handleSync(int slot, RoutingMessages.Sync sync) {
-    responder.noteBarrier(slot, sync.id());
-    if (sync.isLeaving()) {
-      routes.markLeaving(slot);
-    }
-    if (sync.awaitsForwards()) {
-      forwarder.sendAfterAll(slot, new RoutingMessages.Synced(sync.id()));
-    } else {
-      sender.send(slot, new RoutingMessages.Synced(sync.id()));
-    }
   }
 
   /** A lookup has no effect, so unlike other requests it can be repeated on another route. */
@@ -325,7 +250,7 @@ public final class Router {
       byte[] payload,
       @Nullable ActorKey source,
       @Nullable Request request) {
-    if (!cluster.isLeased() || isLeaving) {
+    if (!cluster.isLeased() || outputs.isLeaving()) {
       return Refusal.UNAVAILABLE;
     }
     ActorKey key = target.key();
@@ -334,20 +259,14 @@ public final class Router {
       return Refusal.UNAVAILABLE;
     }
     long id = routes.allocateId();
-    // An actor usually calls the same names again, and its move would have to wait for forwards.
-    boolean isForwardable =
-        isForwarding
-            && source == null
-            && type == DataMessageType.ASK
-            && slot >= 0
-            && routes.isLastUncached(key, id);
-    int flags = routes.getFlags(key) | (isForwardable ? Envelope.FORWARDABLE : 0);
+    int flags = routes.getFlags(key) | (source == null ? 0 : Envelope.FROM_ACTOR);
     Envelope envelope =
         new Envelope(
             type, id, 0, id, getTimeoutMillis(request), flags, target.pinnedToken(), key, payload);
     Refusal refusal;
     if (slot < 0) {
-      refusal = routeChanges.tryHold(envelope) ? null : Refusal.OVERLOADED;
+      refusal =
+          routeChanges.tryHold(envelope, OutputLog.getSourceId(source)) ? null : Refusal.OVERLOADED;
     } else if (localReceiver != null && sender.canDeliverDirectly(slot)) {
       refusal = localReceiver.receiveLocally(envelope, source);
     } else {
@@ -355,9 +274,10 @@ public final class Router {
     }
     if (refusal == null && slot >= 0) {
       routes.noteSent(slot, envelope);
+      outputs.addMessage(OutputLog.getSourceId(source), slot, envelope);
     }
     if (refusal == null && request != null) {
-      request.isForwardable = isForwardable;
+
       request.slot = slot;
       requests.add(request, id);
     }
@@ -378,7 +298,7 @@ public final class Router {
     if (routeChanges.contains(key)) {
       return Request.NOT_IN_FLIGHT;
     }
-    int slot = routes.selectSlot(key, routes.peekId());
+    int slot = routes.selectSlot(key, routes.peekId(), outputs);
     if (slot < 0) {
       routeChanges.begin(key, ~slot);
       return Request.NOT_IN_FLIGHT;

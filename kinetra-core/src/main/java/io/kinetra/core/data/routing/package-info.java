@@ -7,5 +7,6 @@
  * holds later messages until the flush is answered, then sends all of them in order on the new
  * route. So the messages for one name are in flight to one node at a time. Where the caller stops
  * waiting for an unresponsive node, a late bounce from that node is refused and never sent again.
+ * It waits longer if that could cost a one-way message.
  */
 package io.kinetra.core.data.routing;

@@ -3,7 +3,7 @@ package io.kinetra.core.data.placement;
 import io.kinetra.api.Owner;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.data.migration.BufferedMessage;
 
 /** A running actor that handles no message. */
 final class TestActor extends PlacedActor {
@@ -40,7 +40,7 @@ final class TestActor extends PlacedActor {
   protected void requestHandOver(HandOverRequest request) {}
 
   @Override
-  protected void deliverBuffered(int slot, Envelope envelope) {}
+  protected void deliverBuffered(BufferedMessage message) {}
 
   @Override
   protected void onGranted() {}
