@@ -119,9 +119,20 @@ final class DatagramAssembler {
     if (link.isStalled && link.condition != null) {
       link.condition.relaySlot = PathCondition.NO_RELAY;
     }
-    int length = sendDatagram(nowNanos, link, AckMode.PROBE);
-    if (queue.probeCount > 1 && link.condition == null && length > Transport.BASE_DATAGRAM_LENGTH) {
-      link.condition = new PathCondition(); // Its length may be why this datagram is lost.
+    if (queue.probeCount > (link.hasCarriedLongSegment ? 2 : 0)) {
+      suspectLength(nowNanos, link);
+    }
+    sendDatagram(nowNanos, link, AckMode.PROBE);
+  }
+
+  /**
+   * Sends the current retransmission in halves if its length may be why it was lost. A test of the
+   * full length goes with it, so the link stays short only if that gets no answer.
+   */
+  private void suspectLength(long nowNanos, Link link) {
+    if (link.condition == null
+        && Transport.MAX_DATAGRAM_LENGTH - freeLength > Transport.BASE_DATAGRAM_LENGTH) {
+      link.condition = new PathCondition();
       link.condition.nextProbeNanos = nowNanos;
     }
   }
@@ -149,6 +160,9 @@ final class DatagramAssembler {
         segmentCount == 0 ? AckMode.LAZY : chooseAckMode(link, queue, isRetransmission);
     if (ackMode != AckMode.LAZY) {
       OutgoingStreams.markUrgent(nowNanos, queue);
+    }
+    if (isRetransmission && !link.hasCarriedLongSegment) {
+      suspectLength(nowNanos, link);
     }
     queue.isFenced &= queue.getUnsentBytes() > 0;
     sendDatagram(nowNanos, link, ackMode);
@@ -206,8 +220,7 @@ final class DatagramAssembler {
     excessLength = Records.MAX_BODY_LENGTH - link.getMaxBodyLength();
   }
 
-  /** Sends the current datagram, and returns its length with the padding. */
-  private int sendDatagram(long nowNanos, Link link, AckMode ackMode) {
+  private void sendDatagram(long nowNanos, Link link, AckMode ackMode) {
     header.ackMode = link.needsRepeat ? AckMode.PROBE : ackMode;
     link.needsRepeat = false;
     header.hasReordering = link.hasReordering;
@@ -229,6 +242,7 @@ final class DatagramAssembler {
     if (segmentCount == 0) {
       table.counters.ackOnlyDatagramCount++;
     } else if (freeLength > 0
+        && fullLength > writer.getLength()
         && freeLength <= PADDING.length - 2 * segmentCount
         && hasSendableSegment(link)) {
       writer.writeRawBytes(PADDING, 0, fullLength - writer.getLength());
@@ -239,6 +253,5 @@ final class DatagramAssembler {
       link.gapReportDeadlineNanos = Link.NEVER;
     }
     router.sendStream(nowNanos, link);
-    return writer.getLength();
   }
 }

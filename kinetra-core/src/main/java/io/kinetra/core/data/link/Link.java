@@ -70,6 +70,9 @@ final class Link {
   /** Null while the direct path carries everything. */
   @Nullable PathCondition condition;
 
+  /** Whether the direct path has delivered a segment of nearly the maximum length. */
+  boolean hasCarriedLongSegment;
+
   // The incoming stream.
   int nextReceiveSequence;
 

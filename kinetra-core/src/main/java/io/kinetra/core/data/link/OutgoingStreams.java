@@ -262,6 +262,8 @@ final class OutgoingStreams {
   }
 
   private void removeAckedSegments(long nowNanos, Link link, SendQueue queue, int ackedCount) {
+    link.hasCarriedLongSegment |=
+        link.condition == null && queue.getSegmentLength(0) > Records.MAX_SEGMENT_LENGTH * 15 / 16;
     int ackedBytes = queue.removeSegments(ackedCount);
     link.firstUnackedSequence += ackedCount;
     link.ackedBytes += ackedBytes;

@@ -23,6 +23,7 @@ import io.kinetra.core.transport.Transport;
  */
 final class PathRouter {
   private static final long PATH_PROBE_INTERVAL_NANOS = 1_000_000_000L;
+  private static final int MAX_DETOUR_TICKS = StreamHeader.toTicks(5_000_000_000L);
   private static final int MAX_PROBE_BACKOFF_SHIFT = 6;
   private static final int REPORTED_PROBE_COUNT = 5;
   private static final int MAX_RELAY_CANDIDATE_COUNT = 32;
@@ -123,21 +124,22 @@ final class PathRouter {
   static void handleConfirmation(Link link, int length) {
     if (length == Transport.MAX_DATAGRAM_LENGTH) {
       link.condition = null;
+      link.hasCarriedLongSegment = true;
     } else if (link.condition != null) {
       link.condition.relaySlot = PathCondition.NO_RELAY;
     }
   }
 
   /**
-   * Adopts the relay that has delivered a probe or ended a stall. If the same probe has also
-   * arrived directly, this node may only have been slow. It then answers on both paths, and the
-   * peer chooses.
+   * Adopts the relay that has delivered a probe or ended a stall. If the direct path was faster,
+   * either end or the network may only have been slow. This node then answers on both paths, and
+   * the peer chooses.
    */
   void handleRelayedStream(Link link, int relaySlot, StreamHeader header) {
     if (!link.isStalled && header.ackMode != AckMode.PROBE) {
       return;
     }
-    if (!link.isStalled && header.timestamp == link.directTimestamp) {
+    if (Integer.compareUnsigned(link.directTimestamp - header.timestamp, MAX_DETOUR_TICKS) < 0) {
       link.copyRelaySlot = relaySlot;
       return;
     }
