@@ -1,20 +1,12 @@
 package io.kinetra.node.socket;
 
-import java.util.concurrent.CompletableFuture;
-
 /**
  * Lets the optimizing compiler use only the CPU time that other threads leave. Thirty cold JVMs
  * otherwise compile on three of eight cores for a minute; see journal/cold-start.md.
  */
 public final class CompilerPriority {
   private static final int NICE_OFFSET = Integer.getInteger("kinetra.compiler_nice", 19);
-  private static final boolean IS_RESTORABLE =
-      CompletableFuture.supplyAsync(
-              () ->
-                  ThreadPriorities.setNiceOffset(ThreadPriorities.CURRENT_THREAD, 1)
-                      && ThreadPriorities.setNiceOffset(ThreadPriorities.CURRENT_THREAD, 0),
-              task -> new Thread(task, "kinetra-priority-probe").start())
-          .join();
+  private static final boolean IS_RESTORABLE = ThreadPriorities.canRestore();
 
   private static boolean isLowered;
 

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Sets the nice values of single threads on Linux, where the JVM ignores thread priorities. */
@@ -29,6 +30,14 @@ public final class ThreadPriorities {
       return Libc.setpriority(PRIO_PROCESS, threadId, base + offset) == 0;
     }
     return false;
+  }
+
+  /** Returns whether a nice value can be decreased again, which a throwaway thread tries. */
+  static boolean canRestore() {
+    return CompletableFuture.supplyAsync(
+            () -> setNiceOffset(CURRENT_THREAD, 1) && setNiceOffset(CURRENT_THREAD, 0),
+            task -> new Thread(task, "kinetra-priority-probe").start())
+        .join();
   }
 
   /** Returns the ids of this process's threads whose native name starts with {@code prefix}. */
