@@ -21,6 +21,24 @@ each update once. The client breaks before it makes: it lets pending calls end, 
 would need two sets of watches and an order between them, to save a few milliseconds once per match. It never follows
 advice from TLS to plain text, and does not retry a nearest gateway that it could not reach, as behind a tunnel.
 
+## Keeping the list current
+
+The list came only with `hello`, and replaced the earlier one. A page that connected while other nodes were down, or that stayed on one gateway
+while the others were replaced, was stranded when its gateway died.
+
+| Option | Cost |
+|---|---|
+| Only remember earlier lists | Mends restarts at the same addresses, but not replacement at new ones |
+| The client asks every few seconds | 4,000 requests a second on a full gateway, although nothing changes |
+| One list for all of a gateway's clients, sent with each view | A failed gateway's clients would all land on the same eight |
+| **Each connection gets a new random list when its own is outdated** | Chosen. The check is eight lookups a second in a set that is built once per view |
+
+The client asks for these messages in its `hello`, so other clients never see an unknown `op`. It also keeps 16 former gateways, last in its
+order, because each dead one can cost a silence timeout.
+
+The example's page no longer derives its notice from connection events, which come 3 s after a freeze and alternate while the client tries
+gateways. It shows one notice when no new frame has come for 500 ms: measured from 0.51 s after the last frame until the match continued, at 3.8 to 4.0 s.
+
 ## Presence
 
 A gateway that crashes sends no disconnect message. The alternative to repeating the connect message was to tell actors

@@ -6,6 +6,7 @@ import {
   GUIDE,
   openPage,
   runShell,
+  waitForError,
   waitForFrame,
   waitForText,
 } from "./support.js";
@@ -27,6 +28,16 @@ describe("while all nodes run", { concurrency: true }, () => {
     await waitForText(page, "#notice", "the match is full");
     await waitForText(page, "#status", "playing");
     await page.close();
+  });
+
+  test("gives no seat for a lookup or a show", async () => {
+    const url = `${ORIGIN}/v1/actors/match/onlookers`;
+    await runShell(findGuideCommand("curl").replace("lobby", "onlookers"));
+    assert.match(await runShell(`curl -H 'Kinetra-Player: ada' ${url}`), /"outcome":"ok"/);
+    const { value } = JSON.parse(
+      await runShell(`curl -X POST -H 'Kinetra-Player: bob' ${url}/show`),
+    );
+    assert.deepEqual([value.you, value.arena.players.length], [null, 1]);
   });
 
   test("keeps a player through a reload, and lets one window steer", async () => {
@@ -74,15 +85,15 @@ describe("while all nodes run", { concurrency: true }, () => {
   });
 
   test("explains a long name and a bad list of gateways", async () => {
-    const noticesByQuery = {
-      [`player=${"x".repeat(300)}`]: "between 1 and 255",
-      [`match=${"x".repeat(300)}`]: "255",
-      "gateways=localhost:7402": "must be a URL",
-      "gateways=http://127.0.0.1:7401": "No gateway answers",
-    };
-    for (const [query, notice] of Object.entries(noticesByQuery)) {
+    for (const [query, notice, error] of /** @type {const} */ ([
+      [`player=${"x".repeat(300)}`, "This link does not work", "between 1 and 255"],
+      [`match=${"x".repeat(300)}`, "This link does not work", "255"],
+      ["gateways=localhost:7402", "This link does not work", "must be a URL"],
+      ["gateways=http://127.0.0.1:7401", "cannot be reached", "none"],
+    ])) {
       const page = await openPage(`${ORIGIN}/?${query}`);
       await waitForText(page, "#notice", notice);
+      await waitForError(page, error);
       await page.close();
     }
   });
@@ -102,11 +113,12 @@ describe("while all nodes run", { concurrency: true }, () => {
           const { value } = message;
           if (message.op === "update" && value.you) {
             value.savedTick = value.arena.tick = 5430;
-            value.arena.players = [
+            value.arena.result = [
               { ...value.you, score: 4, x: 22, y: 22 },
               { ...value.you, score: 1, name: "<b>".repeat(80), x: 978, y: 978 },
               { ...value.you, score: 4, name: "bob" },
             ];
+            value.arena.players = value.arena.result.slice(0, 2); // One of the winners has left.
           }
           socket.send(JSON.stringify(message));
         });
@@ -120,6 +132,18 @@ describe("while all nodes run", { concurrency: true }, () => {
     assert.equal(await page.evaluate("hasLabelOutside"), false);
     await page.close();
   });
+});
+
+test("finds, drains and restarts the match's host with the documented commands", async () => {
+  const page = await openPage(ADA_URL);
+  const { fencingToken } = await waitForFrame(page);
+  const { host } = JSON.parse(await runShell(findGuideCommand("curl http"))).value;
+  for (const action of ["drain", "restart"]) {
+    await runShell(findGuideCommand(`./kinetra cluster ${action}`).replace("HOST", host));
+  }
+  await waitForFrame(page, `fencingToken > ${fencingToken}n`);
+  await waitForText(page, "#status", "playing");
+  await page.close();
 });
 
 test("both documented pages play on when the node of one's gateway is killed", async () => {

@@ -7,6 +7,7 @@ import {
   findGuideCommand,
   openPage,
   runShell,
+  waitForError,
   waitForFrame,
   waitForText,
 } from "./support.js";
@@ -27,15 +28,16 @@ const issueToken = (options) =>
   runShell(`./kinetra token ${options} --key-file ${directory}/token.key`);
 
 test("explains a missing, wrong, expired or insufficient token", async () => {
-  const noticesByQuery = {
+  const errorsByQuery = {
     [`token=${await issueToken("ada --kind match --lifetime 1s")}`]: /expired/,
     [`token=${await issueToken("ada --actor match/other")}`]: /does not name this actor/,
     "token=wrong": /invalid token/,
     "player=ada": /a token is required/,
   };
-  for (const [query, notice] of Object.entries(noticesByQuery)) {
+  for (const [query, error] of Object.entries(errorsByQuery)) {
     const page = await openPage(`${ORIGIN}/?match=tokens&${query}`);
-    await waitForText(page, "#notice", notice);
+    await waitForText(page, "#notice", /You are not (signed in|invited)/);
+    await waitForError(page, error);
     await page.close();
   }
 });
@@ -50,7 +52,8 @@ test("pauses with a notice while the database is down, and plays through a resta
   await waitForText(page, "#notice", "cannot be saved");
   const { frame, fencingToken } = await waitForFrame(page);
   assert.ok(frame.arena.tick - frame.savedTick <= 90, "a crash would lose at most three seconds");
-  await waitForText(newPage, "#notice", /Waiting for the match: /);
+  await waitForText(newPage, "#notice", "cannot be reached");
+  await waitForError(newPage, /^\w+: /);
 
   await postgres.start();
   await waitForText(newPage, "#status", "playing");

@@ -1,5 +1,7 @@
 // A local cluster with the example game, and a browser for it.
-import { execFile, execFileSync } from "node:child_process";
+import assert from "node:assert/strict";
+import { execFile, execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -12,6 +14,8 @@ import { chromium } from "playwright-core";
 
 const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 const TIMEOUT_MS = 60_000;
+const TECHNICAL_TERMS =
+  /\b(quorum|lease|node|gateway|actor|activation|token|store|refused|unavailable)\b/i;
 
 export const GUIDE = readFileSync(join(ROOT, "docs/example.md"), "utf8");
 export const directory = mkdtempSync(join(tmpdir(), "kinetra-browser-"));
@@ -20,8 +24,12 @@ const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? String(execFileSync("which", ["chromium"])).trim(),
 });
 
+/** @type {Map<import("node:child_process").ChildProcess, Promise<unknown>>} with their exits */
+const extraNodes = new Map();
+
 after(async () => {
-  await browser.close();
+  extraNodes.forEach((_, node) => node.kill("SIGKILL"));
+  await Promise.all([browser.close(), ...extraNodes.values()]);
   await runShell("./kinetra cluster down");
   rmSync(directory, { recursive: true });
 });
@@ -34,6 +42,24 @@ after(async () => {
 export async function runShell(commandLine) {
   const env = { ...process.env, KINETRA_CLUSTER_DIR: join(directory, "cluster") };
   return (await promisify(execFile)("sh", ["-c", commandLine], { cwd: ROOT, env })).stdout.trim();
+}
+
+/**
+ * Starts a node that joins the local cluster at a new address, and runs until the file's last test.
+ *
+ * @param {number} port
+ */
+export function startExtraNode(port) {
+  const options = [
+    `--config=${directory}/cluster/node.yaml`,
+    `--bind=127.0.0.1:${port}`,
+    `--gateway-bind=127.0.0.1:${port + 2}`,
+    `--data-directory=${directory}/node-${port}`,
+    `--machine=extra-${port}`,
+  ];
+  const node = spawn("./kinetra", ["node", ...options], { cwd: ROOT, stdio: "ignore" });
+  extraNodes.set(node, once(node, "exit"));
+  return node;
 }
 
 /** @param {string} prefix */
@@ -64,6 +90,17 @@ export async function openPage(url, options, prepare) {
  */
 export function waitForText(page, selector, text) {
   return page.locator(selector, { hasText: text }).first().waitFor();
+}
+
+/**
+ * Waits for the cluster's own message, which a player sees only in the developers' section.
+ *
+ * @param {Page} page
+ * @param {string | RegExp} text
+ */
+export async function waitForError(page, text) {
+  await page.locator("#error", { hasText: text }).waitFor({ state: "attached" });
+  assert.doesNotMatch(await page.innerText("body"), TECHNICAL_TERMS);
 }
 
 /**

@@ -1,11 +1,12 @@
 import { addJsonForm } from "./fence.js";
 
-/** @import { Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
+/** @import { GatewaysMessage, Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
 
 /**
  * @typedef {object} ConnectionListener
  * @property {() => void} onOpen
  * @property {(message: WatchMessage) => void} onWatchMessage
+ * @property {(otherUrls: string[]) => void} onGateways
  * @property {(refusal: Refused) => void} onRefused A refusal that belongs to no pending request.
  * @property {() => void} onClose Runs once, last.
  */
@@ -137,10 +138,12 @@ export class Connection {
       return;
     }
     this.#silentCheckCount = 0;
-    /** @type {ResultMessage | WatchMessage} */
+    /** @type {ResultMessage | WatchMessage | GatewaysMessage} */
     const message = JSON.parse(text);
     if (message.op === "update" || message.op === "detached" || message.op === "ended") {
       this.#listener.onWatchMessage(message);
+    } else if (message.op === "gateways") {
+      this.#listener.onGateways(message.other_gateways);
     } else if (message.op === "result") {
       const outcome = toOutcome(message);
       if (message.id !== undefined) {

@@ -1,4 +1,10 @@
-/** The gateways that a client tries in turn: the configured ones, and those that they name. */
+/** Bounds how many gateways that are no longer named stay in the list. */
+const MAX_FORMER_URL_COUNT = 16;
+
+/**
+ * The gateways that a client tries in turn: the configured ones, those that its gateway names, and
+ * last those that were named earlier, which may have returned since.
+ */
 export class GatewayList {
   #configuredUrls;
   #urls;
@@ -41,14 +47,26 @@ export class GatewayList {
    * Notes that the current gateway has accepted the client.
    *
    * @param {string | undefined} advertisedUrl
+   */
+  handleHello(advertisedUrl) {
+    this.#failedUrls.delete(this.currentUrl);
+    this.#advertisedUrl = advertisedUrl && toWebSocketUrl(advertisedUrl);
+  }
+
+  /**
+   * Notes the gateways that the current one names now.
+   *
    * @param {string[]} otherUrls
    */
-  handleHello(advertisedUrl, otherUrls) {
+  addNamedUrls(otherUrls) {
     const { currentUrl } = this;
-    this.#failedUrls.delete(currentUrl);
-    this.#advertisedUrl = advertisedUrl && toWebSocketUrl(advertisedUrl);
-    const discoveredUrls = otherUrls.map(toWebSocketUrl).filter((url) => this.#isAsSecure(url));
-    this.#setUrls([...this.#configuredUrls, ...discoveredUrls, currentUrl], currentUrl);
+    const namedUrls = otherUrls.map(toWebSocketUrl).filter((url) => this.#isAsSecure(url));
+    const urls = [...new Set([...this.#configuredUrls, ...namedUrls, currentUrl])];
+    const formerUrls = this.#urls
+      .filter((url) => !urls.includes(url) && this.#isAsSecure(url))
+      .slice(0, MAX_FORMER_URL_COUNT);
+    const index = urls.indexOf(currentUrl);
+    this.#setUrls([...urls.slice(index), ...urls.slice(0, index), ...formerUrls], currentUrl);
   }
 
   /**

@@ -50,6 +50,7 @@ export class KinetraClient {
     this.#options = {
       ...options,
       WebSocket: options.WebSocket ?? globalThis.WebSocket,
+      discoversGateways: options.discoversGateways ?? true,
       requestTimeoutMillis: options.requestTimeoutMillis ?? 5_000,
       silenceTimeoutMillis: options.silenceTimeoutMillis ?? 3_000,
     };
@@ -276,6 +277,7 @@ export class KinetraClient {
       const hello = {
         op: "hello",
         player,
+        watch_gateways: this.#options.discoversGateways,
         token: typeof token === "function" ? await token() : token,
       };
       if (this.#isClosed) {
@@ -292,6 +294,7 @@ export class KinetraClient {
             this.#handleWatchMessage(message);
           }
         },
+        onGateways: (otherUrls) => this.#gateways.addNamedUrls(otherUrls),
         onRefused: (refusal) => this.#options.onRefused?.(refusal),
         onClose: () => this.#handleClose(),
       });
@@ -310,8 +313,9 @@ export class KinetraClient {
   #handleHelloResult(connection, outcome) {
     if (outcome.outcome === "ok") {
       const hello = /** @type {import("./types.js").Hello | undefined} */ (outcome.value);
-      const otherUrls = this.#options.discoversGateways === false ? [] : hello?.other_gateways;
-      this.#gateways.handleHello(hello?.gateway, otherUrls ?? []);
+      const otherUrls = this.#options.discoversGateways ? hello?.other_gateways : [];
+      this.#gateways.handleHello(hello?.gateway);
+      this.#gateways.addNamedUrls(otherUrls ?? []);
       this.#readyConnection = connection;
       this.#failureCount = 0;
       this.#filtersByActor.forEach((filter, actor) => this.#sendWatch(actor, filter));

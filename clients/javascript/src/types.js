@@ -78,6 +78,7 @@
  * } ResultMessage
  * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
  *   | { op: "detached", actor: string } | { op: "ended", actor: string } & Refused} WatchMessage
+ * @typedef {{ op: "gateways", other_gateways: string[] }} GatewaysMessage
  * @typedef {{ caller: string, gateway?: string, other_gateways?: string[] }} Hello
  */
 

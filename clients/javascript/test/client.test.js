@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { WebSocket, WebSocketServer } from "ws";
+import { GatewayList } from "../src/gateways.js";
 import { KinetraClient } from "../src/index.js";
 
 /** @typedef {{ op: string, id?: number, token?: string, body?: unknown }} Request */
@@ -208,6 +209,36 @@ test("fails over to a gateway that the first one has named", async (context) => 
   await first.takeRequest();
   first.stop();
   assert.equal((await second.takeRequest()).op, "watch");
+});
+
+test("fails over to a gateway that was named after the hello, or only earlier", async (context) => {
+  for (const isStillNamed of [true, false]) {
+    const first = await ScriptedGateway.start(context);
+    const second = await ScriptedGateway.start(context);
+    const client = new KinetraClient({ urls: [first.url], WebSocket });
+    context.after(() => client.close());
+    const events = recordWatch(client);
+    await first.takeRequest();
+    first.send({ op: "gateways", other_gateways: [second.url] });
+    first.send({ op: "gateways", other_gateways: isStillNamed ? [second.url] : [] });
+    first.sendUpdate(TOKEN, 1, "after the lists");
+    await waitUntil(() => events.length > 0);
+    first.stop();
+    assert.equal((await second.takeRequest()).op, "watch");
+  }
+});
+
+test("tries named gateways before former ones, of which it keeps the latest 16", () => {
+  const list = new GatewayList(["http://configured"]);
+  for (let index = 0; index < 100; index++) {
+    list.addNamedUrls([`http://gateway-${index}`]);
+  }
+  const hosts = Array.from({ length: list.length }, () => {
+    list.selectNext();
+    return new URL(list.currentUrl).host;
+  });
+  const expected = Array.from({ length: 17 }, (_, age) => `gateway-${99 - age}`);
+  assert.deepEqual(hosts, [...expected, "configured"]);
 });
 
 test("moves near an actor once its pending calls have ended", async (context) => {

@@ -2,6 +2,7 @@ import type { Outcome, Refused, Socket, WatchMessage } from "./types.js";
 export type ConnectionListener = {
     onOpen: () => void;
     onWatchMessage: (message: WatchMessage) => void;
+    onGateways: (otherUrls: string[]) => void;
     /**
      * A refusal that belongs to no pending request.
      */

@@ -1,4 +1,7 @@
-/** The gateways that a client tries in turn: the configured ones, and those that they name. */
+/**
+ * The gateways that a client tries in turn: the configured ones, those that its gateway names, and
+ * last those that were named earlier, which may have returned since.
+ */
 export declare class GatewayList {
     #private;
     /** @param {string[]} urls */
@@ -10,9 +13,14 @@ export declare class GatewayList {
      * Notes that the current gateway has accepted the client.
      *
      * @param {string | undefined} advertisedUrl
+     */
+    handleHello(advertisedUrl: string | undefined): void;
+    /**
+     * Notes the gateways that the current one names now.
+     *
      * @param {string[]} otherUrls
      */
-    handleHello(advertisedUrl: string | undefined, otherUrls: string[]): void;
+    addNamedUrls(otherUrls: string[]): void;
     /**
      * Makes `gatewayUrl` the next one. Returns false if it is the current one or cannot be used.
      *

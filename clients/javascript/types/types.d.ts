@@ -109,6 +109,10 @@ export type WatchMessage = {
     op: "ended";
     actor: string;
 } & Refused);
+export type GatewaysMessage = {
+    op: "gateways";
+    other_gateways: string[];
+};
 export type Hello = {
     caller: string;
     gateway?: string;
@@ -179,6 +183,7 @@ export type Hello = {
  * } ResultMessage
  * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
  *   | { op: "detached", actor: string } | { op: "ended", actor: string } & Refused} WatchMessage
+ * @typedef {{ op: "gateways", other_gateways: string[] }} GatewaysMessage
  * @typedef {{ caller: string, gateway?: string, other_gateways?: string[] }} Hello
  */
 export {};

@@ -98,6 +98,12 @@ public final class GatewayUrls {
     return selfSlot >= 0 && hasGateway(selfSlot) ? Optional.of(getUrl(selfSlot)) : Optional.empty();
   }
 
+  /** Returns whether {@code other} was taken from the same view, and so has the same URLs. */
+  @SuppressWarnings("ReferenceEquality") // A node installs one object for each view.
+  public boolean hasSameView(GatewayUrls other) {
+    return view == other.view && selfSlot == other.selfSlot;
+  }
+
   private IntStream streamSlots(int firstSlot) {
     int slotCount = view.getSlotCount();
     return IntStream.range(0, slotCount)

@@ -13,7 +13,7 @@ public final class ClientMessage {
   public static final long NO_ID = -1;
 
   private static final List<String> FIELD_NAMES =
-      List.of("id", "op", "actor", "method", "body", "token", "player");
+      List.of("id", "op", "actor", "method", "body", "token", "player", "watch_gateways");
 
   private int seenFields;
   private long id = NO_ID;
@@ -22,6 +22,7 @@ public final class ClientMessage {
   private String method = "";
   private String token = "";
   private String player = "";
+  private boolean watchesGateways;
   private Payload body = Payload.EMPTY;
 
   /** Reads {@code json}. After a {@link RefusedException}, the fields before the error are set. */
@@ -62,6 +63,7 @@ public final class ClientMessage {
       case "method" -> method = readText(parser);
       case "token" -> token = readText(parser);
       case "player" -> player = readText(parser);
+      case "watch_gateways" -> watchesGateways = readBoolean(parser);
       case "body" -> {
         int start = (int) parser.currentTokenLocation().getByteOffset();
         parser.skipChildren().finishToken();
@@ -83,6 +85,13 @@ public final class ClientMessage {
       throw new RefusedException(Reason.MALFORMED, parser.currentName() + " must be a string");
     }
     return parser.getText();
+  }
+
+  private static boolean readBoolean(JsonParser parser) throws IOException {
+    if (!parser.currentToken().isBoolean()) {
+      throw new RefusedException(Reason.MALFORMED, parser.currentName() + " must be a boolean");
+    }
+    return parser.getBooleanValue();
   }
 
   public long getId() {
@@ -107,6 +116,10 @@ public final class ClientMessage {
 
   public String getPlayer() {
     return player;
+  }
+
+  public boolean watchesGateways() {
+    return watchesGateways;
   }
 
   public Payload getBody() {

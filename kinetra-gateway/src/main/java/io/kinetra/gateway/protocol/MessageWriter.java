@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,15 @@ public final class MessageWriter {
           generator.writeStringField("op", "ended");
           generator.writeStringField("actor", actor);
           writeResultFields(generator, refusal);
+        });
+  }
+
+  /** Returns the message that names the gateways to which a client can now fail over. */
+  public static byte[] writeGateways(List<String> otherUrls) {
+    return writeObject(
+        generator -> {
+          generator.writeStringField("op", "gateways");
+          generator.writeObjectField("other_gateways", otherUrls);
         });
   }
 

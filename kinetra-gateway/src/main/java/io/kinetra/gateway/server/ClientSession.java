@@ -6,7 +6,7 @@ import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
-import io.kinetra.node.GatewayUrls;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests of one WebSocket after its hello. */
 final class ClientSession {
-  private static final int MAX_ALTERNATIVE_GATEWAY_COUNT = 8;
-
   /** Where a session's messages go. */
   interface Output {
     void sendResult(long id, Result result);
@@ -41,6 +39,9 @@ final class ClientSession {
 
   /** The latest target, because most messages of a client go to one actor. */
   private @Nullable Target<?, ?> cachedTarget;
+
+  /** The other gateways that the client was last told of; null unless it watches them. */
+  private @Nullable List<String> namedGatewayUrls;
 
   private ClientSession(Connection<?> connection, Output output, Caller identity) {
     this.output = output;
@@ -72,11 +73,12 @@ final class ClientSession {
         throw e;
       }
     }
-    GatewayUrls urls = gateway.node.getGatewayUrls();
+    List<String> otherUrls = gateway.otherGateways.chooseUrls();
+    session.namedGatewayUrls = hello.watchesGateways() ? otherUrls : null;
     Map<String, Object> value = new TreeMap<>();
     value.put("caller", session.caller.id());
-    urls.findOwn().ifPresent(url -> value.put("gateway", url));
-    value.put("other_gateways", urls.chooseAlternatives(MAX_ALTERNATIVE_GATEWAY_COUNT));
+    gateway.node.getGatewayUrls().findOwn().ifPresent(url -> value.put("gateway", url));
+    value.put("other_gateways", otherUrls);
     output.sendResult(hello.getId(), new Result.Ok(value, 0));
     return session;
   }
@@ -213,8 +215,16 @@ final class ClientSession {
     watches.sendWaitingUpdates();
   }
 
+  void sendGatewaysIfOutdated() {
+    if (namedGatewayUrls != null && gateway.otherGateways.isOutdated(namedGatewayUrls)) {
+      namedGatewayUrls = gateway.otherGateways.chooseUrls();
+      output.sendText(MessageWriter.writeGateways(namedGatewayUrls));
+    }
+  }
+
   /** Runs about once a second. */
   void runPeriodicTasks(long nowNanos) {
+    sendGatewaysIfOutdated();
     watches.sendWaitingUpdates();
     watches.renewPresences(nowNanos);
     for (String actor : grants.expireGrants(nowNanos, name -> watches.findTarget(name) != null)) {

@@ -31,6 +31,7 @@ final class GatewayContext {
   private final Map<String, Integer> webSocketCountsByPlayer = new ConcurrentHashMap<>();
   private final Map<Executor, IoThread> ioThreads = new ConcurrentHashMap<>();
   final Topics topics;
+  final OtherGateways otherGateways;
 
   volatile boolean isClosing;
 
@@ -47,6 +48,7 @@ final class GatewayContext {
     playerLimiter = new RateLimiter(limits.playerRequestRate());
     serviceLimiter = new RateLimiter(limits.serviceRequestRate());
     addressLimiter = new RateLimiter(limits.serviceRequestRate());
+    otherGateways = new OtherGateways(node);
     topics = new Topics(this);
   }
 

@@ -213,6 +213,9 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   private void closeIfLeaving() {
     if (isLeaving && (session == null || !session.hasPendingRequests())) {
+      if (session != null) {
+        session.sendGatewaysIfOutdated();
+      }
       sendClose(Reason.UNAVAILABLE);
     }
   }

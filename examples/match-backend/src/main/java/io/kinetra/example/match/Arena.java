@@ -12,21 +12,29 @@ import java.util.random.RandomGenerator;
  * alternate with ten seconds for their results, and {@code tick} counts through all of them.
  *
  * @param digest a hash of all ticks so far, by which two observers can compare histories
+ * @param result the players as they were when the game ended, whoever leaves or joins afterwards;
+ *     empty during a game
  */
-public record Arena(int tick, int digest, int coinX, int coinY, List<Player> players) {
+public record Arena(
+    int tick, int digest, int coinX, int coinY, List<Player> players, List<Player> result) {
   public static final int SIZE = 1_000;
   public static final int MAX_PLAYER_COUNT = 8;
   public static final int TICKS_PER_SECOND = 30;
   public static final int GAME_TICK_COUNT = 180 * TICKS_PER_SECOND;
   public static final int ROUND_TICK_COUNT = GAME_TICK_COUNT + 10 * TICKS_PER_SECOND;
 
-  static final Arena INITIAL = new Arena(0, 0, SIZE / 2, SIZE / 2, List.of());
+  static final Arena INITIAL = new Arena(0, 0, SIZE / 2, SIZE / 2, List.of(), List.of());
 
   /** Three of the gateway's connect messages. */
   private static final int ABSENCE_TICK_COUNT = 16 * TICKS_PER_SECOND;
 
   public Optional<Player> findPlayer(String name) {
     return players.stream().filter(player -> player.name().equals(name)).findFirst();
+  }
+
+  /** Returns whether the player has a seat, or would get one. */
+  boolean hasRoomFor(String name) {
+    return players.size() < MAX_PLAYER_COUNT || findPlayer(name).isPresent();
   }
 
   /** Notes that a player is present. An unknown one gets a seat, if one is free. */
@@ -41,7 +49,7 @@ public record Arena(int tick, int digest, int coinX, int coinY, List<Player> pla
       seat++;
     }
     next.add(Player.createAtStart(name, seat, 0, tick));
-    return new Arena(tick, digest, coinX, coinY, next);
+    return new Arena(tick, digest, coinX, coinY, next, result);
   }
 
   Arena update(String name, UnaryOperator<Player> change) {
@@ -49,7 +57,7 @@ public record Arena(int tick, int digest, int coinX, int coinY, List<Player> pla
         players.stream()
             .map(player -> player.name().equals(name) ? change.apply(player) : player)
             .toList();
-    return new Arena(tick, digest, coinX, coinY, next);
+    return new Arena(tick, digest, coinX, coinY, next, result);
   }
 
   /**
@@ -64,7 +72,8 @@ public record Arena(int tick, int digest, int coinX, int coinY, List<Player> pla
           player ->
               Player.createAtStart(
                   player.name(), player.seat(), player.window(), player.lastSeenTick()));
-      return new Arena(tick - roundTick + ROUND_TICK_COUNT, digest, SIZE / 2, SIZE / 2, next);
+      return new Arena(
+          tick - roundTick + ROUND_TICK_COUNT, digest, SIZE / 2, SIZE / 2, next, List.of());
     }
     int totalScore = sumScores(next);
     if (roundTick < GAME_TICK_COUNT) {
@@ -74,9 +83,15 @@ public record Arena(int tick, int digest, int coinX, int coinY, List<Player> pla
     for (Player player : next) {
       nextDigest = Objects.hash(nextDigest, player.x(), player.y(), player.score());
     }
-    return sumScores(next) > totalScore
-        ? new Arena(tick + 1, nextDigest, chooseCoordinate(random), chooseCoordinate(random), next)
-        : new Arena(tick + 1, nextDigest, coinX, coinY, next);
+    boolean isCoinTaken = sumScores(next) > totalScore;
+    boolean hasEnded = roundTick + 1 >= GAME_TICK_COUNT;
+    return new Arena(
+        tick + 1,
+        nextDigest,
+        isCoinTaken ? chooseCoordinate(random) : coinX,
+        isCoinTaken ? chooseCoordinate(random) : coinY,
+        next,
+        hasEnded && result.isEmpty() ? next : result);
   }
 
   private static int sumScores(List<Player> players) {

@@ -63,7 +63,7 @@ public final class MatchApplication implements GatewayApplication {
                 new Command.Steer(
                     caller.id(), direction.x(), direction.y(), direction.window().orElse(0)))
         .addMethod("show", caller -> new Command.Show())
-        .authorizeWith(this::requestSeat)
+        .authorizeWith(this::checkRoom)
         .sendOnConnect(caller -> new Command.Arrive(caller.id()))
         .sendOnDisconnect(caller -> new Command.Leave(caller.id()))
         .renderForCaller(MatchApplication::renderFrame)
@@ -71,13 +71,14 @@ public final class MatchApplication implements GatewayApplication {
     routes.serveStaticFiles(MatchApplication.class, "web");
   }
 
-  private CompletionStage<Boolean> requestSeat(AccessRequest access) {
+  /** Takes no seat, because lookups and {@code show} pass here too; watching or steering does. */
+  private CompletionStage<Boolean> checkRoom(AccessRequest access) {
     String player = access.getCaller().id();
     return access
-        .ask(Match.KIND.getRef(access.getActorName()), new Command.Arrive(player))
+        .ask(Match.KIND.getRef(access.getActorName()), new Command.Show())
         .thenApply(
             frame -> {
-              if (frame.arena().findPlayer(player).isEmpty()) {
+              if (!frame.arena().hasRoomFor(player)) {
                 refusalCount.increment();
                 throw new RefusedException(Reason.FORBIDDEN, "the match is full");
               }

@@ -35,7 +35,7 @@ class ArenaTest {
   @Test
   void scoresAndMovesTheCoinWhenAPlayerReachesIt() {
     Arena approaching =
-        new Arena(0, 0, 500, 500, List.of(new Player("ada", 440, 500, 1, 0, 0, 0, 0, 0)))
+        new Arena(0, 0, 500, 500, List.of(new Player("ada", 440, 500, 1, 0, 0, 0, 0, 0)), List.of())
             .advance(random);
     Arena scored = approaching.advance(random);
     assertThat(approaching.players().get(0).score()).isZero();
@@ -55,11 +55,39 @@ class ArenaTest {
   void holdsTheResultAndThenStartsANewGame() {
     int tick = Arena.GAME_TICK_COUNT;
     Arena ended =
-        new Arena(tick, 0, 500, 500, List.of(new Player("ada", 440, 500, 1, 0, 7, 0, 0, tick)));
+        new Arena(
+            tick,
+            0,
+            500,
+            500,
+            List.of(new Player("ada", 440, 500, 1, 0, 7, 0, 0, tick)),
+            List.of());
     Arena result = play(ended, Arena.ROUND_TICK_COUNT - tick - 1, "ada");
     assertThat(result.players().get(0).score()).isEqualTo(7);
     assertThat(result.advance(random).players().get(0).score()).isZero();
     assertThat(result.advance(random).tick()).isEqualTo(Arena.ROUND_TICK_COUNT);
+  }
+
+  @Test
+  void keepsTheResultWhenTheWinnerLeavesAndAnotherPlayerJoins() {
+    int remainingTickCount = 8 * Arena.TICKS_PER_SECOND;
+    int tick = Arena.GAME_TICK_COUNT - remainingTickCount;
+    List<Player> players =
+        List.of(
+            new Player("ada", 100, 100, 0, 0, 7, 0, 0, tick),
+            new Player("bob", 200, 100, 0, 0, 3, 1, 0, tick));
+    Arena lastPlayed =
+        play(new Arena(tick, 0, 500, 500, players, List.of()), remainingTickCount - 1, "bob");
+    Arena ended = play(lastPlayed, 1, "bob");
+    Arena last = play(ended, Arena.ROUND_TICK_COUNT - Arena.GAME_TICK_COUNT - 1, "eve");
+
+    assertThat(lastPlayed.result()).isEmpty();
+    assertThat(ended.result())
+        .extracting(player -> player.name() + " " + player.score())
+        .containsExactly("ada 7", "bob 3");
+    assertThat(last.players()).extracting(Player::name).containsExactly("bob", "eve");
+    assertThat(last.result()).isEqualTo(ended.result());
+    assertThat(last.advance(random).result()).isEmpty();
   }
 
   @Test
@@ -77,6 +105,7 @@ class ArenaTest {
                 20,
                 List.of(
                     new Player("ada", 1, 2, 1, 0, 7, 0, 0, 0),
-                    new Player("bob", 3, 4, 0, -1, 5, 0, 0, 0))));
+                    new Player("bob", 3, 4, 0, -1, 5, 0, 0, 0)),
+                List.of()));
   }
 }

@@ -3,7 +3,8 @@
 /**
  * @typedef {{name: string, x: number, y: number, directionX: number, directionY: number,
  *   score: number, seat: number, window: number}} Player
- * @typedef {{tick: number, digest: number, coinX: number, coinY: number, players: Player[]}} Arena
+ * @typedef {{tick: number, digest: number, coinX: number, coinY: number, players: Player[],
+ *   result: Player[]}} Arena
  * @typedef {{arena: Arena, savedTick: number, savedDigest: number, isPaused: boolean,
  *   you: Player | null}} Frame
  */
@@ -16,6 +17,17 @@ const COLORS = "#5ab0ff #ff7a7a #6fdc8c #d39bff #ffa65a #5ae0dc #ff8fd0 #c8d0dc"
 /** @param {string} id */
 export function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/**
+ * @param {string} id
+ * @param {string | number | bigint} value
+ */
+export function setText(id, value) {
+  const element = getElement(id);
+  if (element.textContent !== String(value)) {
+    element.textContent = String(value);
+  }
 }
 
 /** @param {Player} player */
@@ -56,7 +68,8 @@ export function drawArena({ arena, you }) {
 }
 
 /** @param {Frame} frame */
-export function showScores({ arena: { players }, you }) {
+export function showScores({ arena, you }) {
+  const players = arena.result.length > 0 ? arena.result : arena.players;
   const rows = players
     .toSorted((first, second) => second.score - first.score)
     .map((player) => {

@@ -1,7 +1,8 @@
 // The match page. Query parameters: match, player or token, and gateways (comma-separated URLs).
 import { KinetraClient } from "/kinetra/index.js";
-import { describeResult, drawArena, getElement, showScores } from "./board.js";
+import { describeResult, drawArena, getElement, setText, showScores } from "./board.js";
 import { getDirection, listenToControls } from "./controls.js";
+import { hasStatus, showError, showRefusal, showStatus } from "./status.js";
 
 /** @import { Frame } from "./board.js" */
 
@@ -9,9 +10,14 @@ const TICKS_PER_SECOND = 30;
 const GAME_TICK_COUNT = 180 * TICKS_PER_SECOND;
 const ROUND_TICK_COUNT = GAME_TICK_COUNT + 10 * TICKS_PER_SECOND;
 const RETRY_DELAY_MS = 3000;
+/** A move of the match or of this client is over sooner. */
+const FRAME_TIMEOUT_MS = 500;
+/** A failover is over sooner. */
+const OUTAGE_TIMEOUT_MS = 15_000;
 
 const parameters = new URLSearchParams(location.search);
-const actor = `match/${parameters.get("match") || "lobby"}`;
+const matchName = parameters.get("match") || "lobby";
+const actor = `match/${matchName}`;
 const token = parameters.get("token");
 // A generated name belongs to the tab, so it survives a reload.
 sessionStorage.player ??= `player-${Math.floor(Math.random() * 1e6)}`;
@@ -21,33 +27,27 @@ const player = parameters.get("player") || sessionStorage.player;
 let frame;
 /** Of a player's windows, the one with the highest number steers. */
 let windowNumber = 0;
-let hostToken = 0n;
+let latest = { fencingToken: 0n, sequence: -1 };
+let noticeTimer = 0;
 
-/**
- * @param {string} id
- * @param {string | number | bigint} value
- */
-function setText(id, value) {
-  const element = getElement(id);
-  if (element.textContent !== String(value)) {
-    element.textContent = String(value);
-  }
+/** Restarts the timeout for a new frame. Whatever stops the frames, the player sees one notice. */
+function expectNextFrame() {
+  clearTimeout(noticeTimer);
+  noticeTimer = window.setTimeout(() => {
+    if (!hasStatus("not admitted")) {
+      showStatus("interrupted", "The game is interrupted. It continues in a moment…");
+    }
+    scheduleOutageNotice(OUTAGE_TIMEOUT_MS);
+  }, FRAME_TIMEOUT_MS);
 }
 
-/**
- * @param {string} status
- * @param {string} notice covers the board unless it is empty
- */
-function showStatus(status, notice) {
-  setText("status", status);
-  setText("notice-text", notice);
-  getElement("notice").hidden = notice === "";
-  getElement("take-over").hidden = status !== "in another window";
-}
-
-/** @param {{reason: string, message: string}} refusal */
-function showRefusal({ reason, message }) {
-  showStatus(`refused: ${reason}`, `You cannot play: ${message}`);
+/** @param {number} timeoutMs */
+function scheduleOutageNotice(timeoutMs) {
+  noticeTimer = window.setTimeout(() => {
+    if (!hasStatus("not admitted")) {
+      showStatus("offline", "The game cannot be reached. Still trying…");
+    }
+  }, timeoutMs);
 }
 
 /** @param {Frame} current */
@@ -71,7 +71,7 @@ function showProgress({ arena, savedTick, isPaused, you }) {
   } else if (savedTick < arena.tick - roundTick + GAME_TICK_COUNT) {
     showStatus("ended", "Saving the result…");
   } else {
-    showStatus("ended, result saved", `${describeResult(arena.players)} New game in ${seconds} s.`);
+    showStatus("ended, result saved", `${describeResult(arena.result)} New game in ${seconds} s.`);
   }
 }
 
@@ -98,6 +98,11 @@ function sendDirection(client) {
 function watchMatch(client) {
   client.watch(actor, {
     onUpdate({ value, fencingToken, sequence }) {
+      // A new gateway repeats the latest frame, even if the match's host has stopped since.
+      if (fencingToken === latest.fencingToken && sequence === latest.sequence) {
+        return;
+      }
+      expectNextFrame();
       frame = /** @type {Frame} */ (value);
       if (windowNumber === 0 && frame.you) {
         takeOver();
@@ -106,14 +111,13 @@ function watchMatch(client) {
       drawArena(frame);
       showScores(frame);
       showProgress(frame);
-      if (fencingToken !== hostToken) {
-        hostToken = fencingToken;
+      if (fencingToken !== latest.fencingToken) {
         setText("token", fencingToken);
         void client.moveNear(actor);
       }
+      latest = { fencingToken, sequence };
       dispatchEvent(new CustomEvent("matchframe", { detail: { frame, fencingToken, sequence } }));
     },
-    onDetached: () => showStatus("waiting for the match", "Waiting for the match…"),
     onRefused(refusal) {
       showRefusal(refusal);
       setTimeout(() => watchMatch(client), RETRY_DELAY_MS);
@@ -127,35 +131,25 @@ function watchMatch(client) {
  * @param {KinetraClient} client
  */
 async function explainWaiting(client) {
-  const isWaiting = () =>
-    client.isConnected && getElement("status").textContent === "waiting for the match";
-  const result = isWaiting() ? await client.call(actor, "show") : undefined;
-  if (result && result.outcome !== "ok" && isWaiting()) {
-    setText("notice-text", `Waiting for the match: ${result.message}`);
+  const result = hasStatus("offline") ? await client.call(actor, "show") : undefined;
+  if (result && result.outcome !== "ok") {
+    showError(result);
   }
   setTimeout(() => explainWaiting(client), RETRY_DELAY_MS);
 }
 
-setText("match", actor);
+setText("match", matchName);
 try {
   const client = new KinetraClient({
     urls: parameters.get("gateways")?.split(",") ?? [location.origin],
     ...(token === null ? { player } : { token }),
-    onConnectionChange: (isConnected) =>
-      isConnected
-        ? showStatus("waiting for the match", "Waiting for the match…")
-        : showStatus("reconnecting", "Reconnecting…"),
     onRefused: showRefusal,
   });
   watchMatch(client);
   listenToControls(() => sendDirection(client));
   getElement("take-over").onclick = takeOver;
-  setTimeout(() => {
-    if (getElement("status").textContent === "connecting") {
-      showStatus("reconnecting", "No gateway answers. Still trying…");
-    }
-    void explainWaiting(client);
-  }, RETRY_DELAY_MS);
+  scheduleOutageNotice(RETRY_DELAY_MS);
+  void explainWaiting(client);
 } catch (error) {
   showRefusal({ reason: "malformed", message: /** @type {Error} */ (error).message });
 }
