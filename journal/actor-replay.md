@@ -42,3 +42,12 @@ gave recording 7.5% of all samples, of which the writes were 1.5 and the lock 1.
 An index at the end of each file would be missing exactly where it matters: in the open segment of a running or crashed node. The index is
 a second file, appended before each block. Among 1,200 nodes' recordings, a first version took 9.5 s for ten minutes of one actor, mostly to
 open 28,000 gzip headers for the origin of `--from 32m`. Reading one header per directory made it 3.6 s; the first figure was also taken at a lower priority on a busy machine.
+
+## Replays across a deploy
+
+A replay through a deploy and its rollback failed with two identical lines. There were two causes. A checkpoint's bytes hold its schema, so another version's
+saves always differ, beyond the 50 bytes that a line shows. And a snapshot lost the unknown components that the older version keeps, so even the right jar
+differed after a rollback, once the ring had wrapped.
+
+Treating every difference under another version as inconclusive would have broken proving a fix with a newer jar. So only differences in bytes that are not
+decoded are passed over, and make the verdict inconclusive. With the same version they still fail, and cut values now end in a hash.

@@ -1,9 +1,10 @@
 /** Starts the real viewer and a real browser, for the tests and the measurements. */
 
-import { execFileSync, spawn } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
 /** @import { Page } from "playwright-core" */
@@ -19,6 +20,14 @@ export async function startViewer(directory) {
     return { url, stop: () => server.kill() && once(server, "exit") };
   }
   throw new Error(`trace view ${directory} exited without printing its address`);
+}
+
+/**
+ * Runs a command, and returns its standard output.
+ * @param {...string} commandArguments
+ */
+export async function runKinetra(...commandArguments) {
+  return (await promisify(execFile)(KINETRA, commandArguments, { maxBuffer: Infinity })).stdout;
 }
 
 /** Starts the browser that CHROMIUM names, or else `chromium` from PATH. */

@@ -1,68 +1,25 @@
 import assert from "node:assert/strict";
-import { execFileSync, spawnSync } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { spawnSync } from "node:child_process";
 import { join } from "node:path";
-import { after, afterEach, before, beforeEach, test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { KINETRA, launchBrowser, startViewer, waitUntilLoaded } from "./harness.js";
+import { test } from "node:test";
+import {
+  browser,
+  directory,
+  enter,
+  open,
+  page,
+  resolvePath,
+  useTrace,
+  viewer,
+  waitForText,
+} from "./fixture.js";
+import { KINETRA, runKinetra, startViewer } from "./harness.js";
 
-/** @import { Browser, Page } from "playwright-core" */
+const RECORDINGS = resolvePath("../../../../kinetra-replay/src/test/resources/format-2");
 
-const RECORDINGS = fileURLToPath(
-  new URL("../../../../kinetra-replay/src/test/resources/format-2", import.meta.url),
+useTrace({ width: 1440, height: 900 }, () =>
+  runKinetra("run", resolvePath("split.yaml"), "--threads", "1", "--output", directory),
 );
-const directory = mkdtempSync(join(tmpdir(), "kinetra-viewer-"));
-/** @type {Awaited<ReturnType<typeof startViewer>>} */
-let viewer;
-/** @type {Browser} */
-let browser;
-/** @type {Page} */
-let page;
-/** @type {string[]} */
-let failures;
-
-before(async () => {
-  const scenario = fileURLToPath(new URL("split.yaml", import.meta.url));
-  execFileSync(KINETRA, ["run", scenario, "--threads", "1", "--output", directory], {
-    stdio: "pipe",
-  });
-  [viewer, browser] = await Promise.all([startViewer(directory), launchBrowser()]);
-});
-
-after(async () => {
-  await Promise.all([browser?.close(), viewer?.stop()]);
-  rmSync(directory, { recursive: true });
-});
-
-beforeEach(async () => {
-  failures = [];
-  page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
-  page.on("pageerror", (error) => failures.push(error.message));
-  page.on(
-    "request",
-    (request) => request.url().startsWith(viewer.url) || failures.push(request.url()),
-  );
-});
-
-afterEach(async () => {
-  await page.close();
-  assert.deepEqual(failures, [], "the page must work offline and without errors");
-});
-
-/** @param {string} position */
-async function open(position) {
-  await page.goto(`${viewer.url}#${position}`);
-  await waitUntilLoaded(page);
-}
-
-/**
- * @param {string} selector
- * @param {string | RegExp} text
- */
-function waitForText(selector, text) {
-  return page.locator(selector, { hasText: text }).first().waitFor();
-}
 
 /** @param {string} key */
 async function stepWithKey(key) {
@@ -137,6 +94,32 @@ test("searches by actor and by node", async () => {
   await waitForText("#chains", "node 4 crashes");
 });
 
+test("chooses a suggestion with the arrow keys, even before it is shown", async () => {
+  await open("");
+  await page.keyboard.type("/ession-2");
+  await page.keyboard.press("ArrowDown");
+  await page.locator('#suggestions [aria-selected="true"]').waitFor();
+  const names = await page.locator("#suggestions button > :first-child").allTextContents();
+  await page.keyboard.press("Escape");
+  assert.ok(await page.isHidden("#suggestions"));
+
+  await page.keyboard.type("/ssion-2");
+  for (const key of ["ArrowDown", "ArrowDown", "ArrowDown", "ArrowUp", "Enter"]) {
+    await page.keyboard.press(key);
+  }
+  await waitForText("#subject-title", `Actor ${names[1]} ·`);
+});
+
+test("goes back from a typed time", async () => {
+  await open("time=1000000000");
+  await enter("#time", "12");
+  await enter("#time", "30");
+  for (const expected of ["12.000000", "1.000000"]) {
+    await page.goBack();
+    await page.waitForFunction(`document.getElementById("time").value === "${expected}"`);
+  }
+});
+
 test("plays and pauses", async () => {
   await open("time=1000000000");
   await page.selectOption("#speed", "60");
@@ -145,15 +128,6 @@ test("plays and pauses", async () => {
   await waitForText("#play", "Play");
   assert.ok(Number(await page.inputValue("#time")) > 45);
 });
-
-/**
- * @param {string} selector
- * @param {string} text
- */
-async function enter(selector, text) {
-  await page.fill(selector, text);
-  await page.press(selector, "Enter");
-}
 
 test("retries a failed request, and meanwhile shows no other observer's table", async () => {
   await open("time=20000000000&observer=0");

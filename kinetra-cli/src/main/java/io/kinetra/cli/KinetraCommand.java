@@ -14,7 +14,6 @@ import io.kinetra.cli.trace.CheckCommand;
 import io.kinetra.cli.trace.TraceCommand;
 import io.kinetra.config.BadInputException;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -75,8 +74,9 @@ public final class KinetraCommand {
     }
   }
 
-  private static PrintWriter createWriter(PrintStream stream) {
-    return new PrintWriter(new OutputStreamWriter(stream, StandardCharsets.UTF_8), true);
+  /** Only this constructor lets {@code checkError} see that the reader of a pipe has exited. */
+  static PrintWriter createWriter(PrintStream stream) {
+    return new PrintWriter(stream, true, StandardCharsets.UTF_8);
   }
 
   private static int reportUsageError(CommandLine.ParameterException failure) {

@@ -238,7 +238,7 @@ public final class NodeBuilder {
             : dataDirectory.resolve("recordings");
     return directory == null || !config.get(RecordingConfig.ENABLED)
         ? null
-        : new Recorder(directory, config, wallClock);
+        : new Recorder(directory, config, clock, wallClock);
   }
 
   ChannelHooks createHooks(Channel channel, EventSink log) {

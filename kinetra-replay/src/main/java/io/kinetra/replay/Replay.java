@@ -20,6 +20,7 @@ import io.kinetra.replay.verify.LoopReplayer;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.trace.ActorSelector;
 import io.kinetra.trace.Period;
+import io.kinetra.trace.ReplayedActor;
 import io.kinetra.trace.RunDirectory;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.verify.check.RunChecker;
@@ -124,14 +125,20 @@ public final class Replay {
     RunDirectory directory = RunDirectory.create(outputDirectory, manifest);
     TraceMerger.writeTrace(history, inferred, selector, extraEvents, directory);
     directory.writeWallClock(history.wallClock());
+    if (selector != null && actors != null) {
+      directory.writeReplayedActor(describeActor(selector, actors));
+    }
     directory.writeManifest(manifest.withUsage((System.nanoTime() - startNanos) / 1e9, 0));
     if (outputDirectory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
       for (Path file :
           List.of(
               directory.getManifestPath(),
               directory.getLengthsPath(),
-              directory.getWallClockPath())) {
-        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+              directory.getWallClockPath(),
+              directory.getReplayedActorPath())) {
+        if (Files.exists(file)) {
+          Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+        }
       }
     }
     progress.accept("checking the trace");
@@ -207,6 +214,20 @@ public final class Replay {
       }
     }
     return report;
+  }
+
+  private ReplayedActor describeActor(ActorSelector selector, ActorReport report) {
+    return new ReplayedActor(
+        selector.text(),
+        report.activations().stream()
+            .map(
+                result ->
+                    new ReplayedActor.Activation(
+                        history.addresses().indexOf(result.getProcess().address()),
+                        result.getFencingToken(),
+                        result.getVersion(),
+                        result.getMissingSteps()))
+            .toList());
   }
 
   private static ExtraEvent createNote(ReplayReport.Difference divergence) {

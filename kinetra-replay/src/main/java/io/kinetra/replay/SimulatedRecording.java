@@ -56,6 +56,7 @@ public final class SimulatedRecording {
                     outputDirectory.resolve(
                         String.format(Locale.ROOT, "node-%04d", node.getIndex())),
                     scenario.config(),
+                    () -> process.getClock().toLocalNanos(node.getNowNanos()),
                     () -> originMillis + TimeUnit.NANOSECONDS.toMillis(node.getNowNanos()),
                     Runnable::run);
             ProcessObserver observer = new RecordingObserver(recorder, running);

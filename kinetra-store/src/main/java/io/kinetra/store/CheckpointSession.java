@@ -104,11 +104,15 @@ final class CheckpointSession implements ActorLocal {
 
   @Override
   public byte[] saveSnapshot() {
-    return new WireWriter()
-        .writeVarLong(writer.claimId())
-        .writeVarLong(sequence)
-        .writeBoolean(rewriter != null)
-        .toByteArray();
+    WireWriter snapshot =
+        new WireWriter()
+            .writeVarLong(writer.claimId())
+            .writeVarLong(sequence)
+            .writeBoolean(rewriter != null);
+    if (rewriter != null) {
+      rewriter.writeSnapshot(snapshot);
+    }
+    return snapshot.toByteArray();
   }
 
   @Override
@@ -116,7 +120,7 @@ final class CheckpointSession implements ActorLocal {
     WireReader reader = new WireReader().wrap(snapshot);
     writer = new Writer(writer.kind(), writer.name(), writer.fencingToken(), reader.readVarInt());
     sequence = reader.readVarLong();
-    rewriter = reader.readBoolean() ? new StateRewriter(null, new byte[0]) : null;
+    rewriter = reader.readBoolean() ? StateRewriter.readSnapshot(reader) : null;
     waitingCallbacks = List.of();
     isWriting = false;
   }

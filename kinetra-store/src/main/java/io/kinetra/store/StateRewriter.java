@@ -4,6 +4,8 @@ import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.codec.UnknownComponents;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +17,16 @@ final class StateRewriter {
   private @Nullable String rewriteConflict;
   private int keeperHash;
 
+  /** The stored state, kept for {@link #writeSnapshot} only if it has unknown components. */
+  private byte @Nullable [] keptBytes;
+
   /** {@code storedBytes} is null for an absent checkpoint. */
   StateRewriter(byte @Nullable [] storedBytes, byte[] ownSchema) {
     this.ownSchema = ownSchema;
     try {
       if (storedBytes != null) {
         inspect(StoredState.fromBytes(storedBytes));
+        keptBytes = unknownComponents == null || unknownComponents.isEmpty() ? null : storedBytes;
       }
     } catch (IncompatibleSchemaException | MalformedMessageException e) {
       readConflict = e.getMessage();
@@ -39,6 +45,19 @@ final class StateRewriter {
       rewriter.rewriteConflict = "it has components that an older release kept; restore it first";
     }
     return rewriter;
+  }
+
+  /** Ends {@code snapshot} with what a replay needs to write the same unknown components. */
+  void writeSnapshot(WireWriter snapshot) {
+    if (keptBytes != null) {
+      snapshot.writeBytes(keptBytes).writeBytes(ownSchema);
+    }
+  }
+
+  static StateRewriter readSnapshot(WireReader snapshot) {
+    return snapshot.getRemaining() == 0
+        ? new StateRewriter(null, new byte[0])
+        : new StateRewriter(snapshot.readBytes(), snapshot.readBytes());
   }
 
   boolean hasSchema(byte[] schema) {

@@ -2,25 +2,30 @@ package io.kinetra.trace;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An actor's kind and name. */
 public record ActorName(String kindName, String name) {
-  /**
-   * Returns the actor of a transition, a caller, a step, a move or an exception, and otherwise
-   * null.
-   */
+  /** The events that hold their actor's kind and name, by which the index lists them. */
+  public static final Set<EventType> EVENT_TYPES =
+      Collections.unmodifiableSet(
+          EnumSet.of(
+              EventType.ACTOR,
+              EventType.CALLER,
+              EventType.STEP,
+              EventType.MOVE,
+              EventType.EXCEPTION));
+
+  /** Returns the actor of an event of the {@link #EVENT_TYPES}, and otherwise null. */
   public static @Nullable ActorName find(TraceEvent event) {
     if (event.getType() == EventType.ACTOR) {
       Records.ActorChange change = Records.ActorChange.read(event);
       return new ActorName(change.kindName(), change.name().format());
     }
-    boolean hasName =
-        event.getType() == EventType.CALLER
-            || event.getType() == EventType.STEP
-            || event.getType() == EventType.MOVE
-            || event.getType() == EventType.EXCEPTION;
-    return hasName ? read(event.openBody()) : null;
+    return EVENT_TYPES.contains(event.getType()) ? read(event.openBody()) : null;
   }
 
   /** Splits {@code KIND/NAME}; a text without a slash is a name without a kind. */

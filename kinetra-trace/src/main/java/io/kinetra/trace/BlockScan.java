@@ -13,7 +13,16 @@ import java.util.function.Supplier;
 
 /** Examines the blocks of a period on all cores, which suits a search for rare events. */
 public final class BlockScan {
-  private record Task(Trace.Source source, StreamFile.Block block) {}
+  private static final int BATCH_BLOCK_COUNT = 512;
+
+  /** A block; {@code index} is its rank by stream and then by offset. */
+  private record Task(int index, Trace.Source source, StreamFile.Block block) {
+    long getStartNanos() {
+      return block.baseNanos() + source.clockOffsetNanos();
+    }
+  }
+
+  private record Match(Task task, TraceEvent event) {}
 
   private final List<Task> tasks = new ArrayList<>();
   private final long fromNanos;
@@ -28,7 +37,7 @@ public final class BlockScan {
       for (int i = source.file().findBlock(fromNanos - source.clockOffsetNanos());
           i < blocks.size() && blocks.get(i).baseNanos() + source.clockOffsetNanos() < toNanos;
           i++) {
-        tasks.add(new Task(source, blocks.get(i)));
+        tasks.add(new Task(tasks.size(), source, blocks.get(i)));
       }
     }
   }
@@ -64,6 +73,36 @@ public final class BlockScan {
             List::addAll);
     events.sort(Comparator.comparingLong(TraceEvent::getTimeNanos));
     return events;
+  }
+
+  /**
+   * Passes the events of {@link #listEvents} to {@code consumer} until it returns false. It reads
+   * the blocks in batches by their times, so the first events come at once and few are held.
+   */
+  public void forEachInOrder(Predicate<TraceEvent> filter, Predicate<TraceEvent> consumer) {
+    List<Task> sorted =
+        tasks.stream().sorted(Comparator.comparingLong(Task::getStartNanos)).toList();
+    List<Match> matches = new ArrayList<>();
+    for (int first = 0; first < sorted.size(); first += BATCH_BLOCK_COUNT) {
+      int limit = Math.min(sorted.size(), first + BATCH_BLOCK_COUNT);
+      matches.addAll(
+          sorted.subList(first, limit).parallelStream()
+              .<Match>mapMulti(
+                  (task, sink) ->
+                      scanBlock(task, filter, event -> sink.accept(new Match(task, event.copy()))))
+              .toList());
+      matches.sort(
+          Comparator.comparingLong((Match match) -> match.event().getTimeNanos())
+              .thenComparingInt(match -> match.task().index()));
+      long unreadNanos = limit < sorted.size() ? sorted.get(limit).getStartNanos() : Long.MAX_VALUE;
+      int count = 0;
+      while (count < matches.size() && matches.get(count).event().getTimeNanos() < unreadNanos) {
+        if (!consumer.test(matches.get(count++).event())) {
+          return;
+        }
+      }
+      matches.subList(0, count).clear();
+    }
   }
 
   private void scanBlock(Task task, Predicate<TraceEvent> filter, Consumer<TraceEvent> consumer) {

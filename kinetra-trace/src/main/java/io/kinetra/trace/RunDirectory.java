@@ -49,6 +49,7 @@ public record RunDirectory(Path path) {
     }
     Files.deleteIfExists(directory.getHistoryPath());
     Files.deleteIfExists(directory.getWallClockPath());
+    Files.deleteIfExists(directory.getReplayedActorPath());
     directory.writeManifest(manifest);
     return directory;
   }
@@ -140,6 +141,25 @@ public record RunDirectory(Path path) {
     return path.resolve("wall-clock.json");
   }
 
+  public void writeReplayedActor(ReplayedActor actor) throws IOException {
+    MAPPER.writeValue(getReplayedActorPath().toFile(), actor);
+  }
+
+  /** Returns null unless this is the output of a replay with {@code --actor} and {@code --app}. */
+  public @Nullable ReplayedActor readReplayedActor() {
+    try {
+      return Files.exists(getReplayedActorPath())
+          ? MAPPER.readValue(getReplayedActorPath().toFile(), ReplayedActor.class)
+          : null;
+    } catch (IOException e) {
+      throw new BadInputException(getReplayedActorPath() + " cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  public Path getReplayedActorPath() {
+    return path.resolve("actor-replay.json");
+  }
+
   /** Returns the file of the derived index that the viewer and {@code trace explain} read. */
   public Path getHistoryPath() {
     return path.resolve("history.index");
@@ -175,6 +195,10 @@ public record RunDirectory(Path path) {
 
   public Path getStreamPath(String streamName) {
     return getTracePath().resolve(streamName + STREAM_SUFFIX);
+  }
+
+  static boolean isControlStream(Path streamPath) {
+    return streamPath.toString().endsWith("-control" + STREAM_SUFFIX);
   }
 
   Path getTailPath(String streamName) {

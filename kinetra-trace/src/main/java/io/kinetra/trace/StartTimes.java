@@ -15,7 +15,8 @@ final class StartTimes {
 
   /** Returns null if the run ended before its load began. */
   static @Nullable WallClock measureWallClock(
-      List<RunDirectory> directories, List<RunManifest> manifests) throws IOException {
+      List<RunDirectory> directories, List<RunManifest> manifests, long clockErrorNanos)
+      throws IOException {
     List<Long> origins = new ArrayList<>();
     for (int i = 0; i < directories.size(); i++) {
       Path file = directories.get(i).path().resolve("start-time");
@@ -36,9 +37,7 @@ final class StartTimes {
     }
     long median = origins.stream().sorted().toList().get(origins.size() / 2);
     return WallClock.estimate(
-        median,
-        origins.stream().map(origin -> origin - median).toList(),
-        manifests.stream().mapToLong(RunManifest::clockErrorNanos).max().orElse(0));
+        median, origins.stream().map(origin -> origin - median).toList(), clockErrorNanos);
   }
 
   /** Returns the run time of the first phase event in the machine's own stream, or -1. */

@@ -76,7 +76,8 @@ public final class Trace {
     trace.wallClock =
         switch (trace.getManifest().transport()) {
           case RunManifest.SOCKETS ->
-              StartTimes.measureWallClock(trace.directories, trace.manifests);
+              StartTimes.measureWallClock(
+                  trace.directories, trace.manifests, trace.findClockErrorNanos());
           case RunManifest.REPLAY -> trace.directories.get(0).readWallClock();
           default -> null;
         };
@@ -86,6 +87,11 @@ public final class Trace {
   /** Returns the clock time of a real run or a replay; a simulated run has none. */
   public @Nullable WallClock getWallClock() {
     return wallClock;
+  }
+
+  /** Returns the most by which a machine's times may differ from the run's. */
+  public long findClockErrorNanos() {
+    return manifests.stream().mapToLong(RunManifest::clockErrorNanos).max().orElse(0);
   }
 
   /** Returns the manifest of the first machine. */
@@ -174,6 +180,16 @@ public final class Trace {
   /** Prepares a parallel search of those streams from {@code fromNanos} up to {@code toNanos}. */
   public BlockScan scan(long fromNanos, long toNanos, IntPredicate isSelected) {
     return new BlockScan(selectSources(isSelected), fromNanos, toNanos);
+  }
+
+  /**
+   * The same for all streams but those of real processes' control loops, which no actor appears in.
+   */
+  public BlockScan scanActorStreams(long fromNanos, long toNanos) {
+    return scan(
+        fromNanos,
+        toNanos,
+        source -> !RunDirectory.isControlStream(sources.get(source).file().getPath()));
   }
 
   private List<Source> selectSources(IntPredicate isSelected) {

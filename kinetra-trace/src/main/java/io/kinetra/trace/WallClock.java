@@ -3,6 +3,7 @@ package io.kinetra.trace;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Locale;
 
@@ -10,11 +11,17 @@ import java.util.Locale;
  * Relates the run time of a real run or a replay to clock time.
  *
  * @param origin the clock time at run time 0, by the median of the machines' clocks
- * @param errorNanos within how much a majority of those clocks agrees with any event's time
+ * @param errorNanos within how much any event's time agrees with a majority of those clocks, and
+ *     with every one that is not far off
  */
 public record WallClock(Instant origin, long errorNanos) {
   /** Wall clocks are read in milliseconds. */
-  private static final long RESOLUTION_NANOS = 1_000_000;
+  public static final long RESOLUTION_NANOS = 1_000_000;
+
+  /**
+   * A clock that is further from the median counts as wrong. Any nearer one may be the right one.
+   */
+  public static final long MAX_PLAUSIBLE_SKEW_NANOS = 1_000_000_000;
 
   private static final DateTimeFormatter FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'", Locale.ROOT)
@@ -29,9 +36,12 @@ public record WallClock(Instant origin, long errorNanos) {
   public static WallClock estimate(
       long originUnixNanos, Collection<Long> skewsNanos, long alignmentErrorNanos) {
     long[] distances = skewsNanos.stream().mapToLong(Math::abs).sorted().toArray();
+    long skewNanos =
+        Arrays.stream(distances)
+            .filter(distance -> distance <= MAX_PLAUSIBLE_SKEW_NANOS)
+            .reduce(distances[distances.length / 2], Math::max);
     return new WallClock(
-        toInstant(originUnixNanos),
-        distances[distances.length / 2] + alignmentErrorNanos + RESOLUTION_NANOS);
+        toInstant(originUnixNanos), skewNanos + alignmentErrorNanos + RESOLUTION_NANOS);
   }
 
   public static Instant toInstant(long unixNanos) {

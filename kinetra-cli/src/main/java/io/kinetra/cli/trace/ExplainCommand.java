@@ -81,8 +81,9 @@ final class ExplainCommand implements Callable<Integer> {
   }
 
   private static List<Chain> explainActor(TraceIndex index, String name) {
-    TraceInput.readActor(index, name);
-    return ActorExplainer.explain(index, ActorStory.read(index, name));
+    ActorStory story = ActorStory.read(index, name);
+    TraceInput.requireActor(story.events(), name);
+    return ActorExplainer.explain(index, story);
   }
 
   private static List<Chain> explainNode(TraceIndex index, int nodeIndex) {

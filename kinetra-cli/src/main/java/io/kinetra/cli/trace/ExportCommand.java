@@ -1,6 +1,7 @@
 package io.kinetra.cli.trace;
 
 import io.kinetra.cli.support.ExitStatus;
+import io.kinetra.trace.ActorName;
 import io.kinetra.trace.ActorSelector;
 import io.kinetra.trace.EventFields;
 import io.kinetra.trace.EventType;
@@ -9,9 +10,11 @@ import io.kinetra.trace.TraceEvent;
 import io.kinetra.trace.TraceReader;
 import io.kinetra.trace.WallClock;
 import io.kinetra.verify.history.ActorEvents;
+import io.kinetra.verify.history.TraceIndex;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -60,37 +63,67 @@ final class ExportCommand implements Callable<Integer> {
   @Option(names = "--to-ns", paramLabel = "TIME", description = "The last time_ns to print.")
   long toNanos = Long.MAX_VALUE;
 
+  private final StringBuilder lines = new StringBuilder();
+
   @Override
   public Integer call() throws IOException {
-    PrintWriter out = spec.commandLine().getOut();
     Trace trace = Trace.open(input.directories);
     WallClock clock = trace.getWallClock();
-    long lastNanos = Math.min(toNanos, period.getPeriod().resolveTo(clock));
-    Predicate<TraceEvent> actorFilter =
-        actorName == null ? event -> true : createActorFilter(actorName);
-    TraceReader reader = trace.readFrom(Math.max(fromNanos, period.getPeriod().resolveFrom(clock)));
-    StringBuilder lines = new StringBuilder();
-    for (TraceEvent event = reader.readNext();
-        event != null && event.getTimeNanos() <= lastNanos;
-        event = reader.readNext()) {
-      if (types.contains(EventFields.getExportedType(event))
-          && (nodes.isEmpty() || nodes.contains(event.getNode()))
-          && actorFilter.test(event)) {
-        lines.append(EventFields.formatJson(EventFields.describe(event, clock))).append('\n');
+    long firstNanos = Math.max(fromNanos, period.getPeriod().resolveFrom(clock));
+    long endNanos =
+        Math.min(Math.min(toNanos, period.getPeriod().resolveTo(clock)), Long.MAX_VALUE - 1) + 1;
+    Predicate<TraceEvent> filter =
+        event ->
+            types.contains(EventFields.getExportedType(event))
+                && (nodes.isEmpty() || nodes.contains(event.getNode()));
+    Predicate<TraceEvent> printer = event -> tryPrint(event, clock);
+    if (actorName == null) {
+      // A scan would hold copies of a whole block's events for each of thousands of streams.
+      TraceReader reader = trace.readFrom(firstNanos);
+      TraceEvent event = reader.readNext();
+      while (event != null
+          && event.getTimeNanos() < endNanos
+          && (!filter.test(event) || printer.test(event))) {
+        event = reader.readNext();
       }
-      if (lines.length() >= FLUSH_LENGTH) {
-        out.append(lines);
-        lines.setLength(0);
-        if (out.checkError()) {
-          break; // The reader of the pipe has exited.
-        }
+    } else {
+      ActorSelector selector = new ActorSelector(actorName);
+      List<TraceEvent> events = readIndexedEvents(trace, selector);
+      TraceInput.requireActor(events, actorName);
+      if (ActorName.EVENT_TYPES.containsAll(types)) {
+        events.stream()
+            .filter(
+                filter.and(
+                    event -> event.getTimeNanos() >= firstNanos && event.getTimeNanos() < endNanos))
+            .forEach(event -> tryPrint(event, clock));
+      } else {
+        trace
+            .scanActorStreams(firstNanos, endNanos)
+            .forEachInOrder(filter.and(new ActorEvents(selector, events)), printer);
       }
     }
-    out.append(lines);
+    spec.commandLine().getOut().append(lines);
     return ExitStatus.SUCCESS;
   }
 
-  private Predicate<TraceEvent> createActorFilter(String name) throws IOException {
-    return new ActorEvents(new ActorSelector(name), TraceInput.readActor(input.openIndex(), name));
+  /** Builds no missing index, which would take much longer than the export. */
+  private static List<TraceEvent> readIndexedEvents(Trace trace, ActorSelector selector)
+      throws IOException {
+    TraceIndex index = TraceIndex.tryOpen(trace, trace.getDirectories().get(0).getHistoryPath());
+    return index != null
+        ? index.readActor(selector)
+        : trace.scanActorStreams(Long.MIN_VALUE / 2, Long.MAX_VALUE).listEvents(selector::matches);
+  }
+
+  /** Returns false once the reader of the pipe has exited. */
+  private boolean tryPrint(TraceEvent event, @Nullable WallClock clock) {
+    lines.append(EventFields.formatJson(EventFields.describe(event, clock))).append('\n');
+    if (lines.length() < FLUSH_LENGTH) {
+      return true;
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    out.append(lines);
+    lines.setLength(0);
+    return !out.checkError();
   }
 }

@@ -1,7 +1,6 @@
 package io.kinetra.cli.trace;
 
 import io.kinetra.config.BadInputException;
-import io.kinetra.trace.ActorSelector;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.history.TraceIndex;
@@ -30,17 +29,13 @@ final class TraceInput {
         directories, () -> spec.commandLine().getErr().println("kinetra: indexing the trace"));
   }
 
-  /**
-   * Returns the indexed events of the actor, or throws {@link BadInputException} if it has none.
-   */
-  static List<TraceEvent> readActor(TraceIndex index, String name) {
-    List<TraceEvent> events = index.readActor(new ActorSelector(name));
+  /** Throws {@link BadInputException} if the actor has no {@code events}. */
+  static void requireActor(List<TraceEvent> events, String name) {
     if (events.isEmpty()) {
       throw new BadInputException(
           "the trace has no actor with name="
               + ReportText.escape(name)
               + "; 'trace export --types actor' lists the names");
     }
-    return events;
   }
 }

@@ -197,7 +197,11 @@ class ReleasedOutputTest {
 
   private static void assertExplainedAndServed(Path run) throws IOException {
     assertThat(execute("trace", "explain", run, "--node", 3).out())
-        .contains("a partition between nodes 0-2 and nodes 3-4", "ping", "marks node 3");
+        .contains(
+            "a partition between nodes 0-2 and nodes 3-4",
+            "ping",
+            "× dropped (partition)",
+            "marks node 3");
     try (ViewerServer server = new ViewerServer(RunChecker.openIndex(List.of(run), () -> {}), 0)) {
       URI page =
           server.getUri().resolve("api/events?list=messages&nodes=0,1&time=20000000000&ordinal=0");

@@ -81,6 +81,32 @@ class TraceCommandTest {
   }
 
   @Test
+  void exportsOneActorInTheSameOrderWithoutBuildingAnIndex() throws IOException {
+    run("a", 1);
+    Object[] command = {"trace", "export", getOutput("a"), "--actor", "session-1"};
+    List<String> expected =
+        execute("trace", "export", getOutput("a"))
+            .out()
+            .lines()
+            .filter(line -> line.contains("\"name\":\"session-1\""))
+            .toList();
+    String indexed = execute(command).out();
+    assertThat(
+            execute("trace", "export", getOutput("a"), "--actor=session-1", "--types=actor")
+                .out()
+                .lines())
+        .isNotEmpty()
+        .isEqualTo(expected.stream().filter(line -> line.contains("\"type\":\"actor\"")).toList());
+    Path index = directory.resolve("a/history.index");
+    Files.delete(index);
+
+    assertThat(expected).anyMatch(line -> line.contains("\"datagram\""));
+    assertThat(indexed.lines().filter(line -> line.contains("\"name\":"))).isEqualTo(expected);
+    assertThat(execute(command).out()).isEqualTo(indexed);
+    assertThat(index).doesNotExist();
+  }
+
+  @Test
   void checkWindowMayStartAtZero() throws IOException {
     run("a", 1);
     assertThat(execute("check", getOutput("a"), "--from", "0s").status()).isZero();

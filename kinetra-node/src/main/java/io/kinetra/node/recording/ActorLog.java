@@ -11,7 +11,6 @@ import io.kinetra.node.recording.actor.Stripe;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ final class ActorLog implements ActivationObserver.Factory {
   private final Set<String> kindNames;
   private final long segmentDurationNanos;
   private final BlockQueue queue;
-  private final LongSupplier wallClockMillis;
+  private final HeaderFactory headers;
   private final List<Stripe> stripes =
       IntStream.range(0, Stripe.COUNT)
           .mapToObj(index -> new Stripe(index, this::offerBlock))
@@ -29,11 +28,11 @@ final class ActorLog implements ActivationObserver.Factory {
   private @Nullable SegmentHeader header;
   private long flushNanos;
 
-  ActorLog(Config config, BlockQueue queue, LongSupplier wallClockMillis) {
+  ActorLog(Config config, BlockQueue queue, HeaderFactory headers) {
     this.config = config;
     this.queue = queue;
     segmentDurationNanos = config.get(RecordingConfig.SEGMENT_DURATION);
-    this.wallClockMillis = wallClockMillis;
+    this.headers = headers;
     kindNames = RecordingConfig.listActorKinds(config);
   }
 
@@ -46,7 +45,7 @@ final class ActorLog implements ActivationObserver.Factory {
   }
 
   void start(long nowNanos, NodeIdentity identity) {
-    beginSegment(nowNanos, ProcessHeader.of(identity, config));
+    beginSegment(headers.createFirst(identity, config, Channel.DATA, true, nowNanos));
   }
 
   /** Runs after each poll of the data loop. */
@@ -56,7 +55,7 @@ final class ActorLog implements ActivationObserver.Factory {
     }
     SegmentHeader current = Objects.requireNonNull(header);
     if (isRotationDue(current, nowNanos)) {
-      Stripe.rotateAll(stripes, () -> beginSegment(nowNanos, current.process()));
+      Stripe.rotateAll(stripes, () -> beginSegment(headers.createNext(current, 0, nowNanos)));
     } else if (Math.max(nowNanos, loop.getNextDeadlineNanos())
         >= flushNanos + EntryLog.FLUSH_INTERVAL_NANOS) {
       flushNanos = nowNanos;
@@ -72,9 +71,8 @@ final class ActorLog implements ActivationObserver.Factory {
     return queue.isRotationDue(current, nowNanos, segmentDurationNanos);
   }
 
-  private synchronized void beginSegment(long nowNanos, ProcessHeader process) {
-    header =
-        new SegmentHeader(process, Channel.DATA, true, 0, nowNanos, wallClockMillis.getAsLong());
+  private synchronized void beginSegment(SegmentHeader next) {
+    header = next;
   }
 
   private synchronized void offerBlock(byte[] block) {

@@ -5,7 +5,6 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.transport.Channel;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one loop's entries into blocks and segments, on that loop's thread. */
@@ -18,7 +17,7 @@ final class EntryLog implements EntrySink {
   private final Channel channel;
   private final boolean hasInputs;
   private final BlockQueue queue;
-  private final LongSupplier wallClockMillis;
+  private final HeaderFactory headers;
   private final WireWriter block = new WireWriter();
   private @Nullable SegmentHeader header;
 
@@ -29,24 +28,17 @@ final class EntryLog implements EntrySink {
   private long lastEntryNanos;
   private long entryCount;
 
-  EntryLog(Channel channel, boolean hasInputs, BlockQueue queue, LongSupplier wallClockMillis) {
+  EntryLog(Channel channel, boolean hasInputs, BlockQueue queue, HeaderFactory headers) {
     this.channel = channel;
     this.hasInputs = hasInputs;
     this.queue = queue;
-    this.wallClockMillis = wallClockMillis;
+    this.headers = headers;
   }
 
   void start(long startNanos, NodeIdentity identity, Config config, WireWriter startPayload) {
     advanceTo(startNanos);
     segmentDurationNanos = config.get(RecordingConfig.SEGMENT_DURATION);
-    beginSegment(
-        new SegmentHeader(
-            ProcessHeader.of(identity, config),
-            channel,
-            hasInputs,
-            0,
-            nowNanos,
-            wallClockMillis.getAsLong()));
+    beginSegment(headers.createFirst(identity, config, channel, hasInputs, nowNanos));
     append(EntryType.START, startPayload);
     flush();
   }
@@ -89,10 +81,7 @@ final class EntryLog implements EntrySink {
   void rotate() {
     SegmentHeader last = Objects.requireNonNull(header);
     flush();
-
-    beginSegment(
-        new SegmentHeader(
-            last.process(), channel, hasInputs, entryCount, nowNanos, wallClockMillis.getAsLong()));
+    beginSegment(headers.createNext(last, entryCount, nowNanos));
   }
 
   void stop(long stopNanos) {

@@ -46,16 +46,18 @@ public final class Recorder implements Closeable {
   private final Path directory;
   private final Config config;
   private final LongSupplier wallClockMillis;
+  private final HeaderFactory headers;
   private final Executor writerThread;
   private final List<BlockQueue> queues = new ArrayList<>();
   private final ActorLog actors;
   private final CallerLog callers = new CallerLog();
 
-  /** Creates a recorder; {@code wallClockMillis} only labels the segments. */
-  public Recorder(Path directory, Config config, LongSupplier wallClockMillis) {
+  /** Creates a recorder; the loops' {@code clock} and the wall clock only label the segments. */
+  public Recorder(Path directory, Config config, LongSupplier clock, LongSupplier wallClockMillis) {
     this(
         directory,
         config,
+        clock,
         wallClockMillis,
         Executors.newSingleThreadExecutor(DaemonThreads.createFactory("recorder")));
   }
@@ -65,12 +67,17 @@ public final class Recorder implements Closeable {
    * order.
    */
   public Recorder(
-      Path directory, Config config, LongSupplier wallClockMillis, Executor writerThread) {
+      Path directory,
+      Config config,
+      LongSupplier clock,
+      LongSupplier wallClockMillis,
+      Executor writerThread) {
     this.writerThread = writerThread;
     this.directory = directory;
     this.config = config;
     this.wallClockMillis = wallClockMillis;
-    actors = new ActorLog(config, createQueue(Ring.ACTORS), wallClockMillis);
+    headers = new HeaderFactory(clock, wallClockMillis);
+    actors = new ActorLog(config, createQueue(Ring.ACTORS), headers);
   }
 
   /** Returns what records the activations of the kinds in {@code recording.actor_kinds}. */
@@ -89,7 +96,7 @@ public final class Recorder implements Closeable {
   public ChannelHooks attach(Channel channel, ChannelHooks hooks) {
     boolean hasInputs = channel == Channel.CONTROL || config.get(RecordingConfig.DATA_INPUTS);
     BlockQueue queue = createQueue(Ring.of(channel));
-    EntryLog log = new EntryLog(channel, hasInputs, queue, wallClockMillis);
+    EntryLog log = new EntryLog(channel, hasInputs, queue, headers);
     if (channel == Channel.CONTROL) {
       LoopRecorder recorder = new LoopRecorder(log, writerThread);
       return extendHooks(hooks, recorder, recorder.getEventSink());

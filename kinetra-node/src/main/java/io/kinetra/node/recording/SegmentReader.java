@@ -81,6 +81,10 @@ public final class SegmentReader implements Closeable {
     }
   }
 
+  public int getFormatVersion() {
+    return version;
+  }
+
   public String getBuildId() {
     return buildId;
   }

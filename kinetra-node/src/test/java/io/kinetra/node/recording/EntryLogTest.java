@@ -44,7 +44,11 @@ class EntryLogTest {
   private EntryLog startLog(Executor writerThread) {
     SegmentRing ring = new SegmentRing(getDirectory(), Ring.CONTROL, RING_BYTES);
     EntryLog log =
-        new EntryLog(Channel.CONTROL, true, new BlockQueue(ring, writerThread), () -> 1_234);
+        new EntryLog(
+            Channel.CONTROL,
+            true,
+            new BlockQueue(ring, writerThread),
+            new HeaderFactory(() -> 0, () -> 1_234));
     log.start(
         nowNanos,
         IDENTITY,

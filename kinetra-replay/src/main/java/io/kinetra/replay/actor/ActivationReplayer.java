@@ -5,7 +5,7 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.node.recording.ProcessHeader;
+import io.kinetra.node.recording.SegmentHeader;
 import io.kinetra.node.recording.actor.ActivationHeader;
 import io.kinetra.node.recording.actor.ActivationSnapshot;
 import io.kinetra.node.recording.actor.Handles;
@@ -36,8 +36,18 @@ final class ActivationReplayer {
    *
    * @param period on that process's monotonic clock; earlier inputs run, but are not reported
    * @param isDetailed whether every step is decoded
+   * @param replayedVersion the version of the applications that run now, or empty
    */
-  record Context(ProcessHeader process, Interval period, StepText text, boolean isDetailed) {}
+  record Context(
+      SegmentHeader segment,
+      Interval period,
+      StepText text,
+      boolean isDetailed,
+      String replayedVersion) {
+    boolean isOtherVersion() {
+      return !segment.applicationVersion().equals(replayedVersion);
+    }
+  }
 
   private final Context context;
   private final @Nullable ActorKind<?, ?> kind;
@@ -60,13 +70,25 @@ final class ActivationReplayer {
     this.context = context;
     this.kind = kind;
     this.header = header;
-    result = new ActivationResult(context.process(), header);
+    result = new ActivationResult(context.segment(), header);
     recordCount = header.recordCount();
+    if (context.isOtherVersion()) {
+      result.notes.add(
+          "The --app jars have "
+              + (context.replayedVersion().isEmpty()
+                  ? "no version"
+                  : "version " + context.replayedVersion())
+              + (result.getVersion().isEmpty()
+                  ? ", and the recording names none."
+                  : "; an exact replay needs those of version " + result.getVersion() + "."));
+    }
+    noteLostInputs(header, "the recordings begin later, as when their ring has wrapped");
   }
 
   void handleHeader(ActivationHeader next) {
     if (next.recordCount() != recordCount) {
       runPendingInput(true);
+      noteLostInputs(next, "the recording has a gap");
       interrupt("they follow a gap in the recording");
     }
     header = next;
@@ -74,6 +96,13 @@ final class ActivationReplayer {
     recordCount = next.recordCount();
     nowNanos = next.nowNanos();
     wallOffsetNanos = next.wallOffsetNanos();
+  }
+
+  /** Notes the inputs between the last one that was read and the segment of {@code next}. */
+  private void noteLostInputs(ActivationHeader next, String cause) {
+    if (next.inputCount() > inputCount && next.nowNanos() >= context.period().startNanos()) {
+      result.addMissingSteps(inputCount, next.inputCount() - 1, cause);
+    }
   }
 
   void handleRecord(RecordType type, WireReader body) {
@@ -118,10 +147,10 @@ final class ActivationReplayer {
         result.replayedCount++;
       } else if (isInPeriod()) {
         result.skippedCount++;
-        result.notes.add(
-            "Inputs are skipped: "
-                + (kind == null ? "no --app jar has the kind " + header.kindName() : skipReason)
-                + ".");
+        result.addMissingSteps(
+            inputCount - 1,
+            inputCount - 1,
+            kind == null ? "no --app jar has the kind " + header.kindName() : skipReason);
       }
       snapshot = null;
     }
@@ -141,10 +170,10 @@ final class ActivationReplayer {
           : compareState(
               knownKind, runner, available.state(), Actor::saveSnapshot, Actor::restoreSnapshot);
     } else if (input.type() == RecordedInput.Type.START) {
-      runner = new ActivationRunner(knownKind, header, context.process(), context.text());
+      runner = new ActivationRunner(knownKind, header, result.getProcess(), context.text());
     } else if (available != null) {
       ActivationRunner resumed =
-          new ActivationRunner(knownKind, header, context.process(), context.text());
+          new ActivationRunner(knownKind, header, result.getProcess(), context.text());
       resumed.setNodeState(nowNanos, wallOffsetNanos, input.isReady());
       if (tryResume(resumed, available)) {
         runner = resumed;
@@ -243,30 +272,23 @@ final class ActivationReplayer {
 
   private String compareOutputs(
       ActorKind<?, ?> knownKind, List<RecordedOutput> outputs, boolean mayBeCutOff) {
-    int index = 0;
-    while (index < outputs.size()
-        && index < recordedOutputs.size()
-        && outputs.get(index).matches(recordedOutputs.get(index))) {
-      index++;
+    int count =
+        mayBeCutOff ? recordedOutputs.size() : Math.max(outputs.size(), recordedOutputs.size());
+    for (int index = 0; index < count; index++) {
+      RecordedOutput recorded = index < recordedOutputs.size() ? recordedOutputs.get(index) : null;
+      RecordedOutput replayed = index < outputs.size() ? outputs.get(index) : null;
+      if (recorded == null || replayed == null || !recorded.matches(replayed)) {
+        OutputDifference difference =
+            OutputDifference.describe(context.text(), knownKind, recorded, replayed, nowNanos);
+        if (!difference.isInEncoding() || !context.isOtherVersion()) {
+          return difference.text();
+        }
+        result.hasUncomparedOutputs = true;
+        result.notes.add(
+            "The two versions encode some outputs differently, so only their decoded fields are compared.");
+      }
     }
-    if (index == recordedOutputs.size() && (index == outputs.size() || mayBeCutOff)) {
-      return "";
-    }
-    List<String> lines = new ArrayList<>();
-    for (List<RecordedOutput> side : List.of(recordedOutputs, outputs)) {
-      lines.add(
-          (lines.isEmpty() ? "recorded: " : "replayed: ")
-              + (index < side.size()
-                  ? context.text().describeOutput(knownKind, side.get(index), nowNanos)
-                  : "no further output"));
-    }
-    if (index < outputs.size() && index < recordedOutputs.size()) {
-      lines.addAll(
-          context
-              .text()
-              .comparePayloads(knownKind, recordedOutputs.get(index), outputs.get(index)));
-    }
-    return String.join("\n", lines);
+    return "";
   }
 
   /** Decodes two states that differ by restoring each into a new actor. */

@@ -6,6 +6,8 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.recording.ActorSegment;
 import io.kinetra.node.recording.SegmentHeader;
+import io.kinetra.node.recording.SegmentReader;
+import io.kinetra.node.recording.SegmentWriter;
 import io.kinetra.node.recording.actor.ActivationHeader;
 import io.kinetra.node.recording.actor.RecordType;
 import io.kinetra.node.recording.actor.Stripe;
@@ -41,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * alone, since kinds may share state.
  */
 public final class ActorReplay {
+  private static final int FIRST_REPLAYABLE_FORMAT_VERSION = 3;
+
   private record ProcessKey(NodeAddress address, long id) {}
 
   private record ActivationKey(String kindName, String name, long fencingToken) {}
@@ -48,6 +52,7 @@ public final class ActorReplay {
   private final @Nullable ActorSelector selector;
   private final Map<String, ActorKind<?, ?>> kindsByName = new HashMap<>();
   private final StepText text;
+  private final String version;
   private final IntSet nameHashes = new IntOpenHashSet();
   private final Warnings warnings = new Warnings();
 
@@ -57,6 +62,7 @@ public final class ActorReplay {
     ApplicationCatalog catalog = ApplicationCatalog.of(applications);
     catalog.getKinds().forEach(kind -> kindsByName.put(kind.name(), kind));
     text = new StepText(catalog);
+    version = catalog.createProfile(List.of()).getApplicationVersion();
     if (selector != null) {
       selector.listNames().forEach(name -> nameHashes.add(Stripe.hashName(name)));
     }
@@ -120,7 +126,23 @@ public final class ActorReplay {
     results.sort(
         Comparator.comparing((ActivationResult result) -> result.getActor().toString())
             .thenComparingLong(ActivationResult::getFencingToken));
-    return new ActorReport(selector, results, warnings.toList());
+    return new ActorReport(
+        selector, results, results.isEmpty() && hasOnlyOldFormats(directories), warnings.toList());
+  }
+
+  private static boolean hasOnlyOldFormats(List<Path> directories) throws IOException {
+    boolean hasOldFormat = false;
+    for (Path file : RecordingSet.listFiles(directories, SegmentWriter.EXTENSION)) {
+      try (SegmentReader reader = SegmentReader.open(file)) {
+        if (reader.getFormatVersion() >= FIRST_REPLAYABLE_FORMAT_VERSION) {
+          return false;
+        }
+        hasOldFormat = true;
+      } catch (IOException e) {
+        // A file without a readable header has no version.
+      }
+    }
+    return hasOldFormat;
   }
 
   /** Returns each process's segments in order; of two copies of one, the longer. */
@@ -170,7 +192,7 @@ public final class ActorReplay {
             segment,
             stripe,
             new ActivationReplayer.Context(
-                segment.header().process(), period, text, selector != null),
+                segment.header(), period, text, selector != null, version),
             replayers);
       }
       replayers.values().forEach(replayer -> results.add(replayer.finish()));

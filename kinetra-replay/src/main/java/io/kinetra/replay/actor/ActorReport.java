@@ -21,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param selector the chosen actor, or null for all
  * @param activations in the order of their names and fencing tokens
+ * @param hasOnlyOldFormats whether the recordings are too old for any actor to be re-executed
  */
 public record ActorReport(
-    @Nullable ActorSelector selector, List<ActivationResult> activations, List<String> warnings) {
+    @Nullable ActorSelector selector,
+    List<ActivationResult> activations,
+    boolean hasOnlyOldFormats,
+    List<String> warnings) {
   private static final int MAX_LISTED_COUNT = 20;
   private static final WallClock UNIX_CLOCK = new WallClock(Instant.EPOCH, 0);
 
@@ -83,8 +87,9 @@ public record ActorReport(
               + " on "
               + result.getProcess().address()
               + ", with fencing token "
-              + result.getFencingToken());
-      result.notes.forEach(note -> appendLine(text, "  ", note));
+              + result.getFencingToken()
+              + (result.getVersion().isEmpty() ? "" : ", in version " + result.getVersion()));
+      result.listNotes().forEach(note -> appendLine(text, "  ", note));
       Map<String, String> state = new LinkedHashMap<>();
       for (ActivationResult.TimedStep timed : result.steps) {
         appendStep(text, timed, state);
@@ -100,16 +105,22 @@ public record ActorReport(
   private String summarize() {
     return String.format(
         Locale.ROOT,
-        "%s: re-executed %,d inputs of %,d activations; %,d skipped; %,d exceptions; %,d differences from the recording.",
+        "%s: re-executed %,d inputs of %,d activations; %,d skipped; %,d exceptions; %,d differences from the recording.%s",
         getVerdict(),
         countReplayedInputs(),
         activations.size(),
         countSkippedInputs(),
         countExceptions(),
-        countDifferences());
+        countDifferences(),
+        activations.stream().anyMatch(result -> result.hasUncomparedOutputs)
+            ? " Some outputs could not be compared, because another version wrote them."
+            : "");
   }
 
   private String describeAbsence() {
+    if (hasOnlyOldFormats) {
+      return "no actor was re-executed, because the recordings have format version 1 or 2, whose actors only the release that wrote them can run; 'replay --output DIR' without --app shows their events";
+    }
     return "no actor was re-executed, because the recordings hold no input of "
         + (selector == null ? "any" : selector.text())
         + " in this period; a node records a kind only if recording.actor_kinds names it";
@@ -138,7 +149,8 @@ public record ActorReport(
     fields.put("name", result.getActor().name());
     fields.put("address", result.getProcess().address().toString());
     fields.put("fencing_token", result.getFencingToken());
-    fields.put("notes", result.notes);
+    fields.put("version", result.getVersion());
+    fields.put("notes", result.listNotes());
     fields.put(
         "steps",
         result.steps.stream()

@@ -111,24 +111,15 @@ final class StepText {
     };
   }
 
-  /**
-   * Returns the fields in which the payloads of two outputs of one type differ, as {@code path: old
-   * -> new}.
-   */
-  List<String> comparePayloads(
-      ActorKind<?, ?> kind, RecordedOutput recorded, RecordedOutput replayed) {
-    Codec<?> codec = findCodec(kind, recorded);
-    if (codec == null
-        || recorded.type() != replayed.type()
-        || !codec.equals(findCodec(kind, replayed))) {
-      return List.of();
-    }
+  /** Returns the fields of an output's payload by their paths; none if no codec is known. */
+  Map<String, String> decodeFields(ActorKind<?, ?> kind, RecordedOutput output) {
+    Codec<?> codec = findCodec(kind, output);
     try {
-      return compareFields(
-          ValueText.flatten(Codecs.fromBytes(codec, recorded.payload())),
-          ValueText.flatten(Codecs.fromBytes(codec, replayed.payload())));
+      return codec == null
+          ? Map.of()
+          : ValueText.flatten(Codecs.fromBytes(codec, output.payload()));
     } catch (RuntimeException e) {
-      return List.of("the recorded value cannot be decoded: " + e.getMessage());
+      return Map.of("", "undecodable (" + e.getMessage() + ")");
     }
   }
 

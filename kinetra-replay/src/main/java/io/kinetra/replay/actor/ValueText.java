@@ -5,6 +5,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.core.actor.ActorFields;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class ValueText {
   private static final int MAX_FIELD_COUNT = 2_000;
   private static final int MAX_TEXT_LENGTH = 400;
   private static final String ELLIPSIS = "...";
+  private static final Pattern BYTE_ARRAY = Pattern.compile("\\d+ bytes ");
 
   private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
@@ -46,6 +49,23 @@ final class ValueText {
     return text.length() > MAX_TEXT_LENGTH
         ? text.substring(0, MAX_TEXT_LENGTH) + ELLIPSIS
         : text.toString();
+  }
+
+  /** Ends a text that is cut with a hash of all of it, so that different values look different. */
+  private static String formatField(@Nullable Object value) {
+    String text = format(value);
+    return text.length() > MAX_TEXT_LENGTH
+        ? text + formatHash(formatScalar(value).hashCode())
+        : text;
+  }
+
+  private static String formatHash(int hash) {
+    return " (hash " + HexFormat.of().toHexDigits(hash) + ")";
+  }
+
+  /** Returns whether {@code field}, a value of {@link #flatten}, shows a byte array. */
+  static boolean isByteArray(String field) {
+    return BYTE_ARRAY.matcher(field).lookingAt();
   }
 
   /** Returns the text of each scalar in {@code value} by its path, such as {@code players[0].x}. */
@@ -88,7 +108,7 @@ final class ValueText {
     if (fields.size() >= MAX_FIELD_COUNT) {
       fields.put(ELLIPSIS, "further fields are not shown");
     } else if (value == null || children == null || children.isEmpty()) {
-      fields.put(path, format(value));
+      fields.put(path, formatField(value));
     } else if (ancestors.size() == MAX_DEPTH || !ancestors.add(value)) {
       fields.put(path, ELLIPSIS);
     } else {
@@ -155,9 +175,11 @@ final class ValueText {
     if (value instanceof CharSequence text) {
       return "\"" + text + "\"";
     } else if (value instanceof byte[] bytes) {
+      int shownLength = Math.min(bytes.length, MAX_TEXT_LENGTH / 8);
       return bytes.length
           + " bytes "
-          + HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, MAX_TEXT_LENGTH / 8));
+          + HexFormat.of().formatHex(bytes, 0, shownLength)
+          + (shownLength < bytes.length ? ELLIPSIS + formatHash(Arrays.hashCode(bytes)) : "");
     } else if (value instanceof Enum<?> constant) {
       return constant.name();
     }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,13 +82,30 @@ final class ClockSolver {
     return IntStream.range(0, surveys.size()).mapToObj(solver::getClock).toList();
   }
 
+  /** Gives the group's common time the rate and the wall clock of its median machine. */
   private void followWallClocks(List<Integer> group) {
-    long[] skews =
+    double drift = findMedianOfMachines(group, process -> getClock(process).drift());
+    group.forEach(process -> clocks[process] = getClock(process).removeDrift(drift));
+    long skewNanos =
+        findMedianOfMachines(
+            group, process -> getClock(process).measureSkewNanos(surveys.get(process)));
+    group.forEach(process -> clocks[process] = getClock(process).shift(skewNanos));
+  }
+
+  /** A machine counts once, however many processes it has run. */
+  private <T extends Comparable<T>> T findMedianOfMachines(
+      List<Integer> group, Function<Integer, T> measure) {
+    Map<Integer, List<T>> valuesByMachine =
         group.stream()
-            .mapToLong(process -> getClock(process).measureSkewNanos(surveys.get(process)))
-            .sorted()
-            .toArray();
-    group.forEach(process -> clocks[process] = getClock(process).shift(skews[skews.length / 2]));
+            .collect(
+                Collectors.groupingBy(
+                    process -> surveys.get(process).process.getHeader().process().machineId(),
+                    Collectors.mapping(measure, Collectors.toList())));
+    return findMedian(valuesByMachine.values().stream().map(ClockSolver::findMedian).toList());
+  }
+
+  private static <T extends Comparable<T>> T findMedian(List<T> values) {
+    return values.stream().sorted().toList().get(values.size() / 2);
   }
 
   private void collectLinks() {

@@ -3,6 +3,7 @@ package io.kinetra.replay.merge;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.recording.OutputEncoder;
+import io.kinetra.node.recording.SegmentHeader;
 import io.kinetra.replay.source.Parallel;
 import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.RecordingSet;
@@ -30,8 +31,6 @@ final class HistoryBuilder {
 
   /** The least error that is assumed for the clocks. */
   private static final long MIN_CLOCK_ERROR_NANOS = 1_000_000;
-
-  private static final long MAX_UNREPORTED_SKEW_NANOS = 1_000_000_000;
 
   /** The last hints that a process stored may not have reached its disk. */
   private static final int RECENT_HINT_COUNT = 2;
@@ -129,10 +128,18 @@ final class HistoryBuilder {
   /** Takes the error from the machines' disagreement, and names each node that is far off. */
   private WallClock measureWallClock(List<ProcessHistory> processes) {
     Map<Integer, Long> skewsByMachine = new TreeMap<>();
+    long readingErrorNanos = 0;
     for (ProcessHistory process : processes) {
-      skewsByMachine.put(
-          process.process().getHeader().process().machineId(), process.wallSkewNanos());
-      if (Math.abs(process.wallSkewNanos()) > MAX_UNREPORTED_SKEW_NANOS) {
+      // The skew is that of the middle of the recording, and drift adds to it at one end.
+      double driftNanos =
+          process.clock().drift() * (process.recordedEndNanos() - process.startNanos()) / 2;
+      SegmentHeader header = process.process().findClockHeader();
+      skewsByMachine.merge(
+          header.process().machineId(),
+          Math.abs(process.wallSkewNanos()) + Math.round(Math.abs(driftNanos)),
+          Math::max);
+      readingErrorNanos = Math.max(readingErrorNanos, header.wallErrorNanos());
+      if (Math.abs(process.wallSkewNanos()) > WallClock.MAX_PLAUSIBLE_SKEW_NANOS) {
         warnings.add(
             String.format(
                 Locale.ROOT,
@@ -141,7 +148,8 @@ final class HistoryBuilder {
                 process.wallSkewNanos() / 1e9));
       }
     }
-    return WallClock.estimate(originUnixNanos, skewsByMachine.values(), clockErrorNanos);
+    return WallClock.estimate(
+        originUnixNanos, skewsByMachine.values(), clockErrorNanos + readingErrorNanos);
   }
 
   /** Follows the seed list, which gives a socket run's nodes their indexes in that run. */

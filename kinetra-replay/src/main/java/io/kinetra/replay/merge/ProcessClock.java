@@ -17,6 +17,15 @@ public record ProcessClock(long anchorNanos, long offsetNanos, double drift) {
     return localNanos + survey.process.computeWallOffsetNanos() - toRunTime(localNanos);
   }
 
+  /**
+   * Returns this clock for a common time that runs at the rate of a clock with {@code otherDrift}.
+   */
+  ProcessClock removeDrift(double otherDrift) {
+    long correctionNanos = Math.round(toRunTime(anchorNanos) * otherDrift / (1 + otherDrift));
+    return new ProcessClock(
+        anchorNanos, offsetNanos - correctionNanos, (drift - otherDrift) / (1 + otherDrift));
+  }
+
   ProcessClock shift(long nanos) {
     return new ProcessClock(anchorNanos, offsetNanos + nanos, drift);
   }

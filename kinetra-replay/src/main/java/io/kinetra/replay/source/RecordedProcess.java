@@ -6,7 +6,9 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.recording.ProcessHeader;
 import io.kinetra.node.recording.SegmentHeader;
+import io.kinetra.trace.WallClock;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.slf4j.LoggerFactory;
 
@@ -50,12 +52,29 @@ public record RecordedProcess(int index, List<Segment> segments, long fromNanos,
 
   /** Returns what its wall clock read, in Unix nanoseconds, minus what its monotonic clock read. */
   public long computeWallOffsetNanos() {
-    long[] offsets =
+    return findClockHeader().getWallOffsetNanos();
+  }
+
+  /**
+   * Returns the header that best relates its two clocks: the most precise of those that agree with
+   * the median one, which a wall clock that was wrong for a while does not affect.
+   */
+  public SegmentHeader findClockHeader() {
+    List<SegmentHeader> headers =
         segments.stream()
-            .mapToLong(segment -> segment.header().getWallOffsetNanos())
-            .sorted()
-            .toArray();
-    return offsets[offsets.length / 2];
+            .map(Segment::header)
+            .sorted(Comparator.comparingLong(SegmentHeader::getWallOffsetNanos))
+            .toList();
+    SegmentHeader median = headers.get(headers.size() / 2);
+    return headers.stream()
+        .filter(
+            header ->
+                Math.abs(header.getWallOffsetNanos() - median.getWallOffsetNanos())
+                    <= header.wallErrorNanos()
+                        + median.wallErrorNanos()
+                        + 2 * WallClock.RESOLUTION_NANOS)
+        .min(Comparator.comparingLong(SegmentHeader::wallErrorNanos))
+        .orElseThrow();
   }
 
   /** Returns the process with the segments that a period of its own clock needs; perhaps none. */

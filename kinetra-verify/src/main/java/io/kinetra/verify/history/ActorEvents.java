@@ -1,5 +1,6 @@
 package io.kinetra.verify.history;
 
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.trace.ActorName;
 import io.kinetra.trace.ActorSelector;
@@ -10,6 +11,8 @@ import io.kinetra.trace.StateChange;
 import io.kinetra.trace.TraceEvent;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +25,10 @@ public final class ActorEvents implements Predicate<TraceEvent> {
   private final ActorSelector selector;
   private final Set<ActorName> actors = new LinkedHashSet<>();
   private final Set<String> activations = new TreeSet<>();
+
+  /** The end that all names of the selector have in common. */
+  private final byte[] nameSuffix;
+
   private final LongSet tokens = new LongOpenHashSet();
   private final LongSet nameIds = new LongOpenHashSet();
 
@@ -37,6 +44,12 @@ public final class ActorEvents implements Predicate<TraceEvent> {
         nameIds.add(change.name().id());
       }
     }
+    nameSuffix =
+        actors.stream()
+            .map(ActorName::name)
+            .min(Comparator.comparingInt(String::length))
+            .orElse("")
+            .getBytes(StandardCharsets.UTF_8);
   }
 
   @Override
@@ -60,9 +73,26 @@ public final class ActorEvents implements Predicate<TraceEvent> {
         && activations.contains(Records.formatActivation(node, fencingToken));
   }
 
+  /** Costs a small part of decoding the datagram, and rules out nearly all. */
+  private static boolean containsBytes(WireReader payload, byte[] name) {
+    byte[] buffer = payload.getBuffer();
+    int lastOffset = payload.getPosition() + payload.getRemaining() - name.length;
+    for (int offset = payload.getPosition(); offset <= lastOffset; offset++) {
+      int length = 0;
+      while (length < name.length && buffer[offset + length] == name[length]) {
+        length++;
+      }
+      if (length == name.length) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isNamedIn(Records.Datagram datagram) {
     return datagram.channel() == Channel.DATA
         && datagram.hasPayload()
+        && containsBytes(datagram.payload(), nameSuffix)
         && datagram.describeMessages().stream()
             .anyMatch(
                 message ->

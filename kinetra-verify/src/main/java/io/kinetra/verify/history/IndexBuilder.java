@@ -167,8 +167,8 @@ public final class IndexBuilder implements AutoCloseable {
       }
       case ACTOR -> addActor(Records.ActorChange.read(event));
       case REQUEST -> {
-        RequestResult result = Records.Request.read(event).result();
-        if (result == RequestResult.REFUSED || result == RequestResult.UNKNOWN) {
+        Records.Request request = Records.Request.read(event);
+        if (!request.isOneWay() && request.result() != RequestResult.OK) {
           count(Activity.FAILED_REQUESTS);
         }
       }

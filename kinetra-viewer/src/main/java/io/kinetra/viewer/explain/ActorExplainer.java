@@ -106,20 +106,29 @@ public final class ActorExplainer {
         .filter(overlap -> overlap.firstIndex() == position)
         .map(this::describeOverlap)
         .forEach(steps::add);
-    return new Chain(
-        "Activation "
-            + (position + 1)
-            + " of "
-            + activation.name()
-            + (activation.kindName().equals(WorkloadNames.KIND_NAME)
-                ? ""
-                : " (kind " + activation.kindName() + ")")
-            + ", on node "
-            + activation.host()
-            + ": "
-            + summarize(position, successor)
-            + CallerExplainer.listPlayers(story, position),
-        steps.stream().sorted(Step.ORDER).toList());
+    ActivationReplay replay = activation.replay();
+    if (replay != null) {
+      replay.stepGaps().forEach(gap -> steps.add(gap.toStep(activation.host())));
+    }
+    return new Chain(formatTitle(position, successor), steps.stream().sorted(Step.ORDER).toList());
+  }
+
+  private String formatTitle(int position, ActorHistory.@Nullable Activation successor) {
+    ActorHistory.Activation activation = history.activations().get(position);
+    ActivationReplay replay = activation.replay();
+    return "Activation "
+        + (position + 1)
+        + " of "
+        + activation.name()
+        + (activation.kindName().equals(WorkloadNames.KIND_NAME)
+            ? ""
+            : " (kind " + activation.kindName() + ")")
+        + ", on node "
+        + activation.host()
+        + (replay == null || replay.version().isEmpty() ? "" : ", in version " + replay.version())
+        + ": "
+        + summarize(position, successor)
+        + CallerExplainer.listPlayers(story, position);
   }
 
   private Step describeOverlap(ActorHistory.Overlap overlap) {

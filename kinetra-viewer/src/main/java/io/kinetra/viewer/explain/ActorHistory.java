@@ -4,17 +4,22 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.ActorCaller;
 import io.kinetra.trace.ActorSelector;
+import io.kinetra.trace.ActorStep;
 import io.kinetra.trace.EventType;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
+import io.kinetra.trace.ReplayedActor;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.TraceIndex;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All activations of one name, in the order of their starts. Those of different kinds are unrelated
@@ -30,6 +35,7 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
    * @param ending {@code stopped}, {@code lost}, {@code crashed} (inferred) or {@code open}
    * @param leases its host's leases during its lifetime
    * @param gaps when its host's events may be missing
+   * @param replay null unless the trace is a replay of this actor's steps
    */
   public record Activation(
       String kindName,
@@ -42,6 +48,7 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
       List<Interval> suspended,
       List<Interval> leases,
       List<Interval> gaps,
+      @Nullable ActivationReplay replay,
       @JsonIgnore List<TraceEvent> events) {
     boolean isSameActor(Activation other) {
       return kindName.equals(other.kindName) && name.equals(other.name);
@@ -77,29 +84,52 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
         .orElse(-1);
   }
 
+  /** Returns the index of the earlier activation that ran last, which no duplicate is, or -1. */
+  public int findPredecessor(int index) {
+    return IntStream.range(0, index)
+        .boxed()
+        .max(Comparator.comparingLong(earlier -> activations.get(earlier).findRunningEndNanos()))
+        .orElse(-1);
+  }
+
   /** Reads the activations of {@code name}, which may have the form {@code KIND/NAME}. */
   public static ActorHistory read(TraceIndex index, String name) {
     Map<String, List<TraceEvent>> eventsByActivation = new LinkedHashMap<>();
+    Map<String, List<TraceEvent>> stepsByActivation = new LinkedHashMap<>();
     for (TraceEvent event : index.readActor(new ActorSelector(name))) {
-      if (event.getType() != EventType.ACTOR) {
-        continue;
+      if (event.getType() == EventType.ACTOR) {
+        String id =
+            Records.formatActivation(
+                event.getNode(), Records.ActorChange.read(event).fencingToken());
+        eventsByActivation.computeIfAbsent(id, unused -> new ArrayList<>()).add(event);
+      } else if (event.getType() == EventType.STEP) {
+        String id = Records.formatActivation(event.getNode(), ActorStep.read(event).fencingToken());
+        stepsByActivation.computeIfAbsent(id, unused -> new ArrayList<>()).add(event);
       }
-      String id =
-          Records.formatActivation(event.getNode(), Records.ActorChange.read(event).fencingToken());
-      eventsByActivation.computeIfAbsent(id, unused -> new ArrayList<>()).add(event);
     }
     Map<Integer, HostHistory> hosts = new TreeMap<>();
     List<Activation> activations = new ArrayList<>();
-    for (List<TraceEvent> events : eventsByActivation.values()) {
+    ReplayedActor replayed = index.getTrace().getDirectories().get(0).readReplayedActor();
+    for (Map.Entry<String, List<TraceEvent>> entry : eventsByActivation.entrySet()) {
+      List<TraceEvent> events = entry.getValue();
+      List<TraceEvent> steps = stepsByActivation.getOrDefault(entry.getKey(), List.of());
       HostHistory host =
           hosts.computeIfAbsent(events.get(0).getNode(), node -> HostHistory.read(index, node));
-      activations.add(buildActivation(events, host, index.getEndNanos()));
+      activations.add(
+          buildActivation(
+              events,
+              host,
+              index.getEndNanos(),
+              lifetime -> ActivationReplay.find(replayed, events.get(0), lifetime, steps)));
     }
     return new ActorHistory(name, activations, findOverlaps(activations));
   }
 
   private static Activation buildActivation(
-      List<TraceEvent> events, HostHistory host, long runEndNanos) {
+      List<TraceEvent> events,
+      HostHistory host,
+      long runEndNanos,
+      Function<Interval, @Nullable ActivationReplay> replayFinder) {
     TraceEvent first = events.get(0);
     TraceEvent last = events.get(events.size() - 1);
     ActorEvent lastEvent = Records.ActorChange.read(last).event();
@@ -136,6 +166,7 @@ public record ActorHistory(String name, List<Activation> activations, List<Overl
         suspended,
         lifetime.intersect(host.leases()),
         lifetime.intersect(host.gaps()),
+        replayFinder.apply(lifetime),
         events);
   }
 

@@ -1,5 +1,6 @@
 package io.kinetra.viewer.explain;
 
+import io.kinetra.api.Refusal;
 import io.kinetra.trace.ActorCaller;
 import io.kinetra.trace.ActorMove;
 import io.kinetra.trace.ActorSelector;
@@ -19,13 +20,14 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a trace holds about one actor.
  *
  * @param events its transitions, players, steps, exceptions and requests, in time order
  * @param omittedCount the requests that are left out of {@code events} for their number
- * @param requests what became of each node's requests, in the order of the first of each kind
+ * @param requests what became of all calls, in the order of the first of each group
  */
 public record ActorStory(
     ActorHistory history, List<TraceEvent> events, long omittedCount, List<RequestGroup> requests) {
@@ -33,34 +35,43 @@ public record ActorStory(
   private static final int MAX_REQUEST_COUNT = 200_000;
 
   /**
-   * The requests of one node that ended alike.
+   * How a call ended.
    *
-   * @param activation the index of the activation that answered, or -1
-   * @param outcome the result, with the reason of a refusal
+   * @param host the node that answered, and {@code fencingToken} its activation, if one did
    */
-  public record RequestGroup(
-      int caller, int activation, String outcome, LongSummaryStatistics times) {}
+  public record CallOutcome(
+      boolean isOneWay,
+      RequestResult result,
+      @Nullable Refusal refusal,
+      int host,
+      long fencingToken) {}
 
-  private record GroupKey(int caller, int host, long fencingToken, String outcome) {}
+  /** The calls that ended alike, the nodes that made them, and the times of their ends. */
+  public record RequestGroup(CallOutcome outcome, BitSet callers, LongSummaryStatistics times) {
+    RequestGroup(CallOutcome outcome) {
+      this(outcome, new BitSet(), new LongSummaryStatistics());
+    }
+  }
 
   /** One thread's share of the search. */
   private static final class Tally {
-    final Map<GroupKey, LongSummaryStatistics> groups = new LinkedHashMap<>();
+    final Map<CallOutcome, RequestGroup> groups = new LinkedHashMap<>();
     final List<TraceEvent> answered = new ArrayList<>();
     final List<TraceEvent> failed = new ArrayList<>();
 
     void add(TraceEvent event, AtomicLong[] keptCounts) {
       Records.Request request = Records.Request.read(event);
-      String outcome =
-          Records.formatConstant(request.result())
-              + (request.refusal() == null
-                  ? ""
-                  : " (" + Records.formatConstant(request.refusal()) + ")");
-      groups
-          .computeIfAbsent(
-              new GroupKey(event.getNode(), request.host(), request.fencingToken(), outcome),
-              unused -> new LongSummaryStatistics())
-          .accept(event.getTimeNanos());
+      RequestGroup group =
+          groups.computeIfAbsent(
+              new CallOutcome(
+                  request.isOneWay(),
+                  request.result(),
+                  request.refusal(),
+                  request.host(),
+                  request.fencingToken()),
+              RequestGroup::new);
+      group.callers().set(event.getNode());
+      group.times().accept(event.getTimeNanos());
       boolean isFailed =
           request.result() == RequestResult.REFUSED || request.result() == RequestResult.UNKNOWN;
       if (keptCounts[isFailed ? 1 : 0].incrementAndGet() <= MAX_REQUEST_COUNT) {
@@ -69,9 +80,11 @@ public record ActorStory(
     }
 
     void addAll(Tally other) {
-      other.groups.forEach(
-          (key, times) ->
-              groups.computeIfAbsent(key, unused -> new LongSummaryStatistics()).combine(times));
+      for (RequestGroup part : other.groups.values()) {
+        RequestGroup group = groups.computeIfAbsent(part.outcome(), RequestGroup::new);
+        group.callers().or(part.callers());
+        group.times().combine(part.times());
+      }
       answered.addAll(other.answered);
       failed.addAll(other.failed);
     }
@@ -90,7 +103,8 @@ public record ActorStory(
         events.isEmpty() || Provenance.isReplay(index)
             ? new Tally()
             : index
-                .scan(0, index.getEndNanos() + 1, new BitSet())
+                .getTrace()
+                .scanActorStreams(Long.MIN_VALUE / 2, Long.MAX_VALUE)
                 .fold(
                     event -> event.getType() == EventType.REQUEST && filter.test(event),
                     Tally::new,
@@ -105,15 +119,7 @@ public record ActorStory(
       }
     }
     events.sort(Comparator.comparingLong(TraceEvent::getTimeNanos));
-    List<RequestGroup> requests = new ArrayList<>();
-    tally.groups.forEach(
-        (key, times) ->
-            requests.add(
-                new RequestGroup(
-                    key.caller(),
-                    history.findActivation(key.host(), key.fencingToken()),
-                    key.outcome(),
-                    times)));
+    List<RequestGroup> requests = new ArrayList<>(tally.groups.values());
     requests.sort(Comparator.comparingLong(group -> group.times().getMin()));
     return new ActorStory(history, events, omittedCount, requests);
   }

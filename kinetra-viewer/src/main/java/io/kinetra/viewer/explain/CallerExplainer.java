@@ -3,12 +3,15 @@ package io.kinetra.viewer.explain;
 import io.kinetra.trace.ActorCaller;
 import io.kinetra.trace.ActorException;
 import io.kinetra.trace.EventType;
+import io.kinetra.trace.Records;
+import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.TraceIndex;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.StringJoiner;
 
 /** Says who called an actor, which activation answered whom, and what became of the other calls. */
 final class CallerExplainer {
@@ -18,40 +21,36 @@ final class CallerExplainer {
 
   /** Returns the players, the answered requests and the exceptions of one activation. */
   static List<Step> describeActivation(ActorStory story, int activation) {
-    List<Step> steps = new ArrayList<>();
-    for (TraceEvent event : story.events()) {
-      boolean isCaller = event.getType() == EventType.CALLER;
-      if ((isCaller || event.getType() == EventType.EXCEPTION)
-          && story.findActivation(event) == activation) {
-        steps.add(
-            isCaller
-                ? Step.of(event, Step.Kind.CALLER, EventText.describe(event))
-                : Step.of(event, Step.Kind.EXCEPTION, ActorException.read(event).stackTrace()));
-      }
-    }
-    steps = limitSteps(steps);
-    BitSet callers = new BitSet();
-    LongSummaryStatistics times = new LongSummaryStatistics();
+    List<Step> steps = describeRecordedEvents(story, activation);
     for (ActorStory.RequestGroup group : story.requests()) {
-      if (group.activation() == activation) {
-        callers.set(group.caller());
-        times.combine(group.times());
+      if (findActivation(story, group) == activation) {
+        steps.add(
+            new Step(
+                group.times().getMin(),
+                group.outcome().host(),
+                Step.Kind.CALLER,
+                "it answers " + describeCount(group) + describeCallers(group),
+                false));
       }
     }
-    if (!callers.isEmpty()) {
-      steps.add(
-          new Step(
-              times.getMin(),
-              story.history().activations().get(activation).host(),
-              Step.Kind.CALLER,
-              "it answers "
-                  + EventText.formatCount(times.getCount(), "request")
-                  + " of "
-                  + EventText.describeNodes(callers)
-                  + ", until "
-                  + EventText.formatSeconds(times.getMax()),
-              false));
+    return steps;
+  }
+
+  /** Limits players and exceptions separately, so that many players hide no exception. */
+  private static List<Step> describeRecordedEvents(ActorStory story, int activation) {
+    List<Step> players = new ArrayList<>();
+    List<Step> exceptions = new ArrayList<>();
+    for (TraceEvent event : story.events()) {
+      if (event.getType() == EventType.CALLER && story.findActivation(event) == activation) {
+        players.add(Step.of(event, Step.Kind.CALLER, EventText.describe(event)));
+      } else if (event.getType() == EventType.EXCEPTION
+          && story.findActivation(event) == activation) {
+        exceptions.add(
+            Step.of(event, Step.Kind.EXCEPTION, ActorException.read(event).stackTrace()));
+      }
     }
+    List<Step> steps = new ArrayList<>(limitSteps(players));
+    steps.addAll(limitSteps(exceptions));
     return steps;
   }
 
@@ -72,46 +71,66 @@ final class CallerExplainer {
             + (players.size() > MAX_LISTED_COUNT ? players.size() : String.join(", ", players));
   }
 
-  /** Returns the outcomes of each node's requests, and the players of unrecorded activations. */
+  /** Returns one line for each outcome of the calls, and the players of unrecorded activations. */
   static Chain explainCallers(TraceIndex index, ActorStory story) {
-    List<Step> steps = new ArrayList<>();
-    long requestCount = 0;
+    List<Step> steps = describeRecordedEvents(story, -1);
     for (ActorStory.RequestGroup group : story.requests()) {
-      requestCount += group.times().getCount();
       steps.add(
           new Step(
               group.times().getMin(),
-              group.caller(),
+              group.callers().cardinality() == 1 ? group.callers().nextSetBit(0) : -1,
               Step.Kind.CALLER,
-              describeGroup(story, group),
+              describeCount(group) + " " + describeOutcome(story, group) + describeCallers(group),
               false));
     }
-    steps.addAll(
-        describeActivation(new ActorStory(story.history(), story.events(), 0, List.of()), -1));
     steps.sort(Step.ORDER);
     String summary =
         Provenance.isReplay(index)
             ? "single requests and their outcomes are not recorded, only each gateway player's first answer from each activation"
-            : EventText.formatCount(requestCount, "traced request");
-    return new Chain("Callers of " + story.history().name() + ": " + summary, limitSteps(steps));
+            : describeTotals(story, false) + " and " + describeTotals(story, true);
+    return new Chain("Callers of " + story.history().name() + ": " + summary, steps);
   }
 
-  private static String describeGroup(ActorStory story, ActorStory.RequestGroup group) {
-    String outcome =
-        group.activation() < 0
-            ? group.outcome()
-            : "answered by activation "
-                + (group.activation() + 1)
-                + " on node "
-                + story.history().activations().get(group.activation()).host();
-    return "node "
-        + group.caller()
-        + ": "
-        + EventText.formatCount(group.times().getCount(), "request")
-        + " "
-        + outcome
+  /** Returns text such as {@code 9 requests (7 ok, 2 refused)}. */
+  private static String describeTotals(ActorStory story, boolean isOneWay) {
+    Map<RequestResult, Long> counts = new EnumMap<>(RequestResult.class);
+    story.requests().stream()
+        .filter(group -> group.outcome().isOneWay() == isOneWay)
+        .forEach(
+            group -> counts.merge(group.outcome().result(), group.times().getCount(), Long::sum));
+    StringJoiner results = new StringJoiner(", ", " (", ")").setEmptyValue("");
+    counts.forEach((result, count) -> results.add(count + " " + Records.formatConstant(result)));
+    return describeCount(counts.values().stream().mapToLong(Long::longValue).sum(), isOneWay)
+        + results;
+  }
+
+  private static String describeCount(ActorStory.RequestGroup group) {
+    return describeCount(group.times().getCount(), group.outcome().isOneWay());
+  }
+
+  private static String describeCount(long count, boolean isOneWay) {
+    return EventText.formatCount(count, isOneWay ? "one-way message" : "request");
+  }
+
+  private static String describeOutcome(ActorStory story, ActorStory.RequestGroup group) {
+    ActorStory.CallOutcome outcome = group.outcome();
+    int activation = findActivation(story, group);
+    if (activation >= 0) {
+      return "answered by activation " + (activation + 1) + " on node " + outcome.host();
+    }
+    return Records.formatConstant(outcome.result())
+        + (outcome.refusal() == null ? "" : " (" + Records.formatConstant(outcome.refusal()) + ")");
+  }
+
+  private static String describeCallers(ActorStory.RequestGroup group) {
+    return ", from "
+        + EventText.describeNodes(group.callers())
         + ", until "
         + EventText.formatSeconds(group.times().getMax());
+  }
+
+  private static int findActivation(ActorStory story, ActorStory.RequestGroup group) {
+    return story.history().findActivation(group.outcome().host(), group.outcome().fencingToken());
   }
 
   private static List<Step> limitSteps(List<Step> steps) {

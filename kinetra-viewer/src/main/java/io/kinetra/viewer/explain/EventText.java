@@ -119,7 +119,7 @@ public final class EventText {
   }
 
   /** Returns the types of a described datagram's messages, without the link's own framing. */
-  static List<String> listMessageTypes(Map<String, Object> datagram) {
+  private static List<String> listMessageTypes(Map<String, Object> datagram) {
     List<String> types = new ArrayList<>();
     if (datagram.get("messages") instanceof List<?> messages) {
       messages.forEach(message -> types.add(String.valueOf(((Map<?, ?>) message).get("type"))));

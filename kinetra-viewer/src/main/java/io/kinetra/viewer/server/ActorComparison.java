@@ -6,8 +6,7 @@ import java.util.Map;
 /**
  * The activations of an actor at one position, side by side: the latest two that have begun.
  *
- * @param divergenceNanos when the second began, from which on their histories differ; -1 without
- *     one
+ * @param divergenceNanos when the second began, if the two ran at once; otherwise -1
  */
 record ActorComparison(long divergenceNanos, List<Column> columns) {
   /**
@@ -16,6 +15,7 @@ record ActorComparison(long divergenceNanos, List<Column> columns) {
    * @param players those that it has answered so far
    * @param state its fields after its latest step; empty unless a replay has re-executed it
    * @param changed the paths that this step changed
+   * @param note why {@code state} is empty or not current, or else empty
    * @param lines its events near the position
    */
   record Column(
@@ -24,6 +24,7 @@ record ActorComparison(long divergenceNanos, List<Column> columns) {
       List<String> players,
       Map<String, String> state,
       List<String> changed,
+      String note,
       List<Line> lines) {}
 
   record Line(long timeNanos, int ordinal, String type, String text, boolean isFuture) {}

@@ -6,6 +6,7 @@ import io.kinetra.trace.EventType;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.verify.history.TraceIndex;
+import io.kinetra.viewer.explain.ActivationReplay;
 import io.kinetra.viewer.explain.ActorExplainer;
 import io.kinetra.viewer.explain.ActorHistory;
 import io.kinetra.viewer.explain.ActorStory;
@@ -23,7 +24,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A story whose events are sorted by activation, so that a step costs no pass over all of them. */
 final class ActorTimeline {
@@ -68,27 +72,42 @@ final class ActorTimeline {
                 .filter(activation -> activation.lifetime().startNanos() <= timeNanos)
                 .count();
     int second = Math.min(activations.size(), Math.max(2, startedCount)) - 1;
-    int first =
+    OptionalInt overlapping =
         story.history().overlaps().stream()
             .filter(overlap -> overlap.secondIndex() == second)
             .mapToInt(ActorHistory.Overlap::firstIndex)
-            .max()
-            .orElse(second - 1);
-    int position = window.findPosition(timeNanos, ordinal);
-    return new ActorComparison(
-        first < 0 ? -1 : activations.get(second).lifetime().startNanos(),
-        IntStream.of(first, second)
+            .max();
+    int[] shown =
+        IntStream.of(overlapping.orElse(story.history().findPredecessor(second)), second)
             .filter(index -> index >= 0)
-            .mapToObj(index -> buildColumn(index, position))
-            .toList());
+            .toArray();
+    int position = window.findPosition(timeNanos, ordinal);
+    Iterator<Map<String, String>> states =
+        ElementKeys.renameElements(
+                IntStream.of(shown)
+                    .boxed()
+                    .flatMap(index -> restoreStates(index, position))
+                    .toList())
+            .iterator();
+    List<Column> columns = new ArrayList<>();
+    for (int index : shown) {
+      columns.add(buildColumn(index, timeNanos, position, states.next(), states.next()));
+    }
+    return new ActorComparison(
+        overlapping.isEmpty() ? -1 : activations.get(second).lifetime().startNanos(), columns);
   }
 
-  private Column buildColumn(int activation, int position) {
+  private int countPastEvents(int activation, int position) {
     IntArrayList indexes = eventIndexes.get(activation);
     int found = IntArrays.binarySearch(indexes.elements(), 0, indexes.size(), position);
-    int pastCount = found >= 0 ? found : -found - 1;
+    return found >= 0 ? found : -found - 1;
+  }
+
+  /** Returns the activation's state before and after its latest step. */
+  private Stream<Map<String, String>> restoreStates(int activation, int position) {
+    IntArrayList indexes = eventIndexes.get(activation);
     Deque<ActorStep> steps = new ArrayDeque<>();
-    for (int i = pastCount - 1;
+    for (int i = countPastEvents(activation, position) - 1;
         i >= 0 && (steps.isEmpty() || !steps.element().isWholeState());
         i--) {
       if (story.events().get(indexes.getInt(i)).getType() == EventType.STEP) {
@@ -102,27 +121,57 @@ final class ActorTimeline {
       before = next.hasNext() ? before : new LinkedHashMap<>(state);
       step.applyTo(state);
     }
-    Map<String, String> previous = before;
+    return Stream.of(before, state);
+  }
+
+  private Column buildColumn(
+      int activation,
+      long timeNanos,
+      int position,
+      Map<String, String> previous,
+      Map<String, String> state) {
+    IntArrayList indexes = eventIndexes.get(activation);
+    int pastCount = countPastEvents(activation, position);
+    ActorHistory.Activation facts = story.history().activations().get(activation);
     return new Column(
         activation,
-        story.history().activations().get(activation).host(),
+        facts.host(),
         callerIndexes
             .get(activation)
             .intStream()
             .filter(index -> index < position)
             .mapToObj(index -> ActorCaller.read(copyEvent(index)).player())
             .distinct()
+            .sorted()
             .toList(),
         state,
         state.keySet().stream()
             .filter(
                 path -> !previous.isEmpty() && !Objects.equals(state.get(path), previous.get(path)))
             .toList(),
+        explainState(facts, timeNanos, !state.isEmpty()),
         IntStream.range(
                 Math.max(0, pastCount - SIDE_LINE_COUNT),
                 Math.min(indexes.size(), pastCount + SIDE_LINE_COUNT / 2))
             .mapToObj(i -> toLine(indexes.getInt(i), i >= pastCount))
             .toList());
+  }
+
+  private static String explainState(
+      ActorHistory.Activation activation, long timeNanos, boolean hasState) {
+    ActivationReplay replay = activation.replay();
+    if (replay == null) {
+      return (hasState ? "As of its last exception or difference." : "Not re-executed.")
+          + " replay --actor NAME --app JAR shows every step of a recorded kind.";
+    }
+    long latestNanos = Math.min(timeNanos, activation.lifetime().endNanos() - 1);
+    return replay.stepGaps().stream()
+        .filter(
+            gap ->
+                gap.interval().startNanos() <= latestNanos
+                    && latestNanos < gap.interval().endNanos())
+        .map(ActivationReplay.StepGap::text)
+        .collect(Collectors.joining(" "));
   }
 
   private Line toLine(int index, boolean isFuture) {

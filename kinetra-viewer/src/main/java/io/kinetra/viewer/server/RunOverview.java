@@ -90,10 +90,7 @@ record RunOverview(
         manifest.nodeCount(),
         Math.max(1, manifest.machineCount()),
         manifest.isExclusive(),
-        index.getTrace().getManifests().stream()
-            .mapToLong(RunManifest::clockErrorNanos)
-            .max()
-            .orElse(0),
+        index.getTrace().findClockErrorNanos(),
         clock == null ? null : ClockTime.of(clock.origin(), clock.errorNanos()),
         index.getEndNanos(),
         index.getReport(),

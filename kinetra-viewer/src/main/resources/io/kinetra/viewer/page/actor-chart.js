@@ -1,14 +1,13 @@
 import { TimeScale, attachSeeking, beginDrawing, createHatching, getColor } from "./canvas.js";
 import { attachTooltip, getElement } from "./dom.js";
-import { formatSeconds } from "./format.js";
+import { formatTime } from "./format.js";
 
 /** @import { Store } from "./store.js" */
-/** @import { Activation, ActorHistory } from "./types.js" */
+/** @import { Activation, ActorHistory, Run } from "./types.js" */
 
 const LABEL_WIDTH = 84;
 const LANE_HEIGHT = 30;
 const AXIS_HEIGHT = 20;
-const MAX_LANE_COUNT = 6;
 
 /** Draws a name's activations, one to a lane, over the timeline's range. */
 export class ActorChart {
@@ -24,7 +23,7 @@ export class ActorChart {
       store.seek(Math.min(store.position.to, this.#createScale().toNanos(x))),
     );
     attachTooltip(this.#canvas, (_, y) =>
-      describeActivation(this.#lanes[Math.floor(y / LANE_HEIGHT)]),
+      describeActivation(store.run, this.#lanes[Math.floor(y / LANE_HEIGHT)]),
     );
   }
 
@@ -34,16 +33,21 @@ export class ActorChart {
     const startedCount = history.activations.filter(
       (activation) => activation.lifetime.startNanos <= time,
     ).length;
+    // A low window needs the room for the explanation.
+    const laneCount = innerHeight > 800 ? 6 : 3;
     const first = Math.max(
       0,
-      Math.min(startedCount - MAX_LANE_COUNT / 2, history.activations.length - MAX_LANE_COUNT),
+      Math.min(startedCount - Math.ceil(laneCount / 2), history.activations.length - laneCount),
     );
-    this.#lanes = history.activations.slice(first, first + MAX_LANE_COUNT);
+    this.#lanes = history.activations.slice(first, first + laneCount);
+    getElement("missing-steps-key", HTMLElement).hidden = !this.#lanes.some(
+      ({ replay }) => replay?.stepGaps.length,
+    );
     const bottom = this.#lanes.length * LANE_HEIGHT + 4;
     this.#canvas.style.height = `${bottom + AXIS_HEIGHT}px`;
     const context = beginDrawing(this.#canvas);
     const scale = this.#createScale();
-    scale.drawAxis(context, bottom);
+    scale.drawAxis(context, this.#store.run, bottom);
     this.#lanes.forEach((activation, lane) => {
       const y = lane * LANE_HEIGHT + 7;
       context.fillStyle = getColor("text");
@@ -66,6 +70,10 @@ export class ActorChart {
       }
       context.fillStyle = createHatching(context);
       activation.gaps.forEach((gap) => scale.fillInterval(context, gap, y - 3, 26));
+      context.fillStyle = createHatching(context, "background");
+      activation.replay?.stepGaps.forEach((gap) =>
+        scale.fillInterval(context, gap.interval, y, 15),
+      );
       const endX = scale.toX(activation.lifetime.endNanos);
       if (activation.ending !== "open" && endX > scale.left) {
         context.fillStyle = getColor("muted");
@@ -85,11 +93,18 @@ export class ActorChart {
   }
 }
 
-/** @param {Activation | undefined} activation */
-function describeActivation(activation) {
+/**
+ * @param {Run} run
+ * @param {Activation | undefined} activation
+ */
+function describeActivation(run, activation) {
   if (!activation) {
     return "";
   }
-  const { host, fencingToken, lifetime, ending } = activation;
-  return `node ${host}, fencing token ${fencingToken}\n${formatSeconds(lifetime.startNanos)} s to ${formatSeconds(lifetime.endNanos)} s (${ending})`;
+  const { host, fencingToken, lifetime, ending, replay } = activation;
+  return [
+    `node ${host}, fencing token ${fencingToken}`,
+    `${formatTime(run, lifetime.startNanos)} to ${formatTime(run, lifetime.endNanos)}, ${ending}`,
+    ...(replay?.stepGaps ?? []).map((gap) => gap.text),
+  ].join("\n");
 }

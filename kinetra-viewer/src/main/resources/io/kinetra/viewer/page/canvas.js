@@ -1,8 +1,8 @@
 /** Drawing that the timeline, the map and the actor chart share. */
 
-import { SECOND, formatSeconds } from "./format.js";
+import { listTicks } from "./axis.js";
 
-/** @import { Interval } from "./types.js" */
+/** @import { Interval, Run } from "./types.js" */
 
 const style = getComputedStyle(document.documentElement);
 
@@ -28,11 +28,12 @@ export function beginDrawing(canvas) {
 /**
  * Returns the diagonal stripes that mark what is inferred or missing.
  * @param {CanvasRenderingContext2D} context
+ * @param {string} color
  */
-export function createHatching(context) {
+export function createHatching(context, color = "muted") {
   const tile = new OffscreenCanvas(5, 5);
   const tileContext = /** @type {OffscreenCanvasRenderingContext2D} */ (tile.getContext("2d"));
-  tileContext.strokeStyle = getColor("muted");
+  tileContext.strokeStyle = getColor(color);
   tileContext.moveTo(0, 5);
   tileContext.lineTo(5, 0);
   tileContext.stroke();
@@ -85,23 +86,19 @@ export class TimeScale {
   /**
    * Draws grid lines down to `bottom`, and their times below.
    * @param {CanvasRenderingContext2D} context
+   * @param {Run} run
    * @param {number} bottom
    */
-  drawAxis(context, bottom) {
-    const minStep = 90 * this.nanosPerPixel;
-    const power = 10 ** Math.floor(Math.log10(minStep));
-    const step = power * ([1, 2, 5].find((factor) => factor * power >= minStep) ?? 10);
-    const digitCount = Math.max(0, Math.ceil(Math.log10(SECOND / step)));
+  drawAxis(context, run, bottom) {
     context.textAlign = "center";
-    for (
-      let nanos = Math.ceil(this.range.startNanos / step) * step;
-      this.toX(nanos) < this.right - 16;
-      nanos += step
-    ) {
+    for (const { nanos, label } of listTicks(run, this.range, this.nanosPerPixel)) {
+      const x = this.toX(nanos);
       context.fillStyle = getColor("raised");
-      context.fillRect(Math.round(this.toX(nanos)), 0, 1, bottom);
+      context.fillRect(Math.round(x), 0, 1, bottom);
       context.fillStyle = getColor("muted");
-      context.fillText(`${formatSeconds(nanos, digitCount)} s`, this.toX(nanos), bottom + 9);
+      if (x + context.measureText(label).width / 2 <= this.right) {
+        context.fillText(label, x, bottom + 9);
+      }
     }
     context.textAlign = "left";
   }

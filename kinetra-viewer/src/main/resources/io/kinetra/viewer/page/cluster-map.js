@@ -38,7 +38,7 @@ export class ClusterMap {
     this.#canvas.addEventListener("dblclick", (event) => {
       const observer = this.#findNode(event.offsetX, event.offsetY);
       // The first click of the two has replaced the subject, and has made the history's entry.
-      store.update(observer < 0 ? {} : { ...beforeClick, observer }, false);
+      store.update(observer < 0 ? {} : { ...beforeClick, observer }, []);
     });
     attachTooltip(this.#canvas, (x, y) => this.#describeNode(this.#findNode(x, y)));
     store.subscribe(async () => {

@@ -1,6 +1,6 @@
 import { fetchJson } from "./api.js";
 import { createButton, createElement, getElement } from "./dom.js";
-import { formatSeconds } from "./format.js";
+import { formatSeconds, formatTime, formatTimeOfDay } from "./format.js";
 import { LAST_ORDINAL } from "./store.js";
 
 /** @import { Store } from "./store.js" */
@@ -60,13 +60,16 @@ export class ComparisonPanel {
     const table = createElement(
       "table",
       "",
-      createLine("", "", ({ index, host }) =>
+      createLine("", "heading", ({ index, host }) =>
         createElement("th", "", `Activation ${index + 1} on node ${host}`),
       ),
       createLine("Players", "players", ({ players }) =>
         createElement("td", "", players.join(", ") || "none so far"),
       ),
       createLine("Events", "", (column) => this.#createEvents(column)),
+      columns.some(({ note }) => note)
+        ? createLine("State", "note", ({ note }) => createElement("td", "muted", note))
+        : "",
       ...paths.map((path) =>
         createLine(
           path,
@@ -81,17 +84,17 @@ export class ComparisonPanel {
         ? ""
         : createButton(
             "more",
-            () => this.#store.seek(divergenceNanos),
-            `Go to where they diverge, at ${formatSeconds(divergenceNanos)} s`,
+            () => this.#store.jumpTo(divergenceNanos),
+            `Go to where they diverge, at ${formatTime(this.#store.run, divergenceNanos)}`,
           ),
       table,
-      createElement(
-        "p",
-        "caption",
-        paths.length > 0
-          ? "A marked path differs between the two; a bold value changed in the last step."
-          : "No state here: only replay --actor NAME --app JAR re-executes an actor, if its kind was recorded.",
-      ),
+      paths.length > 0
+        ? createElement(
+            "p",
+            "caption",
+            "A marked path differs between the two; a bold value changed in the last step.",
+          )
+        : "",
     );
   }
 
@@ -108,7 +111,11 @@ export class ComparisonPanel {
           createElement(
             "span",
             "",
-            createElement("time", "", `${formatSeconds(line.timeNanos)} `),
+            createElement(
+              "time",
+              "",
+              `${formatTimeOfDay(this.#store.run, line.timeNanos) || formatSeconds(line.timeNanos)} `,
+            ),
             line.text,
           ),
         ),

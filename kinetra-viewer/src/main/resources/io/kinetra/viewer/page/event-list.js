@@ -8,7 +8,7 @@ import {
   revealChild,
   setInput,
 } from "./dom.js";
-import { formatSeconds, formatTimeOfDay } from "./format.js";
+import { formatSeconds, formatTime, formatTimeOfDay } from "./format.js";
 import { parseNodes } from "./parse.js";
 
 /** @import { Store } from "./store.js" */
@@ -151,7 +151,11 @@ export class EventList {
     });
     /** @type {(label: string, nanos: number) => HTMLElement} */
     const createMore = (label, nanos) =>
-      createButton("more", () => this.#store.seek(nanos), `${label} ${formatSeconds(nanos)} s`);
+      createButton(
+        "more",
+        () => this.#store.seek(nanos),
+        `${label} ${formatTime(this.#store.run, nanos)}`,
+      );
     this.#container.replaceChildren(
       fromNanos > 0 ? createMore("Look before", fromNanos) : "",
       ...this.#elements,

@@ -39,3 +39,12 @@ export function formatClockTime({ wallClock }, nanos) {
 export function formatTimeOfDay(run, nanos) {
   return formatClockTime(run, nanos).slice("0000-00-00T".length, -1);
 }
+
+/**
+ * Returns a run time in seconds, and its time of day if the run has one.
+ * @param {Run} run
+ * @param {number} nanos
+ */
+export function formatTime(run, nanos) {
+  return `${formatSeconds(nanos)} s${run.wallClock ? ` (${formatTimeOfDay(run, nanos)})` : ""}`;
+}

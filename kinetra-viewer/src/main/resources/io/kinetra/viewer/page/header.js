@@ -1,5 +1,5 @@
 import { createElement, getElement, showNotice } from "./dom.js";
-import { SECOND, formatCount, formatSeconds } from "./format.js";
+import { SECOND, formatCount, formatSeconds, formatTime } from "./format.js";
 
 /** @import { Store } from "./store.js" */
 /** @import { Problem, Run } from "./types.js" */
@@ -29,7 +29,7 @@ export function attachHeader(store) {
       createElement(
         "option",
         "",
-        `${problem.invariant ?? "overlap"} at ${formatSeconds(problem.time_ns)} s: ${problem.name ?? `node ${problem.node}`}`,
+        `${problem.invariant ?? "overlap"} at ${formatTime(store.run, problem.time_ns)}: ${problem.name ?? `node ${problem.node}`}`,
       ),
     ),
   );
@@ -58,9 +58,11 @@ function showFacts(run) {
     run.isExclusive ? "exclusive" : "available",
     ...(run.transport === "replay" ? [] : [`seed ${report.seed}`]),
     ...(run.clockErrorNanos > 0
-      ? [`times inferred to ±${formatSeconds(run.clockErrorNanos, 4)} s`]
+      ? [`times inferred to ±${formatSeconds(run.clockErrorNanos, 4)}\u00a0s`]
       : []),
-    ...(run.wallClock ? [`clock time to ±${formatSeconds(run.wallClock.errorNanos, 4)} s`] : []),
+    ...(run.wallClock
+      ? [`clock time to ±${formatSeconds(run.wallClock.errorNanos, 4)}\u00a0s`]
+      : []),
   ].join(" · ");
   getElement("figures", HTMLElement).textContent = [
     `Worst detection ${report.detection_max_s.toFixed(1)} s`,
@@ -103,7 +105,7 @@ function jumpToProblem(store, problem) {
       ...store.run.report.warnings,
     ].join("; "),
   );
-  store.seek(time, {
+  store.jumpTo(time, {
     from: time - CONTEXT_NANOS,
     to: time + 2 * CONTEXT_NANOS,
     actor: problem.name ?? "",

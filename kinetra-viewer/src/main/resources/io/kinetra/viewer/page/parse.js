@@ -8,7 +8,7 @@ const DAY = 86_400 * SECOND;
 /** @type {Record<string, number>} */
 const UNITS = { ms: SECOND / 1000, s: SECOND, m: 60 * SECOND, h: 3600 * SECOND };
 const CLOCK_TIME =
-  /^(?:(\d{4}-\d\d-\d\d)[T ])?(\d\d?):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))? ?(?:Z|UTC|([+-])(\d\d):?(\d\d))?$/i;
+  /^(?:(\d{4}-\d\d-\d\d)[T ])?([01]?\d|2[0-3]):([0-5]\d)(?::([0-5]\d(?:\.(\d+))?))? ?(?:Z|UTC|([+-])([01]\d):?([0-5]\d))?$/i;
 
 /**
  * Returns the run time for a duration such as `12.5` or `2 m`, or for a clock time, by default in UTC.
@@ -42,19 +42,38 @@ function parseClockTime({ wallClock }, text) {
   } else if (!wallClock) {
     throw new RangeError(`This trace has no clock time, so "${text}" must be a duration.`);
   }
-  const [, date, hours, minutes, seconds = "0", sign, offsetHours = "0", offsetMinutes = "0"] =
-    match;
+  const [
+    ,
+    date,
+    hours,
+    minutes,
+    seconds,
+    decimals = "",
+    sign,
+    offsetHours = "0",
+    offsetMinutes = "0",
+  ] = match;
+  if (date && !new Date(date).toJSON()?.startsWith(date)) {
+    throw new RangeError(`There is no date ${date}.`);
+  }
   const offsetSeconds =
     (sign === "-" ? -60 : 60) * (60 * Number(offsetHours) + Number(offsetMinutes));
   const daySeconds = date
     ? Date.parse(date) / 1000 - wallClock.originSeconds
     : -(wallClock.originSeconds % (DAY / SECOND));
   const nanos =
-    (daySeconds + 3600 * Number(hours) + 60 * Number(minutes) + Number(seconds) - offsetSeconds) *
+    (daySeconds +
+      3600 * Number(hours) +
+      60 * Number(minutes) +
+      Number(seconds ?? 0) -
+      offsetSeconds) *
       SECOND -
     wallClock.originNanos;
+  // A time stands for all of its last digit, so 16:16 is the start of a run that began at 16:16:20.
+  const precisionNanos = seconds ? SECOND / 10 ** decimals.length : 60 * SECOND;
   // Without a date, it is the first such time of day in the run.
-  return date ? nanos : ((nanos % DAY) + DAY) % DAY;
+  const startNanos = date ? nanos : nanos - DAY * (Math.ceil((nanos + precisionNanos) / DAY) - 1);
+  return startNanos > -precisionNanos ? Math.max(0, startNanos) : startNanos;
 }
 
 /**

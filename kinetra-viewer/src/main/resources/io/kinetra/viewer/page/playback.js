@@ -59,7 +59,7 @@ export function attachPlayback(store, events) {
 
   const time = getElement("time", HTMLInputElement);
   time.addEventListener("focus", () => setPlaying(false));
-  attachInput(time, (text) => store.seek(parseTime(store.run, text)));
+  attachInput(time, (text) => store.jumpTo(parseTime(store.run, text)));
   store.subscribe(() => {
     setInput(time, formatSeconds(store.position.time, 6));
     getElement("clock", HTMLElement).textContent = formatClockTime(store.run, store.position.time);

@@ -15,6 +15,10 @@ export function attachSearch(store) {
   const input = getElement("search-text", HTMLInputElement);
   const suggestions = getElement("suggestions", HTMLElement);
   let timerId = 0;
+  /** @type {string | undefined} The text that the suggestions belong to. */
+  let suggestedText;
+  let selectedIndex = -1;
+  let lastAction = Promise.resolve();
 
   /** @type {(label: string, detail: string, isExact: boolean, changes: Parameters<Store["update"]>[0]) => HTMLElement} */
   const createSuggestion = (label, detail, isExact, changes) =>
@@ -56,10 +60,65 @@ export function attachSearch(store) {
           : "";
     suggestions.replaceChildren(hint && createElement("p", "muted", hint), ...choices);
     suggestions.hidden = document.activeElement !== input;
+    suggestedText = text;
+    markSelection();
+  }
+
+  /**
+   * Keeps keys in order while one of them waits for the server.
+   * @param {() => Promise<void>} action
+   */
+  function enqueueAction(action) {
+    lastAction = lastAction.then(action, action);
+  }
+
+  function markSelection() {
+    suggestions.querySelectorAll("button").forEach((button, index) => {
+      button.role = "option";
+      button.id = `suggestion-${index}`;
+      button.ariaSelected = String(index === selectedIndex);
+    });
+    input.setAttribute(
+      "aria-activedescendant",
+      selectedIndex < 0 ? "" : `suggestion-${selectedIndex}`,
+    );
+    suggestions.querySelector('[aria-selected="true"]')?.scrollIntoView({ block: "nearest" });
+  }
+
+  /** @param {1 | -1} direction */
+  async function moveSelection(direction) {
+    if (suggestions.hidden || suggestedText !== input.value.trim()) {
+      await suggest();
+    }
+    // The positions are the field itself, which is -1, and the suggestions.
+    const positionCount = suggestions.querySelectorAll("button").length + 1;
+    selectedIndex = ((selectedIndex + 1 + direction + positionCount) % positionCount) - 1;
+    markSelection();
+  }
+
+  async function chooseSuggestion() {
+    await suggest();
+    // A part of a name, or a text with two meanings, leaves the choice to the user.
+    const chosen = suggestions.querySelectorAll(
+      selectedIndex < 0 ? "button.exact" : '[aria-selected="true"]',
+    );
+    if (chosen.length === 1) {
+      /** @type {HTMLElement} */ (chosen[0]).click();
+    }
   }
 
   input.addEventListener("focus", suggest);
+  input.addEventListener("keydown", (event) => {
+    if (event.key === "ArrowDown" || event.key === "ArrowUp") {
+      event.preventDefault();
+      enqueueAction(() => moveSelection(event.key === "ArrowDown" ? 1 : -1));
+    } else if (event.key === "Escape") {
+      input.blur();
+    }
+  });
+  input.addEventListener("blur", () => (selectedIndex = -1));
   input.addEventListener("input", () => {
+    selectedIndex = -1;
     clearTimeout(timerId);
     timerId = window.setTimeout(suggest, TYPING_DELAY_MILLIS);
   });
@@ -70,14 +129,9 @@ export function attachSearch(store) {
     (event) =>
       (suggestions.hidden = !form.contains(/** @type {Node | null} */ (event.relatedTarget))),
   );
-  form.addEventListener("submit", async (event) => {
+  form.addEventListener("submit", (event) => {
     event.preventDefault();
-    await suggest();
-    // A part of a name, or a text with two meanings, leaves the choice to the user.
-    const exact = suggestions.querySelectorAll("button.exact");
-    if (exact.length === 1) {
-      /** @type {HTMLElement} */ (exact[0]).click();
-    }
+    enqueueAction(chooseSuggestion);
   });
   addEventListener("keydown", (event) => {
     if (event.key === "/" && !(event.target instanceof HTMLInputElement)) {

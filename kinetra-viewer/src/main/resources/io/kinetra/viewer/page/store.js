@@ -24,7 +24,7 @@ export class Store {
   constructor(run) {
     this.run = run;
     this.position = this.#parseAddress();
-    addEventListener("hashchange", () => this.update(this.#parseAddress(), false));
+    addEventListener("hashchange", () => this.update(this.#parseAddress(), []));
     addEventListener("resize", () => this.update({}));
   }
 
@@ -36,11 +36,11 @@ export class Store {
 
   /**
    * @param {Partial<Position>} changes
-   * @param {boolean} isUndoable whether another subject, observer or list becomes an entry in the browser's history
+   * @param {readonly (keyof Position)[]} undoableKeys a change of one of them becomes an entry in the browser's history
    */
-  update(changes, isUndoable = true) {
+  update(changes, undoableKeys = SELECTIONS) {
     const next = this.#clamp({ ...this.position, ...changes });
-    if (isUndoable && SELECTIONS.some((key) => next[key] !== this.position[key])) {
+    if (undoableKeys.some((key) => next[key] !== this.position[key])) {
       history.replaceState(null, "", this.formatLink());
       history.pushState(null, "", this.formatLink(next));
     }
@@ -59,11 +59,24 @@ export class Store {
    * Moves to a time, and moves the timeline's range if it does not contain that time.
    * @param {number} time
    * @param {Partial<Position>} changes
+   * @param {readonly (keyof Position)[]} undoableKeys
    */
-  seek(time, changes = {}) {
+  seek(time, changes = {}, undoableKeys = SELECTIONS) {
     const { from, to } = this.position;
     const shift = time < from || time > to ? time - (from + to) / 2 : 0;
-    this.update({ time, ordinal: LAST_ORDINAL, from: from + shift, to: to + shift, ...changes });
+    this.update(
+      { time, ordinal: LAST_ORDINAL, from: from + shift, to: to + shift, ...changes },
+      undoableKeys,
+    );
+  }
+
+  /**
+   * Seeks to a time that the user has named, so that Back returns to the present one.
+   * @param {number} time
+   * @param {Partial<Position>} changes
+   */
+  jumpTo(time, changes = {}) {
+    this.seek(time, changes, [...SELECTIONS, "time"]);
   }
 
   /**

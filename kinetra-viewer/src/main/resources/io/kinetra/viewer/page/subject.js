@@ -53,7 +53,7 @@ export class SubjectPanel {
           "span",
           "muted",
           ` · ${detail}`,
-          omittedCount > 0 ? `; the list omits ${formatCount(omittedCount, "request")}` : "",
+          omittedCount > 0 ? `; the list omits ${formatCount(omittedCount, "call")}` : "",
         ),
       );
       this.#showChains(chains, node);

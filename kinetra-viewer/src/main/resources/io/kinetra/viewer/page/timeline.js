@@ -70,9 +70,12 @@ export class Timeline {
   }
 
   #draw() {
+    if (this.#canvas.clientHeight === 0) {
+      return;
+    }
     const context = beginDrawing(this.#canvas);
     const scale = this.#createScale();
-    scale.drawAxis(context, BOTTOM);
+    scale.drawAxis(context, this.#store.run, BOTTOM);
     context.globalAlpha = 0.35;
     context.fillStyle = createHatching(context);
     new Map(

@@ -84,6 +84,7 @@ export interface Activation {
   suspended: Interval[];
   leases: Interval[];
   gaps: Interval[];
+  replay: { version: string; stepGaps: { interval: Interval; text: string }[] } | null;
 }
 
 export interface ActorHistory {
@@ -114,6 +115,7 @@ export interface Column {
   players: string[];
   state: Record<string, string>;
   changed: string[];
+  note: string;
   lines: { timeNanos: number; ordinal: number; type: string; text: string; isFuture: boolean }[];
 }
 export interface Comparison {

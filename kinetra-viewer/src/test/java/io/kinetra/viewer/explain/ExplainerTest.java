@@ -22,11 +22,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExplainerTest {
   private static final String SPLIT =
@@ -154,7 +158,7 @@ class ExplainerTest {
     assertThat(explainActor(index, "session/" + findActorOfNode3(index).name()))
         .contains(
             "Callers of", "answered by activation 1 on node 3", "answered by activation 2 on node")
-        .containsPattern("node [012]: \\d+ requests? (refused|unknown)");
+        .containsPattern("\\d+ requests? (refused|unknown).*, from nodes? [012]");
   }
 
   @Test
@@ -198,6 +202,55 @@ class ExplainerTest {
 
     assertThat(explainNode(index, 3))
         .containsPattern("probe +node \\d sends .*ping.* gets no answer: .*dropped \\(loss\\)");
+  }
+
+  /** Each set of faults makes healthy nodes suspect each other. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "type: loss, rate: 0.7 | meanwhile it gets answers to",
+        "type: loss, rate: 1, from: [3] | answer dropped (loss)",
+        "type: delay, from: [3], latency: 3s | answer lost or not processed in time"
+      })
+  void givesEachUnansweredRequestOneFate(String fault, String expectedText) throws IOException {
+    TraceIndex index = SimulatedRun.run(directory, "faults: [{at: 2s, for: 36s, " + fault + "}]");
+    List<String> texts =
+        IntStream.range(0, 5)
+            .boxed()
+            .flatMap(node -> NodeExplainer.explain(index, node).stream())
+            .flatMap(chain -> chain.steps().stream())
+            .filter(step -> step.kind() == Step.Kind.PROBE)
+            .map(Step::text)
+            .toList();
+
+    assertThat(texts).anyMatch(text -> text.contains(expectedText));
+    for (String text : texts) {
+      Matcher parts =
+          Pattern.compile("sends (\\d+) .*? \\((.*?)\\) and gets no answer: ([^;]*)").matcher(text);
+      assertThat(parts.find()).as(text).isTrue();
+      assertThat(parts.group(2)).doesNotContain("ack", "gossip", "stall_report", "notice");
+      assertThat(List.of(sumTally(parts.group(2)), sumTally(parts.group(3))))
+          .as(text)
+          .containsOnly(Integer.parseInt(parts.group(1)));
+    }
+  }
+
+  @Test
+  void callsNoRequestUnansweredWithoutAFault() throws IOException {
+    TraceIndex index = SimulatedRun.run(directory, "");
+    Interval window = new Interval(5_000_000_000L, 30_000_000_000L);
+
+    for (int accused = 1; accused < 5; accused++) {
+      assertThat(ProbeEvidence.find(index, 0, accused, window)).isEmpty();
+      assertThat(ProbeEvidence.find(index, accused, 0, window)).isEmpty();
+    }
+  }
+
+  private static int sumTally(String tally) {
+    return Stream.of(tally.split(", "))
+        .mapToInt(part -> part.contains(" × ") ? Integer.parseInt(part.split(" ")[0]) : 1)
+        .sum();
   }
 
   private static String explainActor(TraceIndex index, String name) {

@@ -124,9 +124,12 @@ public record RecordedOutput(
 
   /** Returns whether the actor did the same in both. */
   public boolean matches(RecordedOutput other) {
+    return matchesExceptPayload(other) && Arrays.equals(payload, other.payload);
+  }
+
+  public boolean matchesExceptPayload(RecordedOutput other) {
     return type == other.type
         && handle == other.handle
-        && Arrays.equals(payload, other.payload)
         && Objects.equals(target, other.target)
         && number == other.number
         && label.equals(other.label);
