@@ -94,9 +94,7 @@ public record ControlConfig(
   }
 
   public SplitPolicy getSplitPolicy() {
-    return policy == OwnershipPolicy.AVAILABLE
-        ? AvailablePolicy.INSTANCE
-        : ExclusivePolicy.INSTANCE;
+    return SplitPolicy.of(policy);
   }
 
   /** Returns for how long an issuer leads after its last contact with a quorum: above a pause. */

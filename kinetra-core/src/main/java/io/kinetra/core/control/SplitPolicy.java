@@ -19,6 +19,12 @@ public sealed interface SplitPolicy permits ExclusivePolicy, AvailablePolicy {
     REJOIN
   }
 
+  static SplitPolicy of(OwnershipPolicy policy) {
+    return policy == OwnershipPolicy.AVAILABLE
+        ? AvailablePolicy.INSTANCE
+        : ExclusivePolicy.INSTANCE;
+  }
+
   /**
    * Returns the latest time from which an issuer may start leases, or 0.
    *

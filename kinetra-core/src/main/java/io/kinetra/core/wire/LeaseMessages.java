@@ -64,7 +64,8 @@ public final class LeaseMessages {
    * @param echoNanos the {@code sentNanos} of the renewal
    * @param leaseStartNanos the time from which the receiver's lease runs, or 0 if it gets none
    * @param quorumNanos when a quorum was last in direct contact with the issuer, or 0
-   * @param isImpaired whether the issuer cannot serve, so that any other should lead
+   * @param isYielding whether the issuer is impaired or has just paused, so that another should
+   *     lead
    */
   public record RenewalAck(
       ViewRef view,
@@ -72,7 +73,7 @@ public final class LeaseMessages {
       long issuerNanos,
       long leaseStartNanos,
       long quorumNanos,
-      boolean isImpaired,
+      boolean isYielding,
       int settledViewNumber)
       implements Relayable {
     static RenewalAck read(WireReader reader) {
@@ -98,7 +99,7 @@ public final class LeaseMessages {
       Timestamps.write(issuerNanos, writer);
       Timestamps.write(leaseStartNanos, writer);
       Timestamps.write(quorumNanos, writer);
-      writer.writeBoolean(isImpaired).writeVarLong(settledViewNumber);
+      writer.writeBoolean(isYielding).writeVarLong(settledViewNumber);
     }
   }
 

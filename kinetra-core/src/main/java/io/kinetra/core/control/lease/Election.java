@@ -12,11 +12,11 @@ import java.util.List;
  * Chooses this member's leader, and when to campaign for the role.
  *
  * <p>A member follows the best ranked issuer that answers and has a quorum, or else the best ranked
- * that answers, impaired ones last. The order depends on the view alone, and a quorum is never
- * hearsay, so no two members can defer to each other. A member campaigns while every issuer is
- * <em>stale</em>, which means that its quorum is old or its ack overdue: the sooner and the more
- * often the better its own rank. Every member gets a turn, so any that reaches a quorum can lead.
- * Two leaders only delay each other.
+ * that answers, in each case yielding ones last. The order depends on the view alone, and a quorum
+ * is never hearsay, so no two members can defer to each other. A member campaigns while every
+ * issuer is <em>stale</em>, which means that its quorum is old or its ack overdue: the sooner and
+ * the more often the better its own rank. Every member gets a turn, so any that reaches a quorum
+ * can lead. Two leaders only delay each other.
  */
 final class Election {
   /** No member campaigns less often than this, unless it is unranked in a large view. */
@@ -65,16 +65,16 @@ final class Election {
       long nowNanos,
       List<RemoteIssuer> issuers,
       long ownQuorumAgeNanos,
-      boolean isImpaired,
+      boolean isYielding,
       int leaderSlot) {
     int bestSlot = leaderSlot;
     int bestOrder = Integer.MAX_VALUE;
     if (ownQuorumAgeNanos != Durations.NEVER) {
       bestSlot = sender.selfSlot;
-      bestOrder = getOrder(bestSlot, ownQuorumAgeNanos, isImpaired);
+      bestOrder = getOrder(bestSlot, ownQuorumAgeNanos, isYielding);
     }
     for (RemoteIssuer issuer : issuers) {
-      int order = getOrder(issuer.slot, issuer.quorumAgeNanos, issuer.isImpaired);
+      int order = getOrder(issuer.slot, issuer.quorumAgeNanos, issuer.isYielding);
       if (order < bestOrder && nowNanos - issuer.ackDueNanos < renewNanos * 3 / 5) {
         bestSlot = issuer.slot;
         bestOrder = order;
@@ -135,10 +135,10 @@ final class Election {
     return nextCampaignNanos;
   }
 
-  private int getOrder(int slot, long quorumAgeNanos, boolean isImpaired) {
+  private int getOrder(int slot, long quorumAgeNanos, boolean isYielding) {
     int rank = rankedSlots.indexOf(slot);
     boolean hasQuorum = quorumAgeNanos < sender.context.config().getLeaderTimeoutNanos();
-    return (hasQuorum ? 0 : isImpaired ? 4 : 2) * View.MAX_SLOT_COUNT
+    return ((hasQuorum ? 0 : 4) + (isYielding ? 2 : 0)) * View.MAX_SLOT_COUNT
         + (rank < 0 ? Ranking.MAX_RANK_COUNT + slot : rank);
   }
 

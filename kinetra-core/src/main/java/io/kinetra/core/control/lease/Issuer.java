@@ -64,6 +64,8 @@ final class Issuer {
   private long lastTallyNanos = Durations.DISTANT_PAST;
   private boolean hasUntalliedRenewals;
   private long lastRenewalNanos;
+  private long lastPollNanos;
+  private long yieldEndNanos;
 
   Issuer(long nowNanos, LeaseSender sender, Lease lease) {
     this.sender = sender;
@@ -77,6 +79,7 @@ final class Issuer {
     settlement = new SettlementTracker(sender, lease, new int[0]);
     vouchedNanos = new long[sender.getView().getSlotCount()];
     lastRenewalNanos = nowNanos;
+    lastPollNanos = nowNanos;
   }
 
   void enterView(long nowNanos) {
@@ -128,8 +131,9 @@ final class Issuer {
     boolean isCurrent = renewal.view().equals(sender.getView().getRef());
     if (isCurrent) {
       polls.acknowledge(sender.getView().getAddress(slot));
-      recordReport(slot, renewal.report());
+      settlement.recordCompletion(slot, renewal.report().completion());
     }
+    recordImpairment(slot, renewal.report());
     boolean isNew = contacts.recordRenewal(nowNanos, slot, renewal, !isExcluded(slot));
     if (relaySlot == LeaseSender.DIRECT && renewal.isEchoDirect()) {
       contacts.recordDirectContact(nowNanos, slot, renewal);
@@ -156,23 +160,23 @@ final class Issuer {
             nowNanos,
             leaseStartNanos,
             getQuorumNanos(),
-            isExcluded(selfSlot),
+            isYielding(nowNanos),
             settlement.getSettledViewNumber(slot)));
   }
 
   /** Counts this member's own report, which is all that a quorum of one needs. */
   void recordOwnReport(Report report) {
     isOwnVouchFrozen = report.hasAccepted();
-    recordReport(selfSlot, report);
+    recordImpairment(selfSlot, report);
+    settlement.recordCompletion(selfSlot, report.completion());
   }
 
-  private void recordReport(int slot, Report report) {
+  private void recordImpairment(int slot, Report report) {
     if (report.impairment() == Impairment.NONE) {
       contacts.impairments.remove(slot);
     } else {
       contacts.impairments.put(slot, report.impairment());
     }
-    settlement.recordCompletion(slot, report.completion());
 
     hasUntalliedRenewals = true;
   }
@@ -185,6 +189,10 @@ final class Issuer {
   }
 
   void poll(long nowNanos) {
+    if (nowNanos - lastPollNanos > 2 * renewNanos) {
+      yieldEndNanos = nowNanos + config.getLeaderTimeoutNanos();
+    }
+    lastPollNanos = nowNanos;
     if (nowNanos >= getTallyDeadlineNanos()) {
       tally(nowNanos);
     }
@@ -199,6 +207,13 @@ final class Issuer {
     return Math.min(
         getTallyDeadlineNanos(),
         Math.min(polls.getNextDeadlineNanos(), settlement.getNextDeadlineNanos()));
+  }
+
+  /** Returns whether this member leaves the role to others: it is impaired, or has just paused. */
+  boolean isYielding(long nowNanos) {
+    return isExcluded(selfSlot)
+        || nowNanos < yieldEndNanos
+        || nowNanos - lastPollNanos > 2 * renewNanos;
   }
 
   /** Returns whether {@code slot} is impaired, and the others can serve without it. */

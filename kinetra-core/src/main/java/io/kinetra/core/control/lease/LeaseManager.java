@@ -313,7 +313,11 @@ public final class LeaseManager {
     boolean isImpaired = issuer != null && issuer.isExcluded(selfSlot);
     int leaderSlot =
         election.selectLeader(
-            nowNanos, renewer.getIssuers(), ownNanos, isImpaired, getLeaderSlot());
+            nowNanos,
+            renewer.getIssuers(),
+            ownNanos,
+            issuer != null && issuer.isYielding(nowNanos),
+            getLeaderSlot());
     if (leaderSlot != getLeaderSlot()) {
       renewer.follow(leaderSlot);
       renewer.renew(nowNanos, report);

@@ -24,7 +24,7 @@ final class RemoteIssuer {
   /** When the next ack is expected. */
   long ackDueNanos = Durations.DISTANT_PAST;
 
-  boolean isImpaired;
+  boolean isYielding;
   boolean isAwaitingAck;
   long roundTripNanos;
 

@@ -92,7 +92,7 @@ final class Renewer {
     issuer.relaySlot = isDirect && issuer.isEchoDirect ? LeaseSender.DIRECT : issuer.relaySlot;
     issuer.quorumAgeNanos = getQuorumAgeNanos(config, ack.issuerNanos(), ack.quorumNanos());
     issuer.ackDueNanos = nowNanos + renewNanos;
-    issuer.isImpaired = ack.isImpaired();
+    issuer.isYielding = ack.isYielding();
     issuer.isAwaitingAck = false;
     // A pause of either end must not pass for a slow path.
     issuer.roundTripNanos = Math.min(nowNanos - ack.echoNanos(), renewNanos / 2);

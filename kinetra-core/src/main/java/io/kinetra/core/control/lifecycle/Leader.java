@@ -243,7 +243,12 @@ final class Leader implements LeaseManager.ReportListener {
     ViewDelta delta =
         changes.createDelta(
             nowNanos, detector.listSilentSlots(), detector.countOverdueMembers(nowNanos));
-    if (!absentSlots.isEmpty()) {
+    // Another side may number its next view from the same joiner's floor.
+    boolean followsOtherSide =
+        !policy.hasOneHistory()
+            && !delta.admissions().isEmpty()
+            && delta.number() > view.getNumber() + 1;
+    if (!absentSlots.isEmpty() || followsOtherSide) {
       delta = delta.withNumber(ViewNumbers.jumpForSplit(delta.number(), context.random()));
     }
     boolean isNeeded =

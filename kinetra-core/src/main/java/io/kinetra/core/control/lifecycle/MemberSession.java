@@ -2,6 +2,7 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.core.control.SplitPolicy;
 import io.kinetra.core.control.SplitPolicy.Reaction;
 import io.kinetra.core.control.consensus.Acceptor;
@@ -61,6 +62,7 @@ final class MemberSession {
   private @Nullable Leader leader;
   private long lastRolePollNanos;
   private long leaderNanos;
+  private long longPauseEndNanos = Durations.DISTANT_PAST;
   private ViewCompletion completion = Report.INITIAL.completion();
   private int requestedShardStep;
 
@@ -195,14 +197,22 @@ final class MemberSession {
     if (notice.containsReceiver(getGeneration())) {
       learner.noteNewerView(nowNanos, source, notice.view().number());
     }
+    // A member that has slept through its eviction obeys it, unless it finds a quorum in time.
+    long awakeNanos = nowNanos - longPauseEndNanos;
+    boolean obeysRemoval =
+        !hasQuorum(nowNanos)
+            && awakeNanos > 2 * context.config().getRenewNanos()
+            && awakeNanos < context.config().leaseNanos()
+            && leases.getViewStartNanos() < longPauseEndNanos + context.config().getRenewNanos();
     Reaction reaction =
-        policy.judgeNotice(
-            nowNanos,
-            history,
-            selfSlot,
-            getView().findSlot(source),
-            lease.hasFreshQuorum(nowNanos),
-            notice);
+        (obeysRemoval ? SplitPolicy.of(OwnershipPolicy.EXCLUSIVE) : policy)
+            .judgeNotice(
+                nowNanos,
+                history,
+                selfSlot,
+                getView().findSlot(source),
+                lease.hasFreshQuorum(nowNanos),
+                notice);
     if (reaction == Reaction.REJOIN) {
       informer = source;
       end(nowNanos, notice.subjectGeneration() == getGeneration() ? notice.removalViewNumber() : 0);
@@ -327,6 +337,7 @@ final class MemberSession {
     if (nowNanos - lastRolePollNanos
         > evictionTimeoutNanos + 2 * context.config().getRenewNanos()) {
       leader = null;
+      longPauseEndNanos = nowNanos;
       notices.withholdQuorumUntil(nowNanos + 2 * evictionTimeoutNanos);
     }
     lastRolePollNanos = nowNanos;

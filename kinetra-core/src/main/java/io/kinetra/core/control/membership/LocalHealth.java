@@ -1,7 +1,8 @@
 package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
-import java.util.EnumSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A node's estimate of whether unanswered probes are its own fault: Lifeguard's health multiplier.
@@ -27,7 +28,7 @@ public final class LocalHealth {
   private final long isolationTimeoutNanos;
   private int score;
   private long lastReceiveNanos;
-  private final EnumSet<Symptom> symptoms = EnumSet.noneOf(Symptom.class);
+  private final List<Symptom> symptoms = new ArrayList<>(2);
 
   LocalHealth(Config config) {
     isEnabled = config.get(MembershipConfig.LOCAL_HEALTH);
@@ -42,7 +43,9 @@ public final class LocalHealth {
   }
 
   void recordSymptom(Symptom symptom) {
-    symptoms.add(symptom);
+    if (!symptoms.contains(symptom)) {
+      symptoms.add(symptom);
+    }
   }
 
   boolean isEnabled() {

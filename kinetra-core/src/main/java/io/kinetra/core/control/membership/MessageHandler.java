@@ -5,6 +5,7 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.MemberEntry;
 import io.kinetra.core.wire.MembershipMessages.Ack;
@@ -73,7 +74,7 @@ final class MessageHandler {
     if (table.hasSelf()
         && message instanceof Ping ping
         && ping.target().generation() == view.getGeneration(table.getSelfSlot())) {
-      sender.sendToAddress(source, new Ack(ping.nonce(), -1));
+      sender.send(source, DatagramHeader.WIRE_VERSION, new Ack(ping.nonce(), -1));
       return true;
     }
     int slot = view.findSlot(source);

@@ -46,7 +46,7 @@ final class MessageSender {
   }
 
   void send(int slot, ControlMessage message) {
-    sendToAddress(table.getView().getAddress(slot), message);
+    send(table.getView().getAddress(slot), table.getView().getWireVersion(), message);
   }
 
   void sendToAll(IntList slots, ControlMessage message) {
@@ -55,11 +55,11 @@ final class MessageSender {
     }
   }
 
-  void sendToAddress(NodeAddress address, ControlMessage message) {
+  void send(NodeAddress address, int wireVersion, ControlMessage message) {
     int selfSlot = table.getSelfSlot();
     DatagramHeader.write(
         writer.clear(),
-        table.getView().getWireVersion(),
+        wireVersion,
         clusterId,
         table.getView().getGeneration(selfSlot),
         table.getRefutation(selfSlot));

@@ -78,8 +78,11 @@ final class Census {
       return;
     }
     int peerCount = peers.countPeers();
-    if (tickCount >= timeoutTickCount * 3 / 2 && pingCount >= PINGS_PER_PEER * peerCount) {
-      finish(!peers.formsQuorumWith(answeredPeers));
+    // A joiner's sample may have shrunk since the last answer.
+    boolean hasPassed = peers.formsQuorumWith(answeredPeers);
+    if (hasPassed
+        || (tickCount >= timeoutTickCount * 3 / 2 && pingCount >= PINGS_PER_PEER * peerCount)) {
+      finish(!hasPassed);
       return;
     }
     deadlineNanos = nowNanos + tickNanos;

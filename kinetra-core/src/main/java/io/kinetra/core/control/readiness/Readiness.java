@@ -47,6 +47,8 @@ public final class Readiness {
   private long streakTimeoutNanos;
 
   private boolean isPauseExcused;
+  private long lastPauseNanos = Durations.DISTANT_PAST;
+  private long previousPauseNanos = Durations.DISTANT_PAST;
   private long progressCreditNanos;
   private boolean needsSlowStart = true;
   private boolean hasFailedBefore;
@@ -114,11 +116,13 @@ public final class Readiness {
   /**
    * Records that the others have evicted this node, whose names are free from {@code
    * leaseEndNanos}. Paths can be tested from outside, but a node that fails under load passes every
-   * test while it is idle. So it waits if its data loop was behind, or if the tests have already
+   * test while it is idle. So it waits if one of its loops was behind, or if the tests have already
    * missed its fault.
    */
   public void recordEviction(long leaseEndNanos) {
-    if (stall.isAboveHalf() || leaseEndNanos < relapseEndNanos) {
+    boolean wasStarved =
+        stall.isAboveHalf() || previousPauseNanos > leaseEndNanos - context.config().leaseNanos();
+    if (wasStarved || leaseEndNanos < relapseEndNanos) {
       entryNanos = leaseEndNanos + PROBATION_NANOS;
       needsSlowStart = true;
     }
@@ -170,10 +174,12 @@ public final class Readiness {
     LocalHealth health = context.membership().getHealth();
     countRunningTime(nowNanos);
     boolean wasPaused = health.takeSymptom(Symptom.LATE_TIMER);
-    if (wasPaused && !isPauseExcused) {
+    if (wasPaused) {
+      previousPauseNanos = lastPauseNanos;
+      lastPauseNanos = nowNanos;
       // A pause of the whole process spoils up to two intervals of the data loop.
+      streakTimeoutNanos += isPauseExcused ? 0 : 2 * PROGRESS_NANOS;
       isPauseExcused = true;
-      streakTimeoutNanos += 2 * PROGRESS_NANOS;
     }
     boolean hasLoss = health.takeSymptom(Symptom.LOSS);
     if (hasLoss || wasPaused) {
