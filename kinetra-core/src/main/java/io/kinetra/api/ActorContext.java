@@ -48,6 +48,12 @@ public interface ActorContext<M, R> extends ActorSystem {
   Cancellable holdMessages();
 
   /**
+   * Like {@link #holdMessages}, but refuses waiting and new requests as {@link Refusal#UNAVAILABLE}
+   * with {@code refusalDetail}. An actor has at most one such hold at a time.
+   */
+  Cancellable holdOneWayMessages(String refusalDetail);
+
+  /**
    * Makes a drain or another move wait, as it does for a reply that is owed, until the result is
    * cancelled.
    */
@@ -65,4 +71,7 @@ public interface ActorContext<M, R> extends ActorSystem {
    * message from this actor and cannot send it, and works during a suspension too.
    */
   <T> void dropMessage(ActorRef<T, ?> target, T message, Refusal reason, String detail);
+
+  /** Like {@link #tell}, but a message that this node refuses becomes a {@link DeadLetter}. */
+  <T> void tellOrDrop(ActorRef<T, ?> target, T message);
 }

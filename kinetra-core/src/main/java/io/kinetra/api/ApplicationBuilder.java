@@ -46,6 +46,22 @@ public interface ApplicationBuilder {
     return this;
   }
 
+  /**
+   * Sets the store that all nodes with a store must share. After a founding or a forced recovery,
+   * no actor starts until one of them has read its highest token.
+   */
+  default ApplicationBuilder setFencedStore(FencedStore store) {
+    return this;
+  }
+
+  /**
+   * Runs {@code handler} as a task after each activation of {@code kind} on this node has ended.
+   */
+  default ApplicationBuilder addStopHandler(
+      ActorKind<?, ?> kind, BiConsumer<ActorSystem, ActorRef<?, ?>> handler) {
+    return this;
+  }
+
   /** Runs {@code task} on the data loop when the node holds its first lease. */
   ApplicationBuilder addStartTask(Consumer<ActorSystem> task);
 

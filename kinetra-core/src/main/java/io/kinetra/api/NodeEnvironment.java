@@ -10,6 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param isLoopback whether the node advertises a loopback address, so that its whole cluster is on
  *     this machine
  * @param clusterId gives 0 until the node has joined a cluster
+ * @param storeId gives the {@link FencedStore#getStoreId} that the members use, or 0 until they
+ *     know it
+ * @param isFromFirstRelease whether release 0.1.0 was the last to use {@code dataDirectory}
  */
 public record NodeEnvironment(
-    @Nullable Path dataDirectory, boolean isLoopback, LongSupplier clusterId) {}
+    @Nullable Path dataDirectory,
+    boolean isLoopback,
+    LongSupplier clusterId,
+    LongSupplier storeId,
+    boolean isFromFirstRelease) {
+  public NodeEnvironment(@Nullable Path dataDirectory, boolean isLoopback, LongSupplier clusterId) {
+    this(dataDirectory, isLoopback, clusterId, () -> 0, false);
+  }
+}

@@ -45,6 +45,9 @@ public sealed interface Outcome<T> {
    *     otherwise no answer came
    */
   record Unknown<T>(String cause, boolean isFailure) implements Outcome<T> {
+    /** Begins the cause if a durable actor has handled the request, and its write is overdue. */
+    public static final String STORE_FAILURE_PREFIX = "the change is not saved yet: ";
+
     public Unknown(String cause) {
       this(cause, false);
     }

@@ -305,6 +305,7 @@ class SecurityTest {
     Map<String, String> messagesByPath =
         Map.of(
             "room/a/throw", "the actor failed",
+            "room/a/unsaved", "the change is not saved yet",
             "room/a/refuse", "the room is closed",
             "unreadable/a/name", "the host cannot decode the message");
     for (Caller.Role role : List.of(Caller.Role.PLAYER, Caller.Role.ADMIN)) {

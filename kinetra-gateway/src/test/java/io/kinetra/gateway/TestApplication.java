@@ -6,6 +6,7 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.Service;
@@ -77,6 +78,7 @@ final class TestApplication implements GatewayApplication {
         .addMethod("delay", caller -> "delay")
         .addMethod("throw", caller -> "throw")
         .addMethod("refuse", caller -> "refuse")
+        .addMethod("unsaved", caller -> "unsaved")
         .addMethod("ignore", caller -> "ignore")
         .allowWatch("refresh");
     routes.expose(UNREADABLE).addMethod("name", caller -> "name");
@@ -101,6 +103,7 @@ final class TestApplication implements GatewayApplication {
         case "ignore" -> {}
         case "throw" -> throw new IllegalStateException("private cause");
         case "refuse" -> reply.refuse(Refusal.UNAVAILABLE, "the room is closed: private cause");
+        case "unsaved" -> reply.fail(Outcome.Unknown.STORE_FAILURE_PREFIX + "private cause");
         case "delay" -> {
           context.publish("delaying");
           context.schedule(1_000_000_000, () -> reply.send("delayed"));

@@ -7,12 +7,14 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.control.recovery.Blocker;
+import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.admin.AdminServer;
 import io.kinetra.node.log.LogQueue;
@@ -75,6 +77,10 @@ final class NodeRuntime {
   /** Why the node drains by itself, after which it ends with a failure so that it is restarted. */
   private volatile @Nullable Throwable drainCause;
 
+  /** Like {@link #clusterState}, but set before the data loop can start an effect in that state. */
+  private volatile ClusterState serviceState = ClusterState.INITIAL;
+
+  private volatile long ownStoreId;
   private final Deque<Closeable> resources;
   private final LogQueue logQueue;
   private final DrainMonitor drainMonitor;
@@ -107,12 +113,15 @@ final class NodeRuntime {
     logQueue = register(new LogQueue());
     dataDirectory =
         builder.dataDirectory == null ? null : register(new DataDirectory(builder.dataDirectory));
+    byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     services = catalog.getServices();
     NodeEnvironment environment =
         new NodeEnvironment(
             builder.dataDirectory,
             settings.identity().address().isLoopback(),
-            () -> clusterState.clusterId());
+            () -> serviceState.clusterId(),
+            this::getClusterStoreId,
+            StoredState.isFormat1(hint));
     for (Service service : services) {
       service.start(environment);
     }
@@ -141,7 +150,6 @@ final class NodeRuntime {
             new DataOwner(),
             builder.wallClock,
             clock.getAsLong());
-    byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     control =
         new ControlDriver(controlStack, identity, config, hint, new Output(), readControlClock());
     controlThread = createLoopThread("kinetra-control", control::run);
@@ -315,6 +323,33 @@ final class NodeRuntime {
     submitCommand(new ControlCommand.Drain());
   }
 
+  private void drainAndFail(Throwable failure) {
+    if (drainCause == null) {
+      drainCause = failure;
+      LOGGER.warn("The node drains, because {}", failure.getMessage());
+      startDrain();
+    }
+  }
+
+  private long getClusterStoreId() {
+    long storeId = serviceState.view().getStoreId();
+    return storeId > StoreIds.UNIDENTIFIED ? storeId : 0;
+  }
+
+  /** Admission compares the stores too, but only if this node's had answered by then. */
+  private void checkStoreId() {
+    long clusterStoreId = getClusterStoreId();
+    if (ownStoreId != 0 && clusterStoreId != 0 && ownStoreId != clusterStoreId) {
+      drainAndFail(
+          new IllegalStateException(
+              "this node's checkpoint store has id="
+                  + ownStoreId
+                  + ", but the cluster's has id="
+                  + clusterStoreId
+                  + "; give every node the same store, such as with KINETRA_STORE_URL"));
+    }
+  }
+
   boolean isReady() {
     ClusterState state = clusterState;
     return state.isMember()
@@ -367,6 +402,11 @@ final class NodeRuntime {
   private final class DataOwner implements DataDriver.Owner {
     @Override
     public void submitCommand(ControlCommand command) {
+      if (command instanceof ControlCommand.SetStoreId request
+          && request.storeId() > StoreIds.UNIDENTIFIED) {
+        ownStoreId = request.storeId();
+        checkStoreId();
+      }
       control.submitCommand(command);
     }
 
@@ -377,11 +417,7 @@ final class NodeRuntime {
 
     @Override
     public void drainAndFail(Throwable failure) {
-      if (drainCause == null) {
-        drainCause = failure;
-        LOGGER.warn("The node drains, because {}", failure.getMessage());
-        startDrain();
-      }
+      NodeRuntime.this.drainAndFail(failure);
     }
   }
 
@@ -390,9 +426,11 @@ final class NodeRuntime {
 
     @Override
     public void publish(ClusterState state) {
+      serviceState = state;
       // A caller that sees the new state then queues its task behind it.
       data.submitClusterState(state);
       clusterState = state;
+      checkStoreId();
     }
 
     @Override

@@ -47,7 +47,7 @@ final class BatchRunner {
       acquireKeys(keys);
       try {
         results.addAll(
-            database.execute(
+            database.executeForCluster(
                 (dialect, connection) -> runBatch(dialect, connection, batch, operation)));
       } finally {
         releaseKeys(keys);

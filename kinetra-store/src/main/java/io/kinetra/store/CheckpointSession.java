@@ -4,6 +4,7 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.Loaded;
@@ -28,6 +29,7 @@ final class CheckpointSession implements ActorLocal {
   }
 
   private final ActorContext<?, ?> context;
+  private final StoreClaim claim;
   private Writer writer;
   private List<WriteCallback> waitingCallbacks = List.of();
   private @Nullable StoredState waitingState;
@@ -41,6 +43,7 @@ final class CheckpointSession implements ActorLocal {
 
   private CheckpointSession(ActorContext<?, ?> context) {
     this.context = context;
+    claim = context.getLocal(StoreClaim.class, StoreClaim::new);
     writer =
         new Writer(
             context.getSelf().kind().name(),
@@ -140,10 +143,15 @@ final class CheckpointSession implements ActorLocal {
             ++sequence,
             state == null ? null : addUnknownComponents(state).toBytes(),
             waitingWakeUp);
-    if (rewriter != null || state == null) {
+    byte[] schema = state == null ? new byte[0] : state.schema();
+    if (claim.fencingToken != 0 && claim.fencingToken != writer.fencingToken()) {
+      context.runEffect(
+          StoreEffects.TRANSFER_AND_SAVE,
+          new StoreEffects.MovedWrite(claim.fencingToken, write, rewriter != null),
+          outcome -> handleFirstSaved(outcome, schema, callbacks));
+    } else if (rewriter != null || state == null) {
       context.runEffect(CheckpointStore.SAVE, write, outcome -> handleSaved(outcome, callbacks));
     } else {
-      byte[] schema = state.schema();
       context.runEffect(
           StoreEffects.LOAD_AND_SAVE,
           write,
@@ -155,6 +163,8 @@ final class CheckpointSession implements ActorLocal {
     if (outcome instanceof Outcome.Ok<Boolean> ok && !ok.value()) {
       context.stop();
     } else {
+      claim.fencingToken =
+          outcome instanceof Outcome.Ok ? writer.fencingToken() : claim.fencingToken;
       completeWrite(outcome, callbacks);
     }
   }
@@ -180,7 +190,9 @@ final class CheckpointSession implements ActorLocal {
 
   /** Stops the activation unless it holds the claim; its successor then gets a higher token. */
   private boolean checkOwner(Loaded loaded) {
-    if (!loaded.isOwner()) {
+    if (loaded.isOwner()) {
+      claim.fencingToken = writer.fencingToken();
+    } else {
       context.raiseFencingTokenFloor(loaded.fencingToken());
       context.stop();
     }

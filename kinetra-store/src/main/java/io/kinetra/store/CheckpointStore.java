@@ -5,6 +5,7 @@ import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
+import io.kinetra.api.FencedStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A store is an {@link Application}: add it to every node beside the application whose actors
  * use it.
  */
-public interface CheckpointStore extends Application {
+public interface CheckpointStore extends Application, FencedStore {
   Effect<Writer, Loaded> LOAD =
       defineBatchEffect(
           "kinetra.checkpoint.load", Codecs.forType(Writer.class), Codecs.forType(Loaded.class));
@@ -85,15 +86,31 @@ public interface CheckpointStore extends Application {
    *
    * @param host the node, if the kind restarts after a host's loss, or else empty
    * @param isHostNew whether actors that name {@code host} may have been lost since its last poll
+   * @param stoppedNames actors that have stopped on {@code host}; a wake-up that still names it is
+   *     due
    */
   record Poll(
-      String kind, long nowMillis, String host, boolean isHostNew, List<Running> runningActors) {
+      String kind,
+      long nowMillis,
+      String host,
+      boolean isHostNew,
+      List<Running> runningActors,
+      List<String> stoppedNames) {
+    public Poll(
+        String kind, long nowMillis, String host, boolean isHostNew, List<Running> runningActors) {
+      this(kind, nowMillis, host, isHostNew, runningActors, List.of());
+    }
+
     /**
      * An activation that was running when its wake-up was taken until {@code leaseEndMillis}. It
      * postpones the wake-up only if {@code fencingToken} has claimed the name and the wake-up names
      * {@code host}. Until then it may still be rejected or lost, and nothing would notice.
      */
     public record Running(String name, long leaseEndMillis, String host, long fencingToken) {}
+
+    Poll withNowMillis(long millis) {
+      return new Poll(kind, millis, host, isHostNew, runningActors, stoppedNames);
+    }
 
     long getLeaseEndMillis() {
       return nowMillis + WakeUps.LEASE_MILLIS;
@@ -114,6 +131,12 @@ public interface CheckpointStore extends Application {
     }
   }
 
+  /**
+   * The claim of {@code writer}, whose state has moved from the activation with {@code
+   * sourceToken}.
+   */
+  record Transfer(long sourceToken, Writer writer) {}
+
   /** Claims the name and reads its checkpoint, which no predecessor can change later. */
   Loaded load(Writer writer) throws Exception;
 
@@ -123,17 +146,34 @@ public interface CheckpointStore extends Application {
    */
   boolean save(Write write) throws Exception;
 
-  /** Returns the highest token of any claim, or 0 if the store cannot tell. */
-  default long getHighestToken() throws Exception {
-    return 0;
-  }
-
   /**
    * Returns names whose wake-ups are due, and leases those, so that other polls skip them for a
    * while. Only durable actors need this.
    */
   default List<String> takeWakeUps(Poll poll) throws Exception {
     throw new UnsupportedOperationException(getClass().getName() + " keeps no wake-ups");
+  }
+
+  /** Returns the time of the store's own clock, or {@code nodeMillis} if it has none. */
+  default long getWallMillis(long nodeMillis) throws Exception {
+    return nodeMillis;
+  }
+
+  /**
+   * Claims each name only if the source, or already the writer, holds it, and returns whether the
+   * writer holds it now. This default takes two steps, so a store should replace it with an atomic
+   * one.
+   */
+  default List<Boolean> transferAll(List<Transfer> transfers) throws Exception {
+    List<Boolean> results = new ArrayList<>();
+    for (Transfer transfer : transfers) {
+      Writer writer = transfer.writer();
+      long token = load(new Writer(writer.kind(), writer.name(), 0)).fencingToken();
+      results.add(
+          (token == 0 || token == transfer.sourceToken() || token == writer.fencingToken())
+              && load(writer).isOwner());
+    }
+    return results;
   }
 
   /** Performs {@link #load} for each writer. After an exception, any of them may have happened. */

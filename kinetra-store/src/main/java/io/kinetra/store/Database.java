@@ -1,12 +1,16 @@
 package io.kinetra.store;
 
 import com.zaxxer.hikari.HikariDataSource;
+import io.kinetra.api.NodeEnvironment;
 import io.kinetra.api.Service;
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
@@ -18,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Database implements Service, AutoCloseable {
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
+  private static final String INSERT_ID_SQL =
+      SqlDialect.INSERT_SQL + "VALUES ('kinetra.store_id', ?, 0, ?, NULL) ON CONFLICT DO NOTHING";
+  private static final String READ_ID_SQL =
+      "SELECT sequence FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.store_id'";
 
   /** Work on one connection. */
   interface Operation<T> {
@@ -28,12 +36,16 @@ final class Database implements Service, AutoCloseable {
 
   private final Callable<DataSource> opener;
   private final boolean ownsPool;
+  private final boolean opensBeforeJoin;
   private final AtomicBoolean isProbeScheduled = new AtomicBoolean();
+  private final List<NodeEnvironment> nodes = new CopyOnWriteArrayList<>();
   private @Nullable DataSource dataSource;
   private volatile @Nullable SqlDialect dialect;
   private volatile boolean isClosed;
+  private volatile long storeId;
 
-  Database(Callable<DataSource> opener, boolean ownsPool) {
+  Database(Callable<DataSource> opener, boolean ownsPool, boolean opensBeforeJoin) {
+    this.opensBeforeJoin = opensBeforeJoin;
     this.opener = opener;
     this.ownsPool = ownsPool;
   }
@@ -49,6 +61,47 @@ final class Database implements Service, AutoCloseable {
       monitor.recordFailure(failure);
       scheduleProbe();
       throw failure;
+    }
+  }
+
+  /** Like {@link #execute}, unless the other members of the cluster use another store. */
+  <T> T executeForCluster(Operation<T> operation) throws SQLException {
+    for (NodeEnvironment node : nodes) {
+      long clusterStoreId = node.storeId().getAsLong();
+      if (clusterStoreId != 0 && clusterStoreId != getStoreId()) {
+        throw StoreFailure.createMismatch();
+      }
+    }
+    return execute(operation);
+  }
+
+  /** The first node that finds no id stores a random one, in a row of a kind that no actor has. */
+  long getStoreId() throws SQLException {
+    if (storeId == 0) {
+      long candidate = new SecureRandom().nextLong(1L << 32, Long.MAX_VALUE);
+      storeId =
+          execute(
+              (prepared, connection) -> {
+                prepared.executeDurably(connection, INSERT_ID_SQL, new byte[0], candidate);
+                return prepared.queryNumber(connection, READ_ID_SQL);
+              });
+    }
+    return storeId;
+  }
+
+  @Override
+  public void start(NodeEnvironment environment) {
+    nodes.add(environment);
+  }
+
+  @Override
+  public Map<String, String> getSharedValues() {
+    try {
+      return opensBeforeJoin
+          ? Map.of("the id of the checkpoint store", Long.toString(getStoreId()))
+          : Map.of();
+    } catch (SQLException alreadyRecorded) {
+      return Map.of(); // The node compares the id with the view's once the store answers.
     }
   }
 

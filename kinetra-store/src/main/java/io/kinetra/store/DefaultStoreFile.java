@@ -58,6 +58,13 @@ final class DefaultStoreFile {
     if (Files.exists(workingFile)) {
       linkOwnPath(workingFile.toRealPath());
       restrictToOwner(workingFile.toRealPath());
+    } else if (environment.isFromFirstRelease() && !Files.exists(ownPath)) {
+      throw new IllegalArgumentException(
+          "release 0.1.0 kept this cluster's checkpoints in its working directory, but there is no "
+              + workingFile
+              + "; start once from that directory, or create the empty file "
+              + ownPath
+              + " to begin without them");
     }
   }
 

@@ -121,12 +121,12 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
     }
   }
 
-  /** The attempts to restore. Messages wait for them, but are refused once the store is overdue. */
+  /** The attempts to restore. Messages wait for them in an {@link InputGate}. */
   private final class Restore {
     private final ActorContext<M, R> context;
     private final StartReason reason;
     private final CheckpointSession session;
-    private final Cancellable messageHold;
+    private final InputGate inputGate;
     private final Cancellable holdTimer;
     private long retryNanos = Checkpoints.MIN_RETRY_NANOS;
 
@@ -134,8 +134,22 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
       this.context = context;
       this.reason = reason;
       session = CheckpointSession.of(context);
-      messageHold = context.holdMessages();
-      holdTimer = context.schedule(MAX_HOLD_NANOS, messageHold::cancel);
+      inputGate = new InputGate(context, this::stopUnlessStateIsUnsaved);
+      inputGate.setClosed(true);
+      holdTimer = context.schedule(MAX_HOLD_NANOS, () -> inputGate.setStoreOverdue(refusalDetail));
+    }
+
+    /** The stop follows the waiting messages, which would otherwise start a successor. */
+    private void stopUnlessStateIsUnsaved() {
+      if (migratedState.length == 0) {
+        context.schedule(
+            0,
+            () -> {
+              if (restored == null) {
+                context.stop();
+              }
+            });
+      }
     }
 
     void attempt() {
@@ -161,13 +175,16 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
 
     private void retry(String failure) {
       refusalDetail = failure;
+      if (inputGate.isStoreOverdue()) {
+        inputGate.setStoreOverdue(failure);
+      }
       context.schedule(retryNanos, this::attempt);
       retryNanos = Math.min(2 * retryNanos, Checkpoints.MAX_RETRY_NANOS);
     }
 
     private void complete(byte @Nullable [] bytes, StateRewriter rewriter) {
       holdTimer.cancel();
-      messageHold.cancel();
+      inputGate.setClosed(false);
       DurableState<S> state;
       try {
         rewriter.checkReadable();

@@ -34,7 +34,11 @@ public final class DurableKind<S, M, R> {
     @Override
     public void configure(ApplicationBuilder builder) {
       builder.addSharedType("the durable state of kind '" + name + "'", stateCodec);
-      builder.addStartTask(system -> new WakeUpPoller(system, toKind(), isRestarted).poll());
+      WakeUpPoller poller = new WakeUpPoller(toKind(), isRestarted);
+      builder.addStartTask(poller::poll);
+      if (isRestarted) {
+        builder.addStopHandler(toKind(), poller::handleStop);
+      }
     }
 
     ActorKind<M, R> toKind() {
@@ -102,7 +106,8 @@ public final class DurableKind<S, M, R> {
 
   /**
    * Keeps an actor running until it calls {@code stop}: it has no idle timeout unless one is set
-   * later, and starts again without a message when its host or its whole cluster has been lost.
+   * later, and starts again without a message after an exception or the loss of its host or
+   * cluster.
    */
   public DurableKind<S, M, R> withRestartAfterHostLoss() {
     return definition.withLifetime(null, true);

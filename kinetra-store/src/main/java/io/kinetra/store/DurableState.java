@@ -74,6 +74,13 @@ final class DurableState<S> {
         Codecs.toBytes(codec, value), StoredState.getSchema(codec), reminders.toBytes());
   }
 
+  /** Takes the value and the reminders from a result of {@link #encodeValue}. */
+  void revertTo(StoredState stored) {
+    value = Codecs.fromBytes(codec, stored.value());
+    isAbsent = false;
+    reminders.replaceAll(stored.reminders());
+  }
+
   void writeSnapshot(WireWriter snapshot) {
     snapshot
         .writeBytes(encodeValue().toBytes())
@@ -84,10 +91,7 @@ final class DurableState<S> {
 
   /** Reverses {@link #writeSnapshot}. */
   void readSnapshot(WireReader snapshot) {
-    StoredState stored = StoredState.fromBytes(snapshot.readBytes());
-    value = Codecs.fromBytes(codec, stored.value());
-    reminders.clear();
-    new Reminders(stored.reminders()).copyDueTimes().forEach(reminders::set);
+    revertTo(StoredState.fromBytes(snapshot.readBytes()));
     isAbsent = snapshot.readBoolean();
     version = snapshot.readVarLong();
     wakeUpVersion = snapshot.readVarLong();

@@ -69,8 +69,18 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
 
   @Override
   public final <T> boolean tell(ActorRef<T, ?> target, T message) {
-    addOutput(target.kind().messageCodec(), message, copy -> context.tell(target, copy), null);
+    tellOrDrop(target, message);
     return true;
+  }
+
+  @Override
+  public final <T> void tellOrDrop(ActorRef<T, ?> target, T message) {
+    Codec<T> codec = target.kind().messageCodec();
+    byte[] bytes = Codecs.toBytes(codec, message);
+    gate.addMessage(
+        () -> context.tellOrDrop(target, Codecs.fromBytes(codec, bytes)),
+        cause -> dropMessage(target, Codecs.fromBytes(codec, bytes), Refusal.UNAVAILABLE, cause),
+        bytes.length);
   }
 
   @Override
@@ -132,6 +142,11 @@ abstract class GatedContext<M, R> implements ActorContext<M, R> {
   @Override
   public final Cancellable holdMessages() {
     return context.holdMessages();
+  }
+
+  @Override
+  public final Cancellable holdOneWayMessages(String refusalDetail) {
+    return context.holdOneWayMessages(refusalDetail);
   }
 
   @Override

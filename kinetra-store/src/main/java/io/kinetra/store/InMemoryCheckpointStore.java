@@ -34,6 +34,11 @@ public final class InMemoryCheckpointStore implements CheckpointStore {
   }
 
   @Override
+  public synchronized List<Boolean> transferAll(List<Transfer> transfers) throws Exception {
+    return CheckpointStore.super.transferAll(transfers);
+  }
+
+  @Override
   public synchronized List<String> takeWakeUps(Poll poll) {
     return getWakeUps(poll.kind())
         .take(

@@ -25,6 +25,7 @@ final class InMemoryWakeUps {
   private final NavigableSet<Row> rowsByTime =
       new TreeSet<>(Comparator.comparingLong(Row::getWakeMillis).thenComparing(Row::name));
   private final Map<String, Long> hostExpiries = new TreeMap<>();
+  private long previousMillis;
 
   void put(String name, WakeUp wakeUp) {
     Row row = new Row(name, wakeUp);
@@ -33,26 +34,24 @@ final class InMemoryWakeUps {
       rowsByTime.remove(previous);
     }
     rowsByTime.add(row);
+    if (!wakeUp.host().isEmpty()) {
+      hostExpiries.putIfAbsent(wakeUp.host(), 0L);
+    }
   }
 
   List<String> take(Poll poll, Predicate<Poll.Running> hasClaim) {
+    if (WakeUps.hasClockSteppedBack(previousMillis, poll.nowMillis())) {
+      listRows(
+              wakeUp ->
+                  wakeUp.wakeMillis() > Math.max(wakeUp.dueMillis(), poll.getLeaseEndMillis()))
+          .forEach(row -> setWakeMillis(row, row.wakeUp().dueMillis()));
+    }
+    previousMillis = poll.nowMillis();
     if (!poll.host().isEmpty()) {
       poll.runningActors().stream()
           .filter(hasClaim)
           .forEach(running -> postpone(running, poll.nowMillis()));
-      long expiryMillis = poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS;
-      hostExpiries.put(poll.host(), expiryMillis);
-      for (String host : List.copyOf(hostExpiries.keySet())) {
-        if (host.equals(poll.host())
-            ? poll.isHostNew()
-            : hostExpiries.getOrDefault(host, 0L) < poll.nowMillis()) {
-          hostExpiries.put(host, expiryMillis);
-          rowsByTime.stream()
-              .filter(row -> row.wakeUp().host().equals(host))
-              .toList()
-              .forEach(row -> setWakeMillis(row, 0));
-        }
-      }
+      wakeLostActors(poll);
     }
     List<Row> dueRows =
         rowsByTime.stream()
@@ -61,6 +60,32 @@ final class InMemoryWakeUps {
             .toList();
     dueRows.forEach(row -> setWakeMillis(row, poll.getLeaseEndMillis()));
     return dueRows.stream().map(Row::name).toList();
+  }
+
+  private void wakeLostActors(Poll poll) {
+    for (String name : poll.stoppedNames()) {
+      Row row = rowsByName.get(name);
+      if (row != null && row.wakeUp().host().equals(poll.host())) {
+        setWakeMillis(row, 0);
+      }
+    }
+    for (Map.Entry<String, Long> expiry : hostExpiries.entrySet()) {
+      boolean isPoller = expiry.getKey().equals(poll.host());
+      boolean isExpired =
+          expiry.getValue() < poll.nowMillis()
+              || expiry.getValue() > WakeUps.getMaxExpiryMillis(poll.nowMillis());
+      if (isPoller || isExpired) {
+        expiry.setValue(poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS);
+      }
+      if (isPoller ? poll.isHostNew() : isExpired) {
+        listRows(wakeUp -> wakeUp.host().equals(expiry.getKey()))
+            .forEach(row -> setWakeMillis(row, 0));
+      }
+    }
+  }
+
+  private List<Row> listRows(Predicate<WakeUp> filter) {
+    return rowsByTime.stream().filter(row -> filter.test(row.wakeUp())).toList();
   }
 
   private void postpone(Poll.Running running, long nowMillis) {

@@ -6,7 +6,10 @@ import io.kinetra.api.Service;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +25,11 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
   private final Database database;
   private final BatchRunner batches;
   private final List<Service> services;
+  private final Map<String, Long> pollMillisByKind = new ConcurrentHashMap<>();
 
   /** Uses the caller's pool, which stays open when this store is closed. */
   public JdbcCheckpointStore(DataSource dataSource) {
-    this(new Database(() -> dataSource, false));
+    this(new Database(() -> dataSource, /* ownsPool= */ false, /* opensBeforeJoin= */ true));
   }
 
   private JdbcCheckpointStore(Database database, Service... otherServices) {
@@ -45,7 +49,9 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
       return open(url.strip());
     }
     DefaultStore defaultStore = new DefaultStore();
-    return new JdbcCheckpointStore(new Database(defaultStore::open, true), defaultStore);
+    return new JdbcCheckpointStore(
+        new Database(defaultStore::open, /* ownsPool= */ true, /* opensBeforeJoin= */ false),
+        defaultStore);
   }
 
   /** Opens an SQLite file, which the nodes of one machine can share. A new one has mode 0600. */
@@ -59,7 +65,9 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
    * @throws IllegalArgumentException if the URL is malformed; the message does not repeat it
    */
   public static JdbcCheckpointStore open(String url) {
-    return new JdbcCheckpointStore(new Database(ConnectionPools.createOpener(url), true));
+    return new JdbcCheckpointStore(
+        new Database(
+            ConnectionPools.createOpener(url), /* ownsPool= */ true, /* opensBeforeJoin= */ true));
   }
 
   @Override
@@ -98,6 +106,30 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
   }
 
   @Override
+  public List<Boolean> transferAll(List<Transfer> transfers) throws SQLException {
+    Map<Writer, Long> sourceTokens = new HashMap<>();
+    transfers.forEach(transfer -> sourceTokens.put(transfer.writer(), transfer.sourceToken()));
+    List<@Nullable Boolean> results =
+        batches.run(
+            transfers.stream().map(transfer -> new Write(transfer.writer(), 0, null)).toList(),
+            (dialect, connection, claims) ->
+                dialect.transferAll(
+                    connection, claims, claim -> sourceTokens.getOrDefault(claim.writer(), 0L)));
+    database.monitor.recordRows(0, 0, Collections.frequency(results, false));
+    return requireUnlocked(results);
+  }
+
+  @Override
+  public long getWallMillis(long nodeMillis) throws SQLException {
+    return database.execute(SqlDialect::getWallMillis);
+  }
+
+  @Override
+  public long getStoreId() throws SQLException {
+    return database.getStoreId();
+  }
+
+  @Override
   public long getHighestToken() throws SQLException {
     return database.execute(
         (dialect, connection) ->
@@ -107,8 +139,13 @@ public final class JdbcCheckpointStore implements CheckpointStore, AutoCloseable
 
   @Override
   public List<String> takeWakeUps(Poll poll) throws SQLException {
-    return database.execute(
-        (dialect, connection) -> new WakeUpTable(dialect, connection, poll).takeWakeUps());
+    long previousMillis = pollMillisByKind.getOrDefault(poll.kind(), 0L);
+    List<String> names =
+        database.executeForCluster(
+            (dialect, connection) ->
+                new WakeUpTable(dialect, connection, poll).takeWakeUps(previousMillis));
+    pollMillisByKind.put(poll.kind(), poll.nowMillis());
+    return names;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.Reply;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The outputs of one durable actor, in order, each waiting for a version of the state. */
@@ -21,6 +22,7 @@ final class OutputGate {
     final @Nullable Reply<?> reply;
     final int byteCount;
     long version = UNSEALED;
+    @Nullable Consumer<String> drop;
 
     Output(Runnable release, @Nullable Reply<?> reply, int byteCount) {
       this.release = release;
@@ -43,6 +45,12 @@ final class OutputGate {
       throw new IllegalStateException(
           "the outputs that wait for a write exceed " + MAX_HELD_BYTES + " bytes");
     }
+  }
+
+  /** Adds a one-way message; {@code drop} receives the cause if it is never released. */
+  void addMessage(Runnable release, Consumer<String> drop, int payloadLength) {
+    addOutput(release, null, payloadLength);
+    outputs.getLast().drop = drop;
   }
 
   /** Makes the outputs of the callback that has just returned wait for {@code version}. */
@@ -73,7 +81,30 @@ final class OutputGate {
     }
   }
 
+  /** Discards the outputs of the running callback. */
+  void discardUnsealedOutputs(String cause) {
+    discardFrom(UNSEALED, cause);
+  }
+
+  void discardOutputs(String cause) {
+    discardFrom(0, cause);
+  }
+
   boolean isBacklogged() {
     return heldBytes > BACKLOG_BYTES;
+  }
+
+  private void discardFrom(long version, String cause) {
+    for (Output output : outputs) {
+      if (output.version >= version) {
+        heldBytes -= output.byteCount;
+        if (output.reply != null) {
+          output.reply.fail(cause);
+        } else if (output.drop != null) {
+          output.drop.accept(cause);
+        }
+      }
+    }
+    outputs.removeIf(output -> output.version >= version);
   }
 }

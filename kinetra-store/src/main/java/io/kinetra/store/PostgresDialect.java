@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,13 +88,27 @@ final class PostgresDialect implements SqlDialect {
           SELECT kind, name, (?::bigint[])[number], (?::bigint[])[number], (?::text[])[number] FROM input
           WHERE (?::boolean[])[number] AND ((kind, name) IN (SELECT kind, name FROM written)) IS TRUE"""
           + WakeUpTable.ON_CONFLICT_SQL
-          + ")";
+          // A host that dies before its first poll must expire too.
+          + " RETURNING kind, host), hosts AS (INSERT INTO kinetra_host_v1"
+          + " SELECT DISTINCT kind, host, 0 FROM woken WHERE host <> '' AND NOT EXISTS"
+          + " (SELECT FROM kinetra_host_v1 WHERE kind = woken.kind AND host = woken.host)"
+          + " ON CONFLICT DO NOTHING)";
 
   private static final String LIST_REJECTED_SQL =
       " SELECT number FROM input WHERE (kind, name) NOT IN (SELECT kind, name FROM written)";
   private static final String SAVE_SQL = WRITE_SQL + LIST_REJECTED_SQL;
   private static final String SAVE_WITH_WAKE_UPS_SQL =
       WRITE_SQL + WRITE_WAKE_UPS_SQL + LIST_REJECTED_SQL;
+  private static final String TRANSFER_SQL =
+      INPUT_SQL
+          + ", written AS ("
+          + INSERT_SQL
+          + DURABLE_ROWS_SQL
+          + ON_CLAIM_CONFLICT_SQL
+          + " AND (stored.fencing_token = excluded.fencing_token"
+          + " OR (stored.kind, stored.name, stored.fencing_token)"
+          + " IN (SELECT kind, name, (?::bigint[])[number] FROM input)) RETURNING kind, name)"
+          + LIST_REJECTED_SQL;
   private static final WakeUp UNCHANGED = new WakeUp(0, 0, "");
 
   private final PostgresDriver driver;
@@ -137,18 +152,25 @@ final class PostgresDialect implements SqlDialect {
 
   @Override
   public List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException {
-    boolean hasWakeUps = hasWakeUps(writes);
-    String sql = hasWakeUps ? SAVE_WITH_WAKE_UPS_SQL : SAVE_SQL;
-    Object[] columns =
-        Stream.concat(listColumns(writes), hasWakeUps ? listWakeUpColumns(writes) : Stream.empty())
-            .toArray();
-    Boolean[] results = new Boolean[writes.size()];
-    Arrays.fill(results, true);
-    for (int rejectedNumber :
-        execute(connection, SETTINGS_SQL, sql, row -> row.getInt(1), columns)) {
-      results[rejectedNumber - 1] = false;
-    }
-    return List.of(results);
+    return hasWakeUps(writes)
+        ? writeRows(connection, SAVE_WITH_WAKE_UPS_SQL, writes, listWakeUpColumns(writes))
+        : writeRows(connection, SAVE_SQL, writes, Stream.empty());
+  }
+
+  @Override
+  public List<Boolean> transferAll(
+      Connection connection, List<Write> claims, ToLongFunction<Write> sourceTokens)
+      throws SQLException {
+    return writeRows(
+        connection,
+        TRANSFER_SQL,
+        claims,
+        Stream.<Object>of(claims.stream().mapToLong(sourceTokens).toArray()));
+  }
+
+  @Override
+  public long getWallMillis(Connection connection) throws SQLException {
+    return queryNumber(connection, "SELECT (extract(epoch FROM now()) * 1000)::bigint");
   }
 
   @Override
@@ -173,12 +195,32 @@ final class PostgresDialect implements SqlDialect {
   }
 
   @Override
+  public void executeDurably(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    String settingsSql = SETTINGS_SQL + ", set_config('synchronous_commit', 'on', true)";
+    var unused = execute(connection, settingsSql, sql, row -> true, parameters);
+  }
+
+  @Override
   public String selectUnlockedRows(String table, String condition) {
     return "ctid = ANY (ARRAY(SELECT ctid FROM "
         + table
         + " WHERE "
         + condition
         + " FOR UPDATE SKIP LOCKED))";
+  }
+
+  private List<Boolean> writeRows(
+      Connection connection, String sql, List<Write> writes, Stream<Object> furtherColumns)
+      throws SQLException {
+    Object[] columns = Stream.concat(listColumns(writes), furtherColumns).toArray();
+    Boolean[] results = new Boolean[writes.size()];
+    Arrays.fill(results, true);
+    for (int rejectedNumber :
+        execute(connection, SETTINGS_SQL, sql, row -> row.getInt(1), columns)) {
+      results[rejectedNumber - 1] = false;
+    }
+    return List.of(results);
   }
 
   private <T> List<T> execute(

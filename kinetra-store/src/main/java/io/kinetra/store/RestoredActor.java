@@ -2,16 +2,17 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Cancellable;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.ActorFields;
+import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -31,13 +32,14 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   private final DurableKind.Definition<S, M, R> definition;
   private final DurableState<S> state;
   private final StateWriter writer;
+  private final InputGate inputGate;
   private final DurableActor<S, M, R> actor;
   private @Nullable Cancellable reminderTimer;
-  private @Nullable Cancellable messageHold;
   private long armedWakeUpVersion = -1;
   private long lastActivityNanos;
   private boolean isPersistRequested;
   private boolean isStopping;
+  private boolean isFailing;
 
   RestoredActor(
       ActorContext<M, R> context,
@@ -46,6 +48,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     super(context);
     this.definition = definition;
     this.state = state;
+    inputGate = new InputGate(context, () -> {});
     writer =
         new StateWriter(
             context,
@@ -84,7 +87,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   /** Returns null while a write is under way or the actor is stopping. */
   byte @Nullable [] saveSnapshot() {
-    if (!writer.isIdle() || isStopping) {
+    if (!writer.isIdle() || isStopping || isFailing) {
       return null;
     }
     WireWriter snapshot = new WireWriter();
@@ -119,15 +122,20 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   }
 
   void handleStop(StopReason reason) {
-    gate.failReplies("the actor stopped as " + reason + " before its write was durable");
-    actor.onStop(this, reason);
-    // After a failure the state may be half changed, and in a move it has already been sent.
-    if ((reason == StopReason.FINISHED || reason == StopReason.SHUTDOWN) && !isSaved()) {
-      writer.startWrite();
-    }
-    if (reason != StopReason.FAILED && !isPersistRequested) {
-      gate.sealOutputs(writer.getRequiredVersion());
-      gate.releaseOutputs(writer.getDurableVersion());
+    String cause = "the actor stopped as " + reason + " before its write was durable";
+    gate.failReplies(cause);
+    try {
+      actor.onStop(this, reason);
+      // After a failure the state may be half changed, and in a move it has already been sent.
+      if ((reason == StopReason.FINISHED || reason == StopReason.SHUTDOWN) && !isSaved()) {
+        writer.startWrite();
+      }
+      if (reason != StopReason.FAILED && !isPersistRequested) {
+        gate.sealOutputs(writer.getRequiredVersion());
+        gate.releaseOutputs(writer.getDurableVersion());
+      }
+    } finally {
+      gate.discardOutputs(cause);
     }
   }
 
@@ -144,7 +152,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
 
   @Override
   void runCallback(Runnable callback) {
-    if (isStopping) {
+    if (isStopping || isFailing) {
       return;
     }
     callback.run();
@@ -233,14 +241,10 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
     gate.releaseOutputs(writer.getDurableVersion());
     String overdueCause = writer.findOverdueCause();
     if (overdueCause != null) {
-      gate.failReplies(overdueCause);
-    }
-    boolean holdsMessages = overdueCause == null && (isStopping || gate.isBacklogged());
-    if (holdsMessages && messageHold == null) {
-      messageHold = context.holdMessages();
-    } else if (!holdsMessages && messageHold != null) {
-      messageHold.cancel();
-      messageHold = null;
+      gate.failReplies(Outcome.Unknown.STORE_FAILURE_PREFIX + overdueCause);
+      inputGate.setStoreOverdue(overdueCause);
+    } else {
+      inputGate.setClosed(isStopping || isFailing || gate.isBacklogged());
     }
   }
 
@@ -255,7 +259,7 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
       reminderTimer = null;
     }
     long dueMillis = state.reminders.getEarliestMillis();
-    if (dueMillis != Long.MAX_VALUE && !isStopping) {
+    if (dueMillis != Long.MAX_VALUE && !isStopping && !isFailing) {
       long delayMillis = Math.max(0, dueMillis - getWallTime().toEpochMilli());
       long delayNanos =
           TimeUnit.MILLISECONDS.toNanos(Math.min(delayMillis, MAX_REMINDER_DELAY_MILLIS));
@@ -264,18 +268,44 @@ final class RestoredActor<S, M, R> extends GatedContext<M, R> implements Durable
   }
 
   private void fireReminder() {
-    Map.Entry<String, Instant> reminder = state.reminders.findEarliest();
-    if (reminder == null || isStopping || reminder.getValue().isAfter(getWallTime())) {
+    Reminders.Reminder reminder = state.reminders.findEarliest();
+    if (reminder == null || isStopping || reminder.attemptTime().isAfter(getWallTime())) {
       armReminderTimer();
       return;
     }
     lastActivityNanos = getNanoTime();
-    state.reminders.remove(reminder.getKey());
-    state.markWakeUpChanged();
-    runCallback(() -> actor.onReminder(this, reminder.getKey(), reminder.getValue()));
+    runCallback(() -> runReminder(reminder));
     // If the handler persisted nothing, its outputs leave before the removal is written.
     writer.requireCurrentVersion();
     writer.flush();
+  }
+
+  /**
+   * If the handler throws, the actor fails only after the earlier changes and the time of the next
+   * attempt are durable. So no request is lost to the failure, and the successor serves meanwhile.
+   */
+  private void runReminder(Reminders.Reminder reminder) {
+    StoredState previousState = state.encodeValue();
+    state.reminders.remove(reminder.name());
+    state.markWakeUpChanged();
+    try {
+      actor.onReminder(this, reminder.name(), reminder.dueTime());
+    } catch (OutOfMemoryError | ThreadAbandonedError nodeFailure) {
+      throw nodeFailure;
+    } catch (Throwable failure) {
+      gate.discardUnsealedOutputs("the reminder's handler threw " + failure);
+      state.revertTo(previousState);
+      state.reminders.postpone(reminder, getWallTime());
+      persistWakeUp();
+      isStopping = false;
+      isFailing = true;
+      gate.addOutput(
+          () -> {
+            throw failure;
+          },
+          null,
+          0);
+    }
   }
 
   private void checkIdle(long timeoutNanos) {

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * The statements of one database product. The rows of a batch have distinct names, and loads and
@@ -32,12 +33,12 @@ interface SqlDialect {
   String INSERT_SQL =
       "INSERT INTO kinetra_checkpoint_v1 AS stored (kind, name, fencing_token, sequence, state) ";
   String MAY_CLAIM_SQL =
-      " WHERE stored.fencing_token < excluded.fencing_token"
+      " WHERE (stored.fencing_token < excluded.fencing_token"
           + " OR stored.fencing_token = excluded.fencing_token AND (stored.sequence >> "
           + Write.SEQUENCE_BITS
           + ") = (excluded.sequence >> "
           + Write.SEQUENCE_BITS
-          + ")";
+          + "))";
 
   /** A repeated claim rewrites the row too, so that its commit waits for the earlier one's. */
   String ON_CLAIM_CONFLICT_SQL =
@@ -50,7 +51,7 @@ interface SqlDialect {
       " ON CONFLICT (kind, name) DO UPDATE SET fencing_token = excluded.fencing_token,"
           + " sequence = excluded.sequence, state = excluded.state"
           + MAY_CLAIM_SQL
-          + " AND stored.sequence <= excluded.sequence";
+          + " AND (stored.fencing_token < excluded.fencing_token OR stored.sequence <= excluded.sequence)";
 
   /** Reads the current row of a result. */
   interface RowReader<T> {
@@ -65,8 +66,17 @@ interface SqlDialect {
 
   List<Boolean> saveAll(Connection connection, List<Write> writes) throws SQLException;
 
+  /** See {@link CheckpointStore#transferAll}. */
+  List<Boolean> transferAll(
+      Connection connection, List<Write> claims, ToLongFunction<Write> sourceTokens)
+      throws SQLException;
+
+  long getWallMillis(Connection connection) throws SQLException;
+
   /** Returns the indexes of the existing {@code rows} that another transaction has locked. */
   BitSet findLockedRows(Connection connection, List<Write> rows) throws SQLException;
+
+  void executeDurably(Connection connection, String sql, Object... parameters) throws SQLException;
 
   /** Runs a statement that returns rows. What it changes need not be durable. */
   <T> List<T> query(Connection connection, String sql, RowReader<T> reader, Object... parameters)

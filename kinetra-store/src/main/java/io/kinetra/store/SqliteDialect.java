@@ -10,6 +10,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** A batch is one transaction, which holds the file's write lock from its start. */
 final class SqliteDialect implements SqlDialect {
@@ -69,11 +70,37 @@ final class SqliteDialect implements SqlDialect {
                 statement.setLong(4, wakeUp.wakeMillis());
                 statement.setString(5, wakeUp.host());
                 statement.executeUpdate();
+                addHost(connection, writes.get(index).writer().kind(), wakeUp.host());
               }
             }
           }
           return results;
         });
+  }
+
+  @Override
+  public List<Boolean> transferAll(
+      Connection connection, List<Write> claims, ToLongFunction<Write> sourceTokens)
+      throws SQLException {
+    return runTransaction(
+        connection,
+        () -> {
+          List<Boolean> results = new ArrayList<>();
+          for (Write claim : claims) {
+            String condition =
+                " AND stored.fencing_token IN (excluded.fencing_token, "
+                    + sourceTokens.applyAsLong(claim)
+                    + ")";
+            results.addAll(
+                upsertRows(connection, ON_CLAIM_CONFLICT_SQL + condition, List.of(claim)));
+          }
+          return results;
+        });
+  }
+
+  @Override
+  public long getWallMillis(Connection connection) {
+    return System.currentTimeMillis();
   }
 
   @Override
@@ -91,8 +118,23 @@ final class SqliteDialect implements SqlDialect {
   }
 
   @Override
+  public void executeDurably(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      SqlDialect.bind(statement, parameters).executeUpdate();
+    }
+  }
+
+  @Override
   public String selectUnlockedRows(String table, String condition) {
     return "rowid IN (SELECT rowid FROM " + table + " WHERE " + condition + ")";
+  }
+
+  private void addHost(Connection connection, String kind, String host) throws SQLException {
+    if (!host.isEmpty()) {
+      executeDurably(
+          connection, "INSERT OR IGNORE INTO kinetra_host_v1 VALUES (?, ?, 0)", kind, host);
+    }
   }
 
   private static List<Boolean> upsertRows(

@@ -1,20 +1,11 @@
 package io.kinetra.store;
 
-import io.kinetra.api.ActorSystem;
 import io.kinetra.api.ApplicationBuilder;
-import io.kinetra.api.BatchEffectHandler;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Effect;
-import io.kinetra.api.Outcome;
-import io.kinetra.api.PartialBatchException;
-import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.store.CheckpointStore.Loaded;
 import io.kinetra.store.CheckpointStore.Write;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link CheckpointStore} to a node. */
 final class StoreEffects {
@@ -31,18 +22,28 @@ final class StoreEffects {
           CheckpointStore.SAVE.maxConcurrency(),
           CheckpointStore.SAVE.timeout());
 
-  record Names(List<String> names) {}
+  /** {@code isMerged} says whether the state already has its unknown components. */
+  record MovedWrite(long sourceToken, Write write, boolean isMerged) {}
 
-  static final Effect<CheckpointStore.Poll, Names> TAKE_WAKE_UPS =
+  /**
+   * The first save of a state that has moved. It writes nothing unless the source still holds the
+   * claim: another activation may have had later states confirmed since.
+   */
+  static final Effect<MovedWrite, Loaded> TRANSFER_AND_SAVE =
+      new Effect<>(
+          "kinetra.checkpoint.transfer_and_save",
+          Codecs.forType(MovedWrite.class),
+          LOAD_AND_SAVE.outputCodec(),
+          LOAD_AND_SAVE.maxConcurrency(),
+          LOAD_AND_SAVE.timeout());
+
+  record TakenWakeUps(List<String> names, long leaseEndMillis) {}
+
+  static final Effect<CheckpointStore.Poll, TakenWakeUps> TAKE_WAKE_UPS =
       new Effect<>(
           "kinetra.checkpoint.take_wake_ups",
           Codecs.forType(CheckpointStore.Poll.class),
-          Codecs.forType(Names.class));
-
-  private static final Effect<Boolean, Long> GET_HIGHEST_TOKEN =
-      new Effect<>("kinetra.checkpoint.get_highest_token", Codecs.BOOLEAN, Codecs.LONG);
-  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+          Codecs.forType(TakenWakeUps.class));
 
   private StoreEffects() {}
 
@@ -50,83 +51,20 @@ final class StoreEffects {
     builder
         .addBatchEffect(CheckpointStore.LOAD, store::loadAll)
         .addBatchEffect(CheckpointStore.SAVE, store::saveAll)
-        .addBatchEffect(LOAD_AND_SAVE, writes -> loadAndSaveAll(store, writes))
-        .addEffect(GET_HIGHEST_TOKEN, unused -> store.getHighestToken())
-        .addEffect(TAKE_WAKE_UPS, poll -> new Names(store.takeWakeUps(poll)))
-        .addStartTask(system -> reportHighestToken(system, MIN_RETRY_NANOS));
+        .addBatchEffect(
+            LOAD_AND_SAVE,
+            writes ->
+                FirstSaves.saveAll(
+                    store, writes.stream().map(write -> new MovedWrite(0, write, false)).toList()))
+        .addBatchEffect(TRANSFER_AND_SAVE, writes -> FirstSaves.saveAll(store, writes))
+        .addEffect(TAKE_WAKE_UPS, poll -> takeWakeUps(store, poll))
+        .setFencedStore(store);
   }
 
-  /** Lets a cluster that is younger than its store issue tokens above every stored claim. */
-  private static void reportHighestToken(ActorSystem system, long retryNanos) {
-    system.runEffect(
-        GET_HIGHEST_TOKEN,
-        true,
-        outcome -> {
-          if (outcome instanceof Outcome.Ok<Long> ok) {
-            system.raiseFencingTokenFloor(ok.value());
-          } else {
-            system.schedule(
-                retryNanos,
-                () -> reportHighestToken(system, Math.min(2 * retryNanos, MAX_RETRY_NANOS)));
-          }
-        });
-  }
-
-  private static List<Loaded> loadAndSaveAll(CheckpointStore store, List<Write> writes)
+  /** All nodes lease by the store's clock, so that one node's wrong clock delays nothing. */
+  private static TakenWakeUps takeWakeUps(CheckpointStore store, CheckpointStore.Poll nodePoll)
       throws Exception {
-    BatchSteps steps = new BatchSteps();
-    List<@Nullable Loaded> results =
-        steps.run(store::loadAll, writes.stream().map(Write::writer).toList());
-    List<Write> mergedWrites = new ArrayList<>();
-    List<Integer> indexes = new ArrayList<>();
-    for (int index = 0; index < writes.size(); index++) {
-      Loaded loaded = results.get(index);
-      try {
-        if (loaded != null && loaded.isOwner()) {
-          mergedWrites.add(mergeWrite(writes.get(index), loaded));
-          indexes.add(index);
-        }
-      } catch (IncompatibleSchemaException e) {
-        // The activation finds the same conflict in the state that it gets back.
-      }
-    }
-    List<@Nullable Boolean> saveResults = steps.run(store::saveAll, mergedWrites);
-    for (int index = 0; index < indexes.size(); index++) {
-      Boolean isSaved = saveResults.get(index);
-      if (isSaved == null || !isSaved) {
-        results.set(indexes.get(index), isSaved == null ? null : new Loaded(false, null));
-      }
-    }
-    return steps.finish(results);
-  }
-
-  private static Write mergeWrite(Write write, Loaded loaded) {
-    StoredState state = StoredState.fromBytes(Objects.requireNonNull(write.state()));
-    StateRewriter rewriter = StateRewriter.createForFirstSave(loaded.state(), state.schema());
-    return new Write(
-        write.writer(), write.sequence(), rewriter.rewrite(state).toBytes(), write.wakeUp());
-  }
-
-  /** Lets the rows that one step of a batch has completed go on to the next. */
-  private static final class BatchSteps {
-    private @Nullable PartialBatchException failure;
-
-    @SuppressWarnings("unchecked") // A partial batch has results of the step's output type.
-    <I, O> List<@Nullable O> run(BatchEffectHandler<I, O> step, List<I> inputs) throws Exception {
-      try {
-        return new ArrayList<>(step.handle(inputs));
-      } catch (PartialBatchException partial) {
-        failure = partial;
-        return new ArrayList<>((List<O>) partial.getResults());
-      }
-    }
-
-    <O> List<O> finish(List<@Nullable O> results) {
-      if (failure != null) {
-        throw new PartialBatchException(
-            results, (Exception) Objects.requireNonNull(failure.getCause()));
-      }
-      return results;
-    }
+    CheckpointStore.Poll poll = nodePoll.withNowMillis(store.getWallMillis(nodePoll.nowMillis()));
+    return new TakenWakeUps(store.takeWakeUps(poll), poll.getLeaseEndMillis());
   }
 }

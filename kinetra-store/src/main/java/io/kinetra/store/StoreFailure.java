@@ -60,6 +60,11 @@ final class StoreFailure extends SQLException {
     return new StoreFailure(problem, false, driverFailure);
   }
 
+  static StoreFailure createMismatch() {
+    return new StoreFailure(
+        "of this node is not the cluster's", true, new SQLException("the ids differ"));
+  }
+
   /** Returns whether {@code failure} comes from a server that has become a standby. */
   static boolean isFromStandby(SQLException failure) {
     return READ_ONLY_STATE.equals(failure.getSQLState());

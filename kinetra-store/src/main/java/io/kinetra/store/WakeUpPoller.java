@@ -8,8 +8,11 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.store.CheckpointStore.Poll;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,25 +24,36 @@ final class WakeUpPoller {
   /** The pause after a full batch. It keeps a node's backlog from starving its other writes. */
   private static final long BACKLOG_INTERVAL_MILLIS = 50;
 
-  private final ActorSystem system;
+  /**
+   * A stop is reported again, because its row may be locked, or the actor's last write still under
+   * way.
+   */
+  private static final List<Duration> STOP_REPORT_DELAYS =
+      List.of(Duration.ZERO, Duration.ofSeconds(3), Duration.ofSeconds(30));
+
   private final ActorKind<?, ?> kind;
   private final boolean isRestarted;
 
   /** The taken wake-ups whose actors were found running, for the next poll to postpone. */
   private List<Poll.Running> runningActors = new ArrayList<>();
 
+  private final NavigableSet<String> stoppedNames = new TreeSet<>();
   private long lastPollNanos;
   private boolean hasPolled;
 
-  WakeUpPoller(ActorSystem system, ActorKind<?, ?> kind, boolean isRestarted) {
-    this.system = system;
+  WakeUpPoller(ActorKind<?, ?> kind, boolean isRestarted) {
     this.kind = kind;
     this.isRestarted = isRestarted;
   }
 
-  void poll() {
+  void handleStop(ActorSystem system, ActorRef<?, ?> actor) {
+    STOP_REPORT_DELAYS.forEach(
+        delay -> system.schedule(delay, () -> stoppedNames.add(actor.getName())));
+  }
+
+  void poll(ActorSystem system) {
     if (!system.isReady()) {
-      schedulePoll(WakeUps.POLL_INTERVAL_MILLIS);
+      schedulePoll(system, WakeUps.POLL_INTERVAL_MILLIS);
       return;
     }
     long startNanos = system.getNanoTime();
@@ -47,37 +61,43 @@ final class WakeUpPoller {
         !hasPolled
             || TimeUnit.NANOSECONDS.toMillis(startNanos - lastPollNanos)
                 > WakeUps.HOST_TIMEOUT_MILLIS;
+    if (isHostNew) {
+      stoppedNames.clear(); // The next successful poll makes all of this host's wake-ups due.
+    }
     Poll poll =
         new Poll(
             kind.name(),
             system.getWallTime().toEpochMilli(),
             isRestarted ? system.getNodeAddress() : "",
             isHostNew,
-            runningActors);
+            runningActors,
+            stoppedNames.stream().limit(WakeUps.MAX_TAKEN_COUNT).toList());
+    poll.stoppedNames().forEach(stoppedNames::remove);
     runningActors = new ArrayList<>();
     system.runEffect(
         StoreEffects.TAKE_WAKE_UPS,
         poll,
         outcome -> {
-          List<String> names = List.of();
-          if (outcome instanceof Outcome.Ok<StoreEffects.Names> ok) {
-            hasPolled = true;
-            lastPollNanos = startNanos;
-            names = ok.value().names();
+          if (!(outcome instanceof Outcome.Ok<StoreEffects.TakenWakeUps> ok)) {
+            stoppedNames.addAll(poll.stoppedNames());
+            schedulePoll(system, WakeUps.POLL_INTERVAL_MILLIS);
+            return;
           }
-          schedulePoll(
-              names.size() == WakeUps.MAX_TAKEN_COUNT
-                  ? BACKLOG_INTERVAL_MILLIS
-                  : WakeUps.POLL_INTERVAL_MILLIS);
-          names.forEach(name -> wakeActor(kind.getRef(name), poll.getLeaseEndMillis()));
+          hasPolled = true;
+          lastPollNanos = startNanos;
+          List<String> names = ok.value().names();
+          boolean hasBacklog =
+              Math.max(names.size(), stoppedNames.size()) >= WakeUps.MAX_TAKEN_COUNT;
+          schedulePoll(system, hasBacklog ? BACKLOG_INTERVAL_MILLIS : WakeUps.POLL_INTERVAL_MILLIS);
+          names.forEach(name -> wakeActor(system, kind.getRef(name), ok.value().leaseEndMillis()));
         });
   }
 
-  private void schedulePoll(long delayMillis) {
-    system.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::poll);
+  private void schedulePoll(ActorSystem system, long delayMillis) {
+    system.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> poll(system));
   }
 
-  private void wakeActor(ActorRef<?, ?> ref, long leaseEndMillis) {
+  private void wakeActor(ActorSystem system, ActorRef<?, ?> ref, long leaseEndMillis) {
     if (!isRestarted) {
       system.create(ref, Placement.PRIMARY, unused -> {});
       return;

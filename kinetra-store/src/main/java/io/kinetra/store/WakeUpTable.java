@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The statements of {@link CheckpointStore#takeWakeUps}. None waits for a lock, and none needs a
@@ -44,9 +45,20 @@ final class WakeUpTable {
     this.poll = poll;
   }
 
-  List<String> takeWakeUps() throws SQLException {
+  /** {@code previousMillis} is the time of this store's previous successful poll of the kind. */
+  List<String> takeWakeUps(long previousMillis) throws SQLException {
+    if (WakeUps.hasClockSteppedBack(previousMillis, poll.nowMillis())) {
+      executeUpdate(
+          createUpdate(
+              "kinetra_wake_up_v1",
+              "wake_millis = due_millis",
+              "kind = ? AND wake_millis > ? AND due_millis < wake_millis AND " + PENDING_SQL),
+          poll.kind(),
+          poll.getLeaseEndMillis());
+    }
     if (!poll.host().isEmpty()) {
       postponeRunningActors();
+      wakeStoppedActors();
       renewHost();
       wakeActorsOfExpiredHosts();
     }
@@ -86,6 +98,21 @@ final class WakeUpTable {
     }
   }
 
+  private void wakeStoppedActors() throws SQLException {
+    if (!poll.stoppedNames().isEmpty()) {
+      String condition =
+          "kind = ? AND host = ? AND name IN (?"
+              + ", ?".repeat(poll.stoppedNames().size() - 1)
+              + ")";
+      executeUpdate(
+          createUpdate("kinetra_wake_up_v1", "wake_millis = 0", condition),
+          Stream.concat(
+                  Stream.of(poll.kind(), poll.host()),
+                  poll.stoppedNames().stream().map(name -> name.getBytes(StandardCharsets.UTF_8)))
+              .toArray());
+    }
+  }
+
   private void renewHost() throws SQLException {
     executeUpdate(
         "INSERT INTO kinetra_host_v1 VALUES (?, ?, ?)"
@@ -102,10 +129,17 @@ final class WakeUpTable {
   private void wakeActorsOfExpiredHosts() throws SQLException {
     long nextExpiryMillis = poll.nowMillis() + WakeUps.HOST_TIMEOUT_MILLIS;
     String expireSql =
-        createUpdate("kinetra_host_v1", "expiry_millis = ?", "kind = ? AND expiry_millis < ?");
+        createUpdate(
+            "kinetra_host_v1",
+            "expiry_millis = ?",
+            "kind = ? AND expiry_millis NOT BETWEEN ? AND ?");
     for (String host :
         queryNames(
-            expireSql + " RETURNING host", nextExpiryMillis, poll.kind(), poll.nowMillis())) {
+            expireSql + " RETURNING host",
+            nextExpiryMillis,
+            poll.kind(),
+            poll.nowMillis(),
+            WakeUps.getMaxExpiryMillis(poll.nowMillis()))) {
       if (wakeActorsOf(host) == 0) {
         executeUpdate(
             "DELETE FROM kinetra_host_v1 WHERE kind = ? AND host = ? AND expiry_millis = ?",

@@ -17,7 +17,7 @@ final class WakeUps {
   /** How long a host may miss its polls, before the actors that name it are looked up. */
   static final long HOST_TIMEOUT_MILLIS = 4_000;
 
-  /** How often a restarted actor is looked up although its host polls; it may have thrown. */
+  /** How often a restarted actor is looked up although its host polls and reports no stop. */
   static final long CHECK_INTERVAL_MILLIS = 300_000;
 
   /** Covers one poll interval and a second attempt. */
@@ -41,5 +41,18 @@ final class WakeUps {
    */
   static boolean isNear(long reminderMillis, long nowMillis) {
     return reminderMillis <= nowMillis + LEAD_MILLIS + POLL_INTERVAL_MILLIS;
+  }
+
+  /**
+   * Returns whether leases from before {@code nowMillis} may end much too late, and must be
+   * revoked.
+   */
+  static boolean hasClockSteppedBack(long previousMillis, long nowMillis) {
+    return nowMillis < previousMillis - POLL_INTERVAL_MILLIS;
+  }
+
+  /** A later expiry of a host is from before a step of the clock, and counts as passed. */
+  static long getMaxExpiryMillis(long nowMillis) {
+    return nowMillis + 2 * HOST_TIMEOUT_MILLIS;
   }
 }

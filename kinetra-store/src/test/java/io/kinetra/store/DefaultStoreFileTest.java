@@ -89,4 +89,15 @@ class DefaultStoreFileTest {
                     new NodeEnvironment(null, false, () -> 1), existing.getParent(), root))
         .hasMessageContainingAll("KINETRA_STORE_URL", existing.toString());
   }
+
+  @Test
+  void startsNoEmptyStoreForAClusterOfTheFirstRelease() throws IOException {
+    NodeEnvironment node =
+        new NodeEnvironment(root.resolve("cluster/data"), true, () -> 1, () -> 0, true);
+    Path file = createFile("checkout");
+
+    assertThatThrownBy(() -> new DefaultStoreFile(node, root.resolve("elsewhere"), root))
+        .hasMessageContaining("start once from that directory");
+    assertThat(new DefaultStoreFile(node, file.getParent(), root).resolveFile()).isEqualTo(file);
+  }
 }

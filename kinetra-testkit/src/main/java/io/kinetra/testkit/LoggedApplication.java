@@ -1,6 +1,7 @@
 package io.kinetra.testkit;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
@@ -9,6 +10,7 @@ import io.kinetra.api.BatchEffectHandler;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
+import io.kinetra.api.FencedStore;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -17,65 +19,83 @@ import java.util.function.Consumer;
 record LoggedApplication(Application application, int node, CallLog log) implements Application {
   @Override
   public void configure(ApplicationBuilder target) {
-    application.configure(
-        new ApplicationBuilder() {
-          @Override
-          public ApplicationBuilder addKind(ActorKind<?, ?> kind) {
-            target.addKind(wrapKind(kind));
-            if (kind.factory() instanceof Application parts) {
-              parts.configure(this);
-            }
-            return this;
-          }
+    application.configure(new LoggingBuilder(target));
+  }
 
-          @Override
-          public <I, O> ApplicationBuilder addEffect(
-              Effect<I, O> effect, EffectHandler<I, O> handler) {
-            target.addEffect(
-                effect,
-                handler instanceof AsyncEffectHandler<I, O> async
-                    ? EffectHandler.ofAsync(
-                        input ->
-                            async
-                                .start(logInput(effect, input))
-                                .thenApply(output -> logOutput(effect, output)))
-                    : input -> logOutput(effect, handler.handle(logInput(effect, input))));
-            return this;
-          }
+  private final class LoggingBuilder implements ApplicationBuilder {
+    private final ApplicationBuilder target;
 
-          @Override
-          public <I, O> ApplicationBuilder addBatchEffect(
-              Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
-            target.addBatchEffect(
-                effect,
-                inputs -> {
-                  inputs.forEach(input -> logInput(effect, input));
-                  List<O> outputs = handler.handle(inputs);
-                  outputs.forEach(output -> logOutput(effect, output));
-                  return outputs;
-                });
-            return this;
-          }
+    LoggingBuilder(ApplicationBuilder target) {
+      this.target = target;
+    }
 
-          @Override
-          public ApplicationBuilder setVersion(String version) {
-            target.setVersion(version);
-            return this;
-          }
+    @Override
+    public ApplicationBuilder addKind(ActorKind<?, ?> kind) {
+      target.addKind(wrapKind(kind));
+      if (kind.factory() instanceof Application parts) {
+        parts.configure(this);
+      }
+      return this;
+    }
 
-          @Override
-          public ApplicationBuilder addDeadLetterHandler(
-              BiConsumer<ActorSystem, DeadLetter> handler) {
-            target.addDeadLetterHandler(handler);
-            return this;
-          }
+    @Override
+    public <I, O> ApplicationBuilder addEffect(Effect<I, O> effect, EffectHandler<I, O> handler) {
+      target.addEffect(
+          effect,
+          handler instanceof AsyncEffectHandler<I, O> async
+              ? EffectHandler.ofAsync(
+                  input ->
+                      async
+                          .start(logInput(effect, input))
+                          .thenApply(output -> logOutput(effect, output)))
+              : input -> logOutput(effect, handler.handle(logInput(effect, input))));
+      return this;
+    }
 
-          @Override
-          public ApplicationBuilder addStartTask(Consumer<ActorSystem> task) {
-            target.addStartTask(task);
-            return this;
-          }
-        });
+    @Override
+    public <I, O> ApplicationBuilder addBatchEffect(
+        Effect<I, O> effect, BatchEffectHandler<I, O> handler) {
+      target.addBatchEffect(
+          effect,
+          inputs -> {
+            inputs.forEach(input -> logInput(effect, input));
+            List<O> outputs = handler.handle(inputs);
+            outputs.forEach(output -> logOutput(effect, output));
+            return outputs;
+          });
+      return this;
+    }
+
+    @Override
+    public ApplicationBuilder setVersion(String version) {
+      target.setVersion(version);
+      return this;
+    }
+
+    @Override
+    public ApplicationBuilder addDeadLetterHandler(BiConsumer<ActorSystem, DeadLetter> handler) {
+      target.addDeadLetterHandler(handler);
+      return this;
+    }
+
+    @Override
+    public ApplicationBuilder setFencedStore(FencedStore store) {
+      target.setFencedStore(store);
+      return this;
+    }
+
+    @Override
+    public ApplicationBuilder addStopHandler(
+        ActorKind<?, ?> kind, BiConsumer<ActorSystem, ActorRef<?, ?>> handler) {
+      target.addStopHandler(kind, handler);
+      return this;
+    }
+
+    @Override
+    public ApplicationBuilder addStartTask(Consumer<ActorSystem> task) {
+      target.addStartTask(task);
+      return this;
+    }
   }
 
   private <I> I logInput(Effect<I, ?> effect, I input) {

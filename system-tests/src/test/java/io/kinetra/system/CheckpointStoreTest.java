@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.CheckpointStore.Poll;
+import io.kinetra.store.CheckpointStore.Transfer;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
@@ -140,6 +141,26 @@ class CheckpointStoreTest {
     assertThat(store.getHighestToken()).isEqualTo(Long.MAX_VALUE);
   }
 
+  @ParameterizedTest
+  @MethodSource("openStores")
+  void transfersAClaimOnlyFromItsHolder(CheckpointStore store) throws Exception {
+    Writer rival = createWriter("taken", 12);
+    Writer source = createWriter("moved", 12);
+    save(store, rival, 1, "rival");
+    save(store, source, 1, "source");
+    List<Transfer> transfers =
+        List.of(
+            new Transfer(11, createWriter("taken", 20)),
+            new Transfer(12, createWriter("moved", 20)));
+
+    assertThat(store.transferAll(transfers)).containsExactly(false, true);
+    assertThat(store.transferAll(transfers)).as("repeated").containsExactly(false, true);
+
+    assertThat(save(store, rival, 2, "later")).isTrue();
+    assertThat(save(store, source, 2, "late")).isFalse();
+    assertThat(loadText(store, createWriter("moved", 20))).isEqualTo("source");
+  }
+
   private static Write createWakeUp(String kind, String name, long token, WakeUp wakeUp) {
     return new Write(new Writer(kind, name, token), 1, null, wakeUp);
   }
@@ -214,6 +235,32 @@ class CheckpointStoreTest {
 
     assertThat(poll(store, "realm", 2_000, "host-a"))
         .containsExactlyInAnyOrder("low-token", "other-host");
+  }
+
+  @ParameterizedTest
+  @MethodSource("openStores")
+  void wakesAnActorThatHasStoppedOnALiveHostOrWhoseHostNeverPolled(CheckpointStore store)
+      throws Exception {
+    for (String name : List.of("stopped", "running", "moved")) {
+      String host = name.equals("moved") ? "host-b" : "host-a";
+      store.save(createWakeUp("zone", name, 1, new WakeUp(WakeUp.NEVER, 300_000, host)));
+    }
+
+    assertThat(
+            store.takeWakeUps(
+                new Poll("zone", 0, "host-a", false, List.of(), List.of("stopped", "moved"))))
+        .containsExactly("stopped");
+    assertThat(poll(store, "zone", 1_000, "host-a")).containsExactly("moved");
+  }
+
+  @ParameterizedTest
+  @MethodSource("openStores")
+  void revokesTheLeasesOfAClockThatWasAhead(CheckpointStore store) throws Exception {
+    store.save(createWakeUp("clock", "a", 1, new WakeUp(20_000, 20_000, "")));
+    assertThat(poll(store, "clock", 3_600_000, "")).containsExactly("a");
+
+    assertThat(poll(store, "clock", 3_000, "")).isEmpty();
+    assertThat(poll(store, "clock", 20_000, "")).containsExactly("a");
   }
 
   @ParameterizedTest

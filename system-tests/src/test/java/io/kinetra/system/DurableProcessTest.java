@@ -19,22 +19,25 @@ import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Durable actors on real processes with PostgreSQL. These take minutes, so they run on request. */
-@EnabledIfSystemProperty(named = "kinetra.long_tests", matches = "true")
+/** Durable actors on real processes with PostgreSQL. {@code kinetra.long_tests} raises the load. */
+@Execution(ExecutionMode.CONCURRENT)
 class DurableProcessTest {
-  private static final int REMINDER_COUNT = Integer.getInteger("kinetra.reminder_count", 1_000_000);
-  private static final int REMINDERS_PER_SECOND = 4_000;
+  private static final boolean IS_LONG = Boolean.getBoolean("kinetra.long_tests");
+  private static final int REMINDER_COUNT =
+      Integer.getInteger("kinetra.reminder_count", IS_LONG ? 1_000_000 : 4_000);
+  private static final int REMINDERS_PER_SECOND = IS_LONG ? 4_000 : 100;
   private static final int SETTER_COUNT = 2_000;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
   private static void waitForPurchases(PurchaseLoad load) throws Exception {
-    int count = load.getAcknowledgedCount() + 5_000;
+    int count = load.getAcknowledgedCount() + (IS_LONG ? 5_000 : 500);
     waitUntil(() -> load.getAcknowledgedCount() >= count);
   }
 
@@ -54,7 +57,7 @@ class DurableProcessTest {
           "ALTER SYSTEM SET synchronous_standby_names = '*'",
           "ALTER SYSTEM SET synchronous_commit = off",
           "SELECT pg_reload_conf()");
-      for (int client = 0; client < 200; client++) {
+      for (int client = 0; client < (IS_LONG ? 200 : 40); client++) {
         cluster.getClient().execute(load::startClient);
       }
       for (int host = 0; host < DurableCluster.HOST_COUNT; host++) {
@@ -115,11 +118,12 @@ class DurableProcessTest {
   }
 
   @Test
-  void rollsForwardBackAndForwardWithoutLoss() throws Exception {
+  void rollsForwardBackAndForwardBehindAPoolerWithoutLoss() throws Exception {
     int actorCount = 900;
     VisitLoad load = new VisitLoad(actorCount, Duration.ofMillis(100));
     try (PostgresServer postgres = new PostgresServer();
-        DurableCluster cluster = new DurableCluster(directory, postgres.getUrl())) {
+        PgBouncer pooler = new PgBouncer(postgres);
+        DurableCluster cluster = new DurableCluster(directory, pooler.getUrl())) {
       cluster.getClient().execute(load::start);
       waitUntil(() -> load.getAnsweredCount() == actorCount * 2 / 3);
 
@@ -139,7 +143,7 @@ class DurableProcessTest {
     try (PostgresServer postgres = new PostgresServer();
         DurableCluster cluster = new DurableCluster(directory, postgres.getUrl())) {
       long spanMillis = 1_000L * REMINDER_COUNT / REMINDERS_PER_SECOND;
-      long firstMillis = System.currentTimeMillis() + 15_000 + spanMillis / 2;
+      long firstMillis = System.currentTimeMillis() + 15_000 + REMINDER_COUNT / 8;
       CountDownLatch setters = new CountDownLatch(SETTER_COUNT);
       for (int setter = 0; setter < SETTER_COUNT; setter++) {
         int index = setter;
@@ -190,7 +194,9 @@ class DurableProcessTest {
     List<Alarm.State> states = new ArrayList<>();
     try (Connection connection = DriverManager.getConnection(postgres.getUrl());
         Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery("SELECT state FROM kinetra_checkpoint_v1")) {
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT state FROM kinetra_checkpoint_v1 WHERE kind = 'alarm'")) {
       while (rows.next()) {
         states.add(Codecs.fromBytes(Codecs.forType(Alarm.State.class), rows.getBytes(1)));
       }

@@ -2,15 +2,20 @@ package io.kinetra.system;
 
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Application;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.process.FreePorts;
+import io.kinetra.store.CheckpointStore.WakeUp;
+import io.kinetra.store.CheckpointStore.Write;
+import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.Checkpoints;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.net.URI;
@@ -19,14 +24,23 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The JDBC store as part of real nodes. */
+@Execution(ExecutionMode.CONCURRENT)
 class StoreOnNodesTest {
   private static final int NAME_COUNT = 20;
 
@@ -117,5 +131,127 @@ class StoreOnNodesTest {
       waitUntil(() -> get(address, "/health/ready").statusCode() == 200);
       assertThat(get(address, "/metrics").body()).contains("kinetra_store_up 1");
     }
+  }
+
+  @Test
+  void admitsNoNodeWithAnotherStore() throws Exception {
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.openEmbedded(directory.resolve("a.db"));
+        JdbcCheckpointStore other = JdbcCheckpointStore.openEmbedded(directory.resolve("b.db"));
+        EmbeddedCluster cluster = new EmbeddedCluster(1, store);
+        EmbeddedCluster joiners = new EmbeddedCluster(1, other)) {
+      KinetraNode member = cluster.startAll(builder -> builder).get(0);
+
+      KinetraNode joiner =
+          joiners.startNode(0, builder -> builder.seeds(List.of(cluster.getAddress(0))));
+
+      waitUntil(
+          () -> joiner.getStatus().blocker().contains("checkpoint store is " + other.getStoreId()));
+      assertThat(member.getStatus().members()).hasSize(1);
+    }
+  }
+
+  /** The third node's store first answers after that node has joined. */
+  @Test
+  void endsANodeWhoseStoreIsNotTheClustersBeforeItSavesAnything() throws Exception {
+    Path otherFile = directory.resolve("other/a.db");
+    AtomicInteger index = new AtomicInteger();
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.openEmbedded(directory.resolve("a.db"));
+        JdbcCheckpointStore other = JdbcCheckpointStore.openEmbedded(otherFile);
+        EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> builder.addKind(REGISTER))) {
+      List<KinetraNode> nodes =
+          cluster.startAll(
+              builder -> builder.addApplication(index.getAndIncrement() < 2 ? store : other));
+      waitUntil(
+          () ->
+              nodes.get(2).create(REGISTER.getRef("r0"), Placement.LOCAL).get()
+                  instanceof Outcome.Ok);
+      nodes.get(0).tell(REGISTER.getRef("r0"), 1L).get();
+
+      Files.createDirectory(otherFile.getParent());
+
+      assertThatThrownBy(() -> nodes.get(2).getTermination().get(1, TimeUnit.MINUTES))
+          .hasMessageContaining(
+              "id=" + other.getStoreId() + ", but the cluster's has id=" + store.getStoreId());
+      assertThat(other.getHighestToken()).isZero();
+      exchange(nodes.get(0), 0, 2);
+    }
+  }
+
+  @Test
+  void usesOneStoreDirectlyAndThroughAPoolerAndWakesActorsByItsClock() throws Exception {
+    AtomicInteger index = new AtomicInteger();
+    try (PostgresServer postgres = new PostgresServer();
+        PgBouncer pooler = new PgBouncer(postgres);
+        JdbcCheckpointStore direct = JdbcCheckpointStore.open(postgres.getUrl());
+        JdbcCheckpointStore pooled = JdbcCheckpointStore.open(pooler.getUrl());
+        EmbeddedCluster cluster =
+            new EmbeddedCluster(2, builder -> builder.addKind(Alarm.KIND).addKind(Wallet.KIND))) {
+      long storedToken = 5_000_000L << 36;
+      long dueMillis = System.currentTimeMillis() + 600_000;
+      direct.save(
+          new Write(
+              new Writer("alarm", "a", storedToken),
+              1,
+              null,
+              new WakeUp(dueMillis, dueMillis, "")));
+      KinetraNode node =
+          cluster
+              .startAll(
+                  builder ->
+                      index.getAndIncrement() == 0
+                          ? builder.addApplication(direct)
+                          : builder
+                              .addApplication(pooled)
+                              .wallClock(() -> System.currentTimeMillis() + 3_600_000))
+              .get(0);
+
+      waitUntil(() -> buyInAllWallets(node).stream().allMatch(Outcome.Ok.class::isInstance));
+      Thread.sleep(2_000);
+
+      assertThat(
+              postgres.queryNumber(
+                  "SELECT min(fencing_token) FROM kinetra_checkpoint_v1 WHERE kind = 'wallet'"))
+          .isGreaterThan(storedToken);
+      assertThat(postgres.queryNumber("SELECT wake_millis FROM kinetra_wake_up_v1"))
+          .isEqualTo(dueMillis);
+    }
+  }
+
+  @Test
+  void servesAllOtherActorsWhileTwoRowsAreLocked() throws Exception {
+    try (PostgresServer postgres = new PostgresServer();
+        JdbcCheckpointStore store = JdbcCheckpointStore.open(postgres.getUrl());
+        EmbeddedCluster cluster = new EmbeddedCluster(1, builder -> builder.addKind(Wallet.KIND));
+        Connection other = DriverManager.getConnection(postgres.getUrl())) {
+      KinetraNode node = cluster.startAll(builder -> builder.addApplication(store)).get(0);
+      waitUntil(() -> buyInAllWallets(node).stream().allMatch(Outcome.Ok.class::isInstance));
+      other.setAutoCommit(false);
+      other
+          .createStatement()
+          .execute(
+              "SELECT * FROM kinetra_checkpoint_v1 WHERE name IN ('player-7', 'player-200') FOR UPDATE");
+
+      for (String expected : List.of(Outcome.Unknown.STORE_FAILURE_PREFIX, "UNAVAILABLE")) {
+        List<Outcome<Long>> outcomes = buyInAllWallets(node);
+        assertThat(
+                IntStream.range(0, 300)
+                    .filter(wallet -> !(outcomes.get(wallet) instanceof Outcome.Ok)))
+            .containsExactly(7, 200);
+        assertThat(outcomes.get(7).toString()).contains(expected, "locks this actor's row");
+      }
+
+      other.rollback();
+      waitUntil(() -> buyInAllWallets(node).stream().allMatch(Outcome.Ok.class::isInstance));
+    }
+  }
+
+  private static List<Outcome<Long>> buyInAllWallets(KinetraNode node) {
+    List<CompletableFuture<Outcome<Long>>> calls =
+        IntStream.range(0, 300)
+            .mapToObj(
+                wallet ->
+                    node.ask(PurchaseLoad.getRef(wallet), new Wallet.Buy(UUID.randomUUID(), 1)))
+            .toList();
+    return calls.stream().map(CompletableFuture::join).toList();
   }
 }

@@ -163,7 +163,24 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public Cancellable holdMessages() {
-    return startHold(1);
+    return startHold(1, 1, () -> {});
+  }
+
+  @Override
+  public Cancellable holdOneWayMessages(String refusalDetail) {
+    Cancellable hold = startHold(1, 0, () -> emit(new Output.RefuseRequests(null)));
+    emit(new Output.RefuseRequests(truncateCause(refusalDetail)));
+    return hold;
+  }
+
+  @Override
+  public <T> void tellOrDrop(ActorRef<T, ?> target, T message) {
+    Refusal refusal = canSend ? encode(target.kind().messageCodec(), message) : Refusal.UNAVAILABLE;
+    if (refusal == null) {
+      emit(new Output.Tell(target, executor.takeEncoded(), true));
+    } else {
+      dropMessage(target, message, refusal, canSend ? "" : "the sender's node has no lease");
+    }
   }
 
   @Override
@@ -181,7 +198,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public Cancellable holdMigration() {
-    return startHold(0);
+    return startHold(0, 1, () -> {});
   }
 
   @Override
@@ -369,6 +386,9 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (start.state != null) {
       created.restoreState(start.state);
     }
+    if (start.claimToken != 0) {
+      getLocal(StoreClaim.class, StoreClaim::new).fencingToken = start.claimToken;
+    }
     runAsStart(() -> created.onStart(this, start.reason));
     if (!isStopRequested) {
       emit(new Output.Started());
@@ -386,12 +406,15 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (stopping != null) {
       runStopCallback(() -> stopping.onStop(this, reason, winner));
     }
+    long claimToken = 0;
     for (int index = 0; extras != null && index < extras.locals.size(); index++) {
       runStopCallback(extras.locals.get(index)::onStop);
+      claimToken =
+          extras.locals.get(index) instanceof StoreClaim claim ? claim.fencingToken : claimToken;
     }
     canSend = false;
     actor = null;
-    emit(new Output.Stopped(reason, state, cause));
+    emit(new Output.Stopped(reason, state, cause, claimToken));
   }
 
   private void runStopCallback(Runnable callback) {
@@ -402,11 +425,11 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     }
   }
 
-  private Cancellable startHold(int messageHoldCount) {
+  private Cancellable startHold(int messageHoldCount, int moveHoldCount, Runnable endListener) {
     checkOwnTurn();
     Extras state = getExtras();
     state.messageHoldCount += messageHoldCount;
-    state.holdCount++;
+    state.holdCount += moveHoldCount;
     return new Cancellable() {
       private boolean isCancelled;
 
@@ -416,7 +439,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
           checkOwnTurn();
           isCancelled = true;
           state.messageHoldCount -= messageHoldCount;
-          state.holdCount--;
+          state.holdCount -= moveHoldCount;
+          endListener.run();
         }
       }
     };

@@ -1,6 +1,7 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
@@ -11,6 +12,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Effect;
 import io.kinetra.api.EffectHandler;
+import io.kinetra.api.FencedStore;
 import io.kinetra.api.PartialBatchException;
 import io.kinetra.api.Service;
 import io.kinetra.core.codec.ActorKey;
@@ -18,6 +20,7 @@ import io.kinetra.core.codec.MissingValueException;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.ViewNumbers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -49,6 +52,23 @@ public final class ApplicationCatalog {
       List.of(Codecs.BOOLEAN, Codecs.LONG, Codecs.STRING, Codecs.BYTES);
   private static final List<Class<?>> SCALAR_TYPES =
       List.of(Boolean.class, Long.class, String.class, byte[].class);
+
+  /** What a {@link FencedStore} reports. */
+  public record StoreSummary(long storeId, long highestToken) {
+    public StoreSummary {
+      int unusedViewNumber =
+          ViewNumbers.toViewFloor(highestToken); // It throws for an invalid token.
+    }
+  }
+
+  public static final Effect<Boolean, StoreSummary> INSPECT_STORE =
+      new Effect<>(
+          "kinetra.checkpoint.get_highest_token",
+          Codecs.BOOLEAN,
+          Codecs.of(
+              (summary, writer) ->
+                  writer.writeLong(summary.storeId()).writeLong(summary.highestToken()),
+              reader -> new StoreSummary(reader.readLong(), reader.readLong())));
 
   private record Binding<I, O>(Effect<I, O> effect, EffectHandler<I, O> handler) {
     void execute(byte[] encodedInput, Consumer<EffectResult> callback) {
@@ -196,6 +216,19 @@ public final class ApplicationCatalog {
     }
 
     @Override
+    public ApplicationBuilder setFencedStore(FencedStore store) {
+      return addEffect(
+          INSPECT_STORE, unused -> new StoreSummary(store.getStoreId(), store.getHighestToken()));
+    }
+
+    @Override
+    public ApplicationBuilder addStopHandler(
+        ActorKind<?, ?> kind, BiConsumer<ActorSystem, ActorRef<?, ?>> handler) {
+      stopHandlers.merge(kind.name(), handler, BiConsumer::andThen);
+      return this;
+    }
+
+    @Override
     public ApplicationBuilder addStartTask(Consumer<ActorSystem> task) {
       startTasks.add(task);
       return this;
@@ -204,6 +237,7 @@ public final class ApplicationCatalog {
 
   private final Int2ObjectOpenHashMap<ActorKind<?, ?>> kinds = new Int2ObjectOpenHashMap<>();
   private final Map<String, Binding<?, ?>> bindings = new TreeMap<>();
+  private final Map<String, BiConsumer<ActorSystem, ActorRef<?, ?>>> stopHandlers = new TreeMap<>();
   private final List<Consumer<ActorSystem>> startTasks = new ArrayList<>();
 
   private final List<BiConsumer<ActorSystem, DeadLetter>> deadLetterHandlers = new ArrayList<>();
@@ -224,7 +258,10 @@ public final class ApplicationCatalog {
   /** Returns what a node with this catalog and {@code roles} advertises. */
   public MemberProfile createProfile(List<String> roles) {
     return MemberProfile.of(
-        kinds.values().stream().map(ActorKind::name).toList(), String.join("+", versions), roles);
+            kinds.values().stream().map(ActorKind::name).toList(),
+            String.join("+", versions),
+            roles)
+        .withStore(hasStore());
   }
 
   /**
@@ -281,6 +318,14 @@ public final class ApplicationCatalog {
   /** Returns whether {@link #executeEffect} takes and gives values in {@link #BATCH_CODEC}. */
   public boolean isBatchEffect(String name) {
     return getBinding(name).effect().inputCodec() == BATCH_CODEC;
+  }
+
+  public boolean hasStore() {
+    return bindings.containsKey(INSPECT_STORE.name());
+  }
+
+  public @Nullable BiConsumer<ActorSystem, ActorRef<?, ?>> findStopHandler(String kindName) {
+    return stopHandlers.get(kindName);
   }
 
   public List<Consumer<ActorSystem>> getStartTasks() {

@@ -90,8 +90,16 @@ public abstract class Input {
     public final StartReason reason;
     public final byte @Nullable [] state;
 
+    /** The token of the {@link StoreClaim} that has moved with {@code state}, or 0. */
+    public final long claimToken;
+
     public Start(StartReason reason, byte @Nullable [] state) {
+      this(reason, state, 0);
+    }
+
+    public Start(StartReason reason, byte @Nullable [] state, long claimToken) {
       super(state);
+      this.claimToken = claimToken;
       this.reason = reason;
       this.state = state;
     }

@@ -2,6 +2,7 @@ package io.kinetra.core.actor;
 
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The waiting inputs of one activation or of the node, in order. Only the data loop uses it. */
@@ -55,9 +56,13 @@ public class Mailbox {
 
   /** Removes the messages and passes each to {@code consumer}. */
   public final void removeMessages(Consumer<Input> consumer) {
+    removeMessages(message -> true, consumer);
+  }
+
+  public final void removeMessages(Predicate<Input.Message> filter, Consumer<Input> consumer) {
     for (int remaining = count; remaining > 0; remaining--) {
       Input input = Objects.requireNonNull(poll(false));
-      if (input instanceof Input.Message) {
+      if (input instanceof Input.Message message && filter.test(message)) {
         consumer.accept(input);
       } else {
         add(input, input.queuedNanos);

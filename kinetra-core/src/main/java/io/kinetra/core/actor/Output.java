@@ -18,6 +18,7 @@ public sealed interface Output
         Output.Answer,
         Output.Rejection,
         Output.Drop,
+        Output.RefuseRequests,
         Output.Publish,
         Output.StartTimer,
         Output.Cancel,
@@ -30,8 +31,8 @@ public sealed interface Output
         Output.RaiseTokenFloor,
         Output.Failure {
 
-  /** A one-way message. */
-  record Tell(ActorRef<?, ?> target, byte[] payload) implements Output {}
+  /** A one-way message; {@code isAccepted} if its sender does not learn of a refusal. */
+  record Tell(ActorRef<?, ?> target, byte[] payload, boolean isAccepted) implements Output {}
 
   /** The reply to {@code request}. */
   record Answer(Input.Message request, byte[] payload) implements Output {}
@@ -41,6 +42,9 @@ public sealed interface Output
 
   /** Makes a one-way message to {@code key} a dead letter. */
   record Drop(ActorKey key, byte[] payload, Outcome.Refused<?> refusal) implements Output {}
+
+  /** Refuses the waiting and all later requests with {@code detail}; null ends that. */
+  record RefuseRequests(@Nullable String detail) implements Output {}
 
   /** An update for the activation's watchers. */
   record Publish(byte[] payload) implements Output {}
@@ -63,8 +67,10 @@ public sealed interface Output
    * @param state the saved state if {@code reason} is {@code MIGRATED}
    * @param cause the exception's text if {@code reason} is {@code FAILED}, what a hand-over has
    *     lost, or null
+   * @param claimToken the token of its {@link StoreClaim}, or 0
    */
-  record Stopped(StopReason reason, byte @Nullable [] state, @Nullable String cause)
+  record Stopped(
+      StopReason reason, byte @Nullable [] state, @Nullable String cause, long claimToken)
       implements Output {}
 
   /** The actor keeps running after a {@link HandOver}: it is busy, or its state cannot move. */

@@ -62,7 +62,7 @@ abstract class Scope implements ActorSystem {
   public final <M> boolean tell(ActorRef<M, ?> target, M message) {
     return canSend()
         && encode(target.kind().messageCodec(), message) == null
-        && emit(new Output.Tell(target, executor.takeEncoded()));
+        && emit(new Output.Tell(target, executor.takeEncoded(), false));
   }
 
   @Override

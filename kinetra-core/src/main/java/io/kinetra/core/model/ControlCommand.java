@@ -41,6 +41,9 @@ public sealed interface ControlCommand {
     }
   }
 
+  /** From the data loop: proposes a {@link View#getStoreId}, above the floors raised until now. */
+  record SetStoreId(int generation, long storeId) implements ControlCommand {}
+
   /** Asks for a view in which {@code version} is active; every member must support it. */
   record RaiseWireVersion(int version) implements ControlCommand {}
 

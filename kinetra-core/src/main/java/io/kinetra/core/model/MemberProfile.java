@@ -38,6 +38,7 @@ public final class MemberProfile {
   private final int minWireVersion;
   private final int maxWireVersion;
   private final long contractDigest;
+  private final boolean hasStore;
   private final byte[] encoded;
   private final int hash;
 
@@ -48,7 +49,9 @@ public final class MemberProfile {
       String gatewayUrl,
       int minWireVersion,
       int maxWireVersion,
-      long contractDigest) {
+      long contractDigest,
+      boolean hasStore) {
+    this.hasStore = hasStore;
     this.contractDigest = contractDigest;
     this.kinds = List.copyOf(new TreeSet<>(kinds));
     sortedKindIds = this.kinds.stream().mapToInt(ActorKey::computeKindId).sorted().toArray();
@@ -61,7 +64,10 @@ public final class MemberProfile {
     writeStrings(this.kinds, writer.writeString(applicationVersion));
     writeStrings(this.roles, writer);
     writer.writeString(gatewayUrl);
-    encoded = (contractDigest == 0 ? writer : writer.writeLong(contractDigest)).toByteArray();
+    if (contractDigest != 0 || hasStore) {
+      writer.writeLong(contractDigest);
+    }
+    encoded = (hasStore ? writer.writeBoolean(true) : writer).toByteArray();
     hash = Arrays.hashCode(encoded);
   }
 
@@ -81,7 +87,8 @@ public final class MemberProfile {
             "",
             OLDEST_WIRE_VERSION,
             OLDEST_WIRE_VERSION,
-            0);
+            0,
+            false);
     if (profile.encoded.length > MAX_ENCODED_LENGTH) {
       throw new IllegalArgumentException(
           "the kind names, application version and roles take "
@@ -95,19 +102,53 @@ public final class MemberProfile {
   /** Returns this profile with another range of supported wire versions. */
   public MemberProfile withWireVersions(int minVersion, int maxVersion) {
     return new MemberProfile(
-        kinds, applicationVersion, roles, gatewayUrl, minVersion, maxVersion, contractDigest);
+        kinds,
+        applicationVersion,
+        roles,
+        gatewayUrl,
+        minVersion,
+        maxVersion,
+        contractDigest,
+        hasStore);
   }
 
   /** Returns this profile with the result of {@link Contract#computeDigest}. */
   public MemberProfile withContractDigest(long digest) {
     return new MemberProfile(
-        kinds, applicationVersion, roles, gatewayUrl, minWireVersion, maxWireVersion, digest);
+        kinds,
+        applicationVersion,
+        roles,
+        gatewayUrl,
+        minWireVersion,
+        maxWireVersion,
+        digest,
+        hasStore);
   }
 
   /** Returns this profile with the template of the URL at which clients reach the member. */
   public MemberProfile withGatewayUrl(String template) {
     return new MemberProfile(
-        kinds, applicationVersion, roles, template, minWireVersion, maxWireVersion, contractDigest);
+        kinds,
+        applicationVersion,
+        roles,
+        template,
+        minWireVersion,
+        maxWireVersion,
+        contractDigest,
+        hasStore);
+  }
+
+  /** Returns this profile for a member with or without a {@link io.kinetra.api.FencedStore}. */
+  public MemberProfile withStore(boolean isPresent) {
+    return new MemberProfile(
+        kinds,
+        applicationVersion,
+        roles,
+        gatewayUrl,
+        minWireVersion,
+        maxWireVersion,
+        contractDigest,
+        isPresent);
   }
 
   /** Reads a profile, and ignores the fields that a later build has appended to it. */
@@ -128,7 +169,8 @@ public final class MemberProfile {
         reader.readString(),
         minWireVersion,
         maxWireVersion,
-        reader.getRemaining() == 0 ? 0 : reader.readLong());
+        reader.getRemaining() == 0 ? 0 : reader.readLong(),
+        reader.getRemaining() > 0 && reader.readBoolean());
   }
 
   public WireWriter write(WireWriter writer) {
@@ -166,6 +208,10 @@ public final class MemberProfile {
 
   public long getContractDigest() {
     return contractDigest;
+  }
+
+  public boolean hasStore() {
+    return hasStore;
   }
 
   public int getMinWireVersion() {

@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotAssembler {
   private final ViewRef ref;
   private final int wireVersion;
+  private final long storeId;
   private final SlotTable slots;
   private final @Nullable MemberProfile[] profilesBySlot;
   private List<MemberProfile> dictionary = List.of();
   private int nextSlot;
 
-  public SnapshotAssembler(ViewRef ref, int slotCount, int wireVersion) {
+  public SnapshotAssembler(ViewRef ref, int slotCount, int wireVersion, long storeId) {
+    this.storeId = storeId;
     this.wireVersion = wireVersion;
     this.ref = ref;
     slots = new SlotTable(slotCount);
@@ -56,6 +58,6 @@ public final class SnapshotAssembler {
   }
 
   public View build() {
-    return new View(ref, slots, new ProfileColumn(profilesBySlot), wireVersion);
+    return new View(ref, slots, new ProfileColumn(profilesBySlot), wireVersion, storeId);
   }
 }

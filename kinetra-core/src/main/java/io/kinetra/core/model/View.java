@@ -4,6 +4,8 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireWriter;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,8 @@ public final class View {
   private final SlotTable slots;
   private final ProfileColumn profiles;
   private final int wireVersion;
+  private final long storeId;
+  private final boolean isAwaitingFloor;
 
   /** Open addressing from an address to its slot plus one; vacant slots are included. */
   private final short[] addressIndex;
@@ -54,14 +58,22 @@ public final class View {
         new ViewRef(number, id),
         SlotTable.of(slotCount, members),
         ProfileColumn.of(slotCount, members),
-        MemberProfile.EMPTY.getMinWireVersion());
+        MemberProfile.EMPTY.getMinWireVersion(),
+        StoreIds.UNIDENTIFIED);
   }
 
-  View(ViewRef ref, SlotTable slots, ProfileColumn profiles, int wireVersion) {
+  View(ViewRef ref, SlotTable slots, ProfileColumn profiles, int wireVersion, long storeId) {
     this.wireVersion = wireVersion;
     this.profiles = profiles;
     this.ref = ref;
     this.slots = slots;
+    boolean isFloorUnknown = storeId < StoreIds.UNIDENTIFIED;
+    isAwaitingFloor = isFloorUnknown && hasMember(MemberProfile::hasStore);
+    // Actors may run from here on, so a store that a later release adds must not stop them.
+    this.storeId =
+        isFloorUnknown && !isAwaitingFloor && hasMember(profile -> !profile.getKinds().isEmpty())
+            ? StoreIds.UNIDENTIFIED
+            : storeId;
     addressIndex = new short[Integer.highestOneBit(Math.max(1, slots.size() * 3 / 2)) * 2];
     int count = 0;
     int oldest = -1;
@@ -125,6 +137,16 @@ public final class View {
   /** Returns the wire version that members send. Every member supports it. */
   public int getWireVersion() {
     return wireVersion;
+  }
+
+  /** Returns the id of the store that all members must use, or a value of {@link StoreIds}. */
+  public long getStoreId() {
+    return storeId;
+  }
+
+  /** Returns whether a member's store may hold tokens above this view's. */
+  public boolean isAwaitingFloor() {
+    return isAwaitingFloor;
   }
 
   public int getSlotCount() {
@@ -233,7 +255,7 @@ public final class View {
   public View withoutMember(int slot) {
     SlotTable copy = new SlotTable(slots, slots.size());
     copy.vacate(slot, getNumber(), /* hasLeft= */ false);
-    return new View(ref, copy, profiles, wireVersion);
+    return new View(ref, copy, profiles, wireVersion, storeId);
   }
 
   /** Encodes up to {@code maxCount} slots from {@code firstSlot} for {@link SnapshotAssembler}. */
@@ -277,5 +299,10 @@ public final class View {
       position = (position + 1) & mask;
     }
     return position;
+  }
+
+  private boolean hasMember(Predicate<MemberProfile> filter) {
+    return IntStream.range(0, slots.size())
+        .anyMatch(slot -> isOccupied(slot) && filter.test(getProfile(slot)));
   }
 }

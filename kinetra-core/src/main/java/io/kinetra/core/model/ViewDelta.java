@@ -21,6 +21,7 @@ import java.util.List;
  * @param wireVersion the successor's active wire version, which never falls
  * @param startingSlots admitted members that begin without shards
  * @param promotedSlots starting members that advance by one shard step
+ * @param storeId the successor's {@link View#getStoreId}, or 0 for its parent's
  */
 public record ViewDelta(
     int number,
@@ -31,7 +32,11 @@ public record ViewDelta(
     List<MemberProfile> newProfiles,
     int wireVersion,
     IntList startingSlots,
-    IntList promotedSlots) {
+    IntList promotedSlots,
+    long storeId) {
+  /** Set in the encoded wire version if {@code storeId} follows it. */
+  private static final int STORE_ID_FLAG = 0x80;
+
   /**
    * Set in the encoded profile count if the last two lists follow. Data directories hold deltas
    * without them, and a view's id depends on the encoding.
@@ -56,7 +61,8 @@ public record ViewDelta(
         newProfiles,
         wireVersion,
         new IntArrayList(),
-        new IntArrayList());
+        new IntArrayList(),
+        0);
   }
 
   /**
@@ -91,15 +97,21 @@ public record ViewDelta(
   }
 
   public static ViewDelta read(WireReader reader) {
+    int number = ViewRef.readNumber(reader);
+    IntList evictedSlots = SlotLists.read(reader);
+    IntList leftSlots = SlotLists.read(reader);
+    IntList drainingSlots = SlotLists.read(reader);
+    int flaggedVersion = reader.readUnsignedByte();
     ViewDelta delta =
         new ViewDelta(
-            ViewRef.readNumber(reader),
-            SlotLists.read(reader),
-            SlotLists.read(reader),
-            SlotLists.read(reader),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            reader.readUnsignedByte());
+                number,
+                evictedSlots,
+                leftSlots,
+                drainingSlots,
+                new ArrayList<>(),
+                new ArrayList<>(),
+                flaggedVersion % STORE_ID_FLAG)
+            .withStoreId(flaggedVersion < STORE_ID_FLAG ? 0 : reader.readVarLong());
     for (int count = ViewRef.readSlot(reader); count > 0; count--) {
       delta.admissions.add(Admission.read(reader));
     }
@@ -119,7 +131,8 @@ public record ViewDelta(
     SlotLists.write(evictedSlots, writer);
     SlotLists.write(leftSlots, writer);
     SlotLists.write(drainingSlots, writer);
-    writer.writeByte(wireVersion).writeVarLong(admissions.size());
+    writer.writeByte(wireVersion | (storeId == 0 ? 0 : STORE_ID_FLAG));
+    (storeId == 0 ? writer : writer.writeVarLong(storeId)).writeVarLong(admissions.size());
     admissions.forEach(admission -> admission.write(writer));
     boolean hasSlowStart = !startingSlots.isEmpty() || !promotedSlots.isEmpty();
     writer.writeVarLong(newProfiles.size() | (hasSlowStart ? SLOW_START_FLAG : 0));
@@ -155,7 +168,22 @@ public record ViewDelta(
         newProfiles,
         wireVersion,
         startingSlots,
-        promotedSlots);
+        promotedSlots,
+        storeId);
+  }
+
+  public ViewDelta withStoreId(long newStoreId) {
+    return new ViewDelta(
+        number,
+        evictedSlots,
+        leftSlots,
+        drainingSlots,
+        admissions,
+        newProfiles,
+        wireVersion,
+        startingSlots,
+        promotedSlots,
+        newStoreId);
   }
 
   /**
@@ -222,7 +250,8 @@ public record ViewDelta(
             deriveRef(parent.getRef()),
             slots,
             parent.getProfileColumn().admit(slotCount, admissions, profiles),
-            wireVersion);
+            wireVersion,
+            storeId == 0 ? parent.getStoreId() : storeId);
     require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());
     return view;
   }

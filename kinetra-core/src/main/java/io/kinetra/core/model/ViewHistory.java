@@ -33,7 +33,12 @@ public final class ViewHistory {
   /** What a step overwrote; {@code slots} holds the parent's entries for the changed slots. */
   @SuppressWarnings("ArrayRecordComponent") // Logs are never compared.
   private record UndoLog(
-      int slotCount, long fenceNanos, byte[] slots, ProfileColumn profiles, int wireVersion) {}
+      int slotCount,
+      long fenceNanos,
+      byte[] slots,
+      ProfileColumn profiles,
+      int wireVersion,
+      long storeId) {}
 
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
   private FencedView current;
@@ -89,7 +94,8 @@ public final class ViewHistory {
             getFenceNanos(),
             parent.getSlots().encodeDifferingSlots(next.view().getSlots()),
             parent.getProfileColumn(),
-            parent.getWireVersion());
+            parent.getWireVersion(),
+            parent.getStoreId());
     steps.addLast(new Step(parent.getRef(), delta.encode(), undoLog));
     byteCount += steps.getLast().countBytes();
     current = next;
@@ -151,7 +157,12 @@ public final class ViewHistory {
       }
     }
     return new FencedView(
-        new View(ref, slots, target.undoLog.profiles(), target.undoLog.wireVersion()),
+        new View(
+            ref,
+            slots,
+            target.undoLog.profiles(),
+            target.undoLog.wireVersion(),
+            target.undoLog.storeId()),
         target.undoLog.fenceNanos());
   }
 

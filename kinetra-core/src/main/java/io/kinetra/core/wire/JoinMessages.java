@@ -208,6 +208,7 @@ public final class JoinMessages {
   public record SnapshotPage(
       ViewRef view,
       int wireVersion,
+      long storeId,
       int slotCount,
       int firstSlot,
       boolean hasFence,
@@ -219,6 +220,7 @@ public final class JoinMessages {
       return new SnapshotPage(
           ViewRef.read(reader),
           reader.readUnsignedByte(),
+          reader.readVarLong(),
           ViewRef.readSlot(reader),
           ViewRef.readSlot(reader),
           reader.readBoolean(),
@@ -235,7 +237,7 @@ public final class JoinMessages {
     @Override
     public void write(WireWriter writer) {
       view.write(writer);
-      writer.writeByte(wireVersion).writeVarLong(slotCount);
+      writer.writeByte(wireVersion).writeVarLong(storeId).writeVarLong(slotCount);
       writer.writeVarLong(firstSlot);
       writer.writeBoolean(hasFence);
       writer.writeSignedVarLong(fenceRemainingNanos);

@@ -6,11 +6,14 @@ import io.kinetra.core.model.ViewRef;
 
 /**
  * Asks the leader for a view whose number exceeds {@code floorViewNumber}, and whose active wire
- * version is at least {@code wireVersion}. A member repeats it until its view satisfies both.
+ * version is at least {@code wireVersion}. It also proposes {@code storeId}, unless that is 0. A
+ * member repeats it until its view satisfies it.
  */
-public record ViewRequest(int floorViewNumber, int wireVersion) implements ControlMessage {
+public record ViewRequest(int floorViewNumber, int wireVersion, long storeId)
+    implements ControlMessage {
   static ViewRequest read(WireReader reader) {
-    return new ViewRequest(ViewRef.readNumber(reader), reader.readUnsignedByte());
+    return new ViewRequest(
+        ViewRef.readNumber(reader), reader.readUnsignedByte(), reader.readVarLong());
   }
 
   @Override
@@ -20,6 +23,6 @@ public record ViewRequest(int floorViewNumber, int wireVersion) implements Contr
 
   @Override
   public void write(WireWriter writer) {
-    writer.writeVarLong(floorViewNumber).writeByte(wireVersion);
+    writer.writeVarLong(floorViewNumber).writeByte(wireVersion).writeVarLong(storeId);
   }
 }

@@ -70,7 +70,8 @@ class ViewTest {
         IntArrayList.toList(admissions.stream().mapToInt(Admission::slot)),
         IntArrayList.toList(
             IntStream.range(0, view.getSlotCount())
-                .filter(slot -> view.isStarting(slot) && random.nextInt(2) == 0)));
+                .filter(slot -> view.isStarting(slot) && random.nextInt(2) == 0)),
+        random.nextInt(6));
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -91,7 +92,10 @@ class ViewTest {
       FencedView actual = Objects.requireNonNull(history.findView(expected.getRef()));
       SnapshotAssembler assembler =
           new SnapshotAssembler(
-              expected.getRef(), expected.getSlotCount(), expected.getWireVersion());
+              expected.getRef(),
+              expected.getSlotCount(),
+              expected.getWireVersion(),
+              expected.getStoreId());
       while (!assembler.isComplete()) {
         assembler.append(actual.view().encodeSlots(assembler.getNextSlot(), 16));
       }

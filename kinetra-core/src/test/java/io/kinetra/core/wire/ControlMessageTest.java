@@ -130,8 +130,8 @@ class ControlMessageTest {
         new Golden(new JoinMessages.SnapshotRequest(VIEW, 1), "50 VIEW 01"),
         new Golden(
             new JoinMessages.SnapshotPage(
-                VIEW, 2, 3, 1, true, -4, new byte[] {0x55}, new byte[] {0x66}),
-            "51 VIEW 020301010701550166"),
+                VIEW, 2, 9, 3, 1, true, -4, new byte[] {0x55}, new byte[] {0x66}),
+            "51 VIEW 02090301010701550166"),
         new Golden(
             new RecoveryMessages.DiscoveryRequest(PEER),
             "52 016301000000000000000200000000000000030202"),
@@ -153,7 +153,7 @@ class ControlMessageTest {
             new ContractMessages.ContractPage(
                 1, 3, 2, List.of(new Contract("c", true, new byte[] {0x55}))),
             "65 0100000000000000 030201 0163 01 0155"),
-        new Golden(new ViewRequest(9, 2), "56 0902"));
+        new Golden(new ViewRequest(9, 2, 3), "56 090203"));
   }
 
   private static byte[] encode(ControlMessage message) {

@@ -23,6 +23,12 @@ final class Explanations {
   }
 
   static Result explainUnknown(Outcome.Unknown<?> unknown, boolean isTrusted) {
+    if (unknown.cause().startsWith(Outcome.Unknown.STORE_FAILURE_PREFIX)) {
+      return new Result.Unknown(
+          isTrusted
+              ? unknown.cause()
+              : Outcome.Unknown.STORE_FAILURE_PREFIX + "the database is unavailable");
+    }
     String message =
         unknown.isFailure()
             ? "the actor failed while it handled the request"

@@ -87,6 +87,7 @@ final class AdmissionService {
           new SnapshotPage(
               request.view(),
               snapshot.view().getWireVersion(),
+              snapshot.view().getStoreId(),
               snapshot.view().getSlotCount(),
               request.firstSlot(),
               hasFence,

@@ -4,6 +4,7 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.recovery.ContractExchange;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewDelta.Admission;
@@ -59,6 +60,7 @@ final class ChangeQueue {
   private int floorViewNumber;
   private long nextFloorNanos;
   private int wireVersion;
+  private long storeId;
 
   ChangeQueue(View view, int selfSlot) {
     this.view = view;
@@ -92,6 +94,7 @@ final class ChangeQueue {
     view = newView;
     floorViewNumber = 0;
     wireVersion = 0;
+    storeId = 0;
     drainingSlots.clear();
     leavingSlots.clear();
     promotedSlots.clear();
@@ -141,6 +144,11 @@ final class ChangeQueue {
 
   /** Queues the parts of {@code request} that the view lacks and that every member supports. */
   void addViewRequest(long nowNanos, ViewRequest request) {
+    if (storeId == 0 && StoreIds.canReplace(view.getStoreId(), request.storeId())) {
+      noteChange(nowNanos, true);
+      storeId = request.storeId();
+      nextFloorNanos = nowNanos; // The view that ends the wait must have the floor too.
+    }
     if (request.floorViewNumber() >= view.getNumber()
         && request.floorViewNumber() < View.MAX_NUMBER
         && (floorViewNumber != 0 || nowNanos >= nextFloorNanos)) {
@@ -159,7 +167,7 @@ final class ChangeQueue {
 
   /** Returns whether {@code delta}, a result of {@link #createDelta}, grants any request. */
   boolean isRequested(ViewDelta delta) {
-    return delta.countChanges() > 0 || floorViewNumber != 0 || wireVersion != 0;
+    return delta.countChanges() > 0 || floorViewNumber != 0 || wireVersion != 0 || storeId != 0;
   }
 
   /** Returns when the batch is complete, or {@code NEVER} if it is empty. */
@@ -201,7 +209,8 @@ final class ChangeQueue {
         List.copyOf(profiles.subList(view.getProfiles().size(), profiles.size())),
         getNextWireVersion(),
         new IntArrayList(startingSlots),
-        new IntArrayList(promotedSlots));
+        new IntArrayList(promotedSlots),
+        storeId);
   }
 
   private int getNextWireVersion() {

@@ -86,6 +86,9 @@ public final class ControlPlane implements Loop {
     } else if (command instanceof ControlCommand.RequestShards request
         && request.generation() == session.getGeneration()) {
       session.requestShards(request.shardStep());
+    } else if (command instanceof ControlCommand.SetStoreId request
+        && request.generation() == session.getGeneration()) {
+      requester.setStoreId(nowNanos, request.generation(), request.storeId());
     }
   }
 

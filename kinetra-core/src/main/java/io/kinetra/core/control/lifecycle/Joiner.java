@@ -236,7 +236,8 @@ final class Joiner implements JoinAttempt {
       return null;
     }
     if (assembler == null) {
-      assembler = new SnapshotAssembler(page.view(), page.slotCount(), page.wireVersion());
+      assembler =
+          new SnapshotAssembler(page.view(), page.slotCount(), page.wireVersion(), page.storeId());
     }
     if (page.firstSlot() != assembler.getNextSlot()) {
       return null;

@@ -11,6 +11,7 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodePhase;
+import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewDelta.Admission;
@@ -106,7 +107,8 @@ final class Lifecycle implements RecoveryHost {
       long nowNanos,
       List<MemberRecord> founders,
       Map<NodeAddress, StateReport> reports,
-      boolean needsFence) {
+      boolean needsFence,
+      boolean isCommanded) {
     List<Admission> admissions = new ArrayList<>();
     List<MemberProfile> profiles = new ArrayList<>();
     for (MemberRecord founder : founders) {
@@ -131,6 +133,7 @@ final class Lifecycle implements RecoveryHost {
                 admissions,
                 profiles,
                 memory.getStore().getWireVersion())
+            .withStoreId(isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED)
             .applyTo(new View(0, context.random().nextLong(), 0, List.of()));
     long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     becomeMember(

@@ -1,6 +1,7 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.ViewRequest;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ final class ViewRequester {
   private int floorViewNumber;
   private int wireVersion;
   private long wireVersionEndNanos;
+  private int storeIdGeneration;
+  private long storeId;
   private long deadlineNanos = Durations.NEVER;
 
   void raiseFloor(long nowNanos, int viewNumber) {
@@ -30,6 +33,16 @@ final class ViewRequester {
     deadlineNanos = nowNanos;
   }
 
+  /**
+   * The request ends with {@code generation}, because a recovery needs a floor that is read after
+   * it.
+   */
+  void setStoreId(long nowNanos, int generation, long id) {
+    storeId = generation == storeIdGeneration ? Math.max(storeId, id) : id;
+    storeIdGeneration = generation;
+    deadlineNanos = nowNanos;
+  }
+
   void poll(long nowNanos, @Nullable MemberSession session) {
     if (nowNanos < deadlineNanos) {
       return;
@@ -38,10 +51,16 @@ final class ViewRequester {
     wireVersion = nowNanos < wireVersionEndNanos ? wireVersion : 0;
     if (session != null) {
       View view = session.getView();
-      if (view.getNumber() > floorViewNumber && view.getWireVersion() >= wireVersion) {
+      boolean proposesId =
+          session.getGeneration() == storeIdGeneration
+              && StoreIds.canReplace(view.getStoreId(), storeId);
+      if (!proposesId
+          && view.getNumber() > floorViewNumber
+          && view.getWireVersion() >= wireVersion) {
         deadlineNanos = Durations.NEVER;
       } else {
-        session.sendViewRequest(nowNanos, new ViewRequest(floorViewNumber, wireVersion));
+        session.sendViewRequest(
+            nowNanos, new ViewRequest(floorViewNumber, wireVersion, proposesId ? storeId : 0));
       }
     }
   }

@@ -101,7 +101,8 @@ final class Initializer {
             nowNanos,
             ended.selectFounders(viewNumber),
             ended.getReports(),
-            /* needsFence= */ false);
+            /* needsFence= */ false,
+            /* isCommanded= */ true);
       }
     }
   }

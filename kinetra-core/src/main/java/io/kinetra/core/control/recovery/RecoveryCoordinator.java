@@ -45,6 +45,7 @@ final class RecoveryCoordinator {
   private @Nullable StateQuery previousQuery;
   private int roundCount;
   private boolean isForced;
+  private boolean isCommanded;
   private long commandEndNanos = Durations.DISTANT_PAST;
   private long retryNanos = Durations.NEVER;
   private int floorViewNumber;
@@ -98,7 +99,7 @@ final class RecoveryCoordinator {
       return;
     }
     if (query == null && (isElected || nowNanos >= retryNanos)) {
-      boolean isCommanded = retryNanos != Durations.NEVER && nowNanos < commandEndNanos;
+      isCommanded = retryNanos != Durations.NEVER && nowNanos < commandEndNanos;
       isForced = isCommanded || mayOmitMembers;
       retryNanos = isCommanded ? nowNanos + RETRY_NANOS : Durations.NEVER;
       if (isElected || (isCommanded && memory.getClusterId() != 0)) {
@@ -199,7 +200,8 @@ final class RecoveryCoordinator {
     if (hasSameFounders && responder.isSealedBy(context.selfAddress(), request.sealNumber())) {
       retryNanos = Durations.NEVER;
       previousQuery = null;
-      host.foundView(nowNanos, request.founders(), seal.getReports(), /* needsFence= */ true);
+      host.foundView(
+          nowNanos, request.founders(), seal.getReports(), /* needsFence= */ true, isCommanded);
     }
   }
 

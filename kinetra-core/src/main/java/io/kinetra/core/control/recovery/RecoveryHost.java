@@ -29,10 +29,13 @@ public interface RecoveryHost {
    *
    * @param founders this node, then others that {@code reports} describe
    * @param needsFence whether members of earlier views may still hold leases
+   * @param isCommanded whether an operator asked for it, so that no disk need know the highest
+   *     token
    */
   void foundView(
       long nowNanos,
       List<MemberRecord> founders,
       Map<NodeAddress, StateReport> reports,
-      boolean needsFence);
+      boolean needsFence,
+      boolean isCommanded);
 }

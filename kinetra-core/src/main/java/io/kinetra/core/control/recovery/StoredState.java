@@ -54,6 +54,11 @@ public record StoredState(
     }
   }
 
+  /** Returns whether release 0.1.0 encoded {@code bytes}. */
+  public static boolean isFormat1(byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == 1;
+  }
+
   /** Returns this state for a disk that is known to have missed writes, and so proves nothing. */
   public StoredState withoutIdentity() {
     return new StoredState(

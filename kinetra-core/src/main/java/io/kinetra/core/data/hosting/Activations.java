@@ -69,8 +69,7 @@ final class Activations {
     actor.hostedKind.actorCount++;
     setPhase(actor, HostedActor.RUNNING, ActorEvent.STARTED);
     mailboxes.getMailbox(actor).isStarting = true;
-    mailboxes.add(
-        actor, new Input.Start(reason, actor.hostedKind.movedStates.unwrapState(actor, state)));
+    mailboxes.add(actor, actor.hostedKind.movedStates.createStart(actor, reason, state));
   }
 
   /** Starts or resumes the actor if it is registered and the node is leased. */
@@ -168,10 +167,11 @@ final class Activations {
     emitEvent(
         events, actor, reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
     subscriptions.terminate(actor);
+    actor.hostedKind.listener.onEnded(actor);
     boolean hasFailed = reason == StopReason.FAILED;
     ActorMailbox mailbox = mailboxes.getMailbox(actor);
     PendingStart start = mailbox.pendingStart;
-    byte[] nextState = actor.hostedKind.movedStates.wrapState(actor, state);
+    byte[] nextState = state;
     if (hasFailed && start != null && moves.departures.tryStartReturn(actor, start)) {
       mailbox.pendingStart = null;
       nextState = start.getState();

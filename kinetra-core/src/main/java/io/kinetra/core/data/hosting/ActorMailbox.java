@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.actor.Turn;
@@ -43,6 +44,9 @@ final class ActorMailbox extends Mailbox {
 
   /** Whether the actor holds its messages. */
   boolean isGateClosed;
+
+  /** What requests get while the actor holds only one-way messages. */
+  Outcome.@Nullable Refused<?> requestRefusal;
 
   /** When this mailbox entered {@link #queue}. */
   long readyNanos;

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Outcome;
@@ -31,6 +32,7 @@ import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.DataMessage;
@@ -53,7 +55,8 @@ public final class ActorRuntime {
   private final ClusterContext cluster;
   private final LoopTime time;
   private final EventSink events;
-  private final List<Consumer<ActorSystem>> startTasks;
+  private final ApplicationCatalog catalog;
+  private final StoreInspector storeInspector;
   private final Registrar<HostedActor> registrar;
 
   private final Mailboxes mailboxes;
@@ -91,7 +94,8 @@ public final class ActorRuntime {
     this.events = events;
     ExecutorEnvironment environment = createEnvironment(identity, config, driver);
     Callbacks callbacks = new Callbacks();
-    startTasks = catalog.getStartTasks();
+    this.catalog = catalog;
+    storeInspector = new StoreInspector(output);
     registrar = new Registrar<>(cluster, sender, transfers);
     this.router = router;
     Responder responder = router.getResponder();
@@ -284,6 +288,10 @@ public final class ActorRuntime {
       registrar.handleView(previous, hasLostShards);
       moves.handleView(previous);
       quarantine.handleView(previous);
+      if (catalog.hasStore()) {
+        ClusterState state = cluster.getState();
+        time.defer(() -> execute(system -> storeInspector.handleState(system, state)));
+      }
     } else {
       registrar.handleGenerationEnd();
       moves.handleGenerationEnd();
@@ -367,7 +375,7 @@ public final class ActorRuntime {
   private void runStartTasksIfDue() {
     if (isRunning && !hasRunStartTasks) {
       hasRunStartTasks = true;
-      startTasks.forEach(scheduler::execute);
+      catalog.getStartTasks().forEach(scheduler::execute);
     }
   }
 
@@ -396,6 +404,16 @@ public final class ActorRuntime {
     @Override
     public void onGranted(HostedActor actor) {
       activations.handleGrant(actor);
+    }
+
+    @Override
+    public void onEnded(HostedActor actor) {
+      actor.hostedKind.movedStates.discardKeptComponents(actor);
+      var handler = catalog.findStopHandler(actor.getKindName());
+      if (handler != null) {
+        ActorRef<?, ?> ref = new ActorRef<>(actor.hostedKind.kind, actor.getKey(), 0);
+        time.defer(() -> execute(system -> handler.accept(system, ref)));
+      }
     }
 
     @Override

@@ -90,6 +90,9 @@ final class Admission {
    * it.
    */
   private boolean hasRoom(@Nullable Mailbox mailbox) {
+    if (mailbox instanceof ActorMailbox held && held.requestRefusal != null) {
+      return mailboxes.getByteCount() < maxBytes / 2; // A failed store leaves room for the others.
+    }
     return mailbox == null || mailbox.getCount() == 0
         ? mailboxes.getByteCount() < maxBytes + maxBytes / 2
         : mailboxes.getByteCount() < maxBytes

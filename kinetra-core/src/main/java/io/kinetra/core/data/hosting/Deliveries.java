@@ -249,6 +249,10 @@ final class Deliveries implements LocalReceiver {
     if (!isForHandler(actor, message.envelope)) {
       return answerWithoutHandler(actor, message);
     }
+    if (actor.mailbox != null && actor.mailbox.requestRefusal != null && message.isRequest()) {
+      responder.reject(message.callerSlot, message.envelope, actor.mailbox.requestRefusal);
+      return null;
+    }
     if (!admission.tryAdmit(actor, message)) {
       return Refusal.OVERLOADED;
     }

@@ -22,6 +22,8 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   interface Listener {
     void onGranted(HostedActor actor);
 
+    void onEnded(HostedActor actor);
+
     void onDenied(HostedActor actor, @Nullable Owner winner);
 
     void requestHandOver(HostedActor actor, HandOverRequest request);

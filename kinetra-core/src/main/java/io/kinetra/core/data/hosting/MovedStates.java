@@ -1,5 +1,7 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.StartReason;
+import io.kinetra.core.actor.Input;
 import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.Schema;
@@ -13,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends each moved state of one kind with its schema, and keeps the components that a later release
  * appended until the actor moves on. Layout: the state; its schema, and the sender's own if that
- * differs (each with a length prefix); the state's length (int32); a magic number (int64). Bytes
- * without the magic number are a state alone.
+ * differs (each with a length prefix); the token of its claim in a store (int64); the state's
+ * length (int32); a magic number (int64). Bytes without the magic number are a state alone.
  */
 final class MovedStates {
   private static final long MAGIC = 0xFF_C1_7E_44_45_56_4F_4DL;
-  private static final int FOOTER_LENGTH = Integer.BYTES + Long.BYTES;
+  private static final int FOOTER_LENGTH = Integer.BYTES + 2 * Long.BYTES;
 
   /** The largest value of {@code actor.max_message_size}, beyond which a link has no room. */
   private static final int MAX_LENGTH = 16 << 20;
@@ -33,22 +35,37 @@ final class MovedStates {
     encodedSchema = schema == null ? new byte[0] : schema.toBytes();
   }
 
-  /** Returns what to send for {@code state}; it must be called when {@code actor} ends. */
-  byte @Nullable [] wrapState(Object actor, byte @Nullable [] state) {
+  /** Returns what to send for {@code state}. */
+  byte @Nullable [] wrapState(Object actor, byte @Nullable [] state, long claimToken) {
     UnknownComponents kept = keptByActor.isEmpty() ? null : keptByActor.remove(actor);
-    if (state == null || (schema == null && findStateLength(state) < 0)) {
+    if (state == null || (schema == null && claimToken == 0 && findStateLength(state) < 0)) {
       return state;
     }
     try {
       byte[] wrapped =
           kept == null
-              ? addTrailer(state, encodedSchema, new byte[0])
+              ? addTrailer(state, encodedSchema, new byte[0], claimToken)
               : addTrailer(
-                  kept.insertInto(state), kept.createMergedSchema().toBytes(), encodedSchema);
+                  kept.insertInto(state),
+                  kept.createMergedSchema().toBytes(),
+                  encodedSchema,
+                  claimToken);
       return wrapped.length <= MAX_LENGTH ? wrapped : state;
     } catch (MalformedMessageException e) {
-      return wrapState(actor, state); // The actor has saved with another codec.
+      return wrapState(actor, state, claimToken); // The actor has saved with another codec.
     }
+  }
+
+  void discardKeptComponents(Object actor) {
+    if (!keptByActor.isEmpty()) {
+      keptByActor.remove(actor);
+    }
+  }
+
+  Input.Start createStart(Object actor, StartReason reason, byte @Nullable [] bytes) {
+    long claimToken =
+        bytes == null || findStateLength(bytes) < 0 ? 0 : openFooter(bytes).readLong();
+    return new Input.Start(reason, unwrapState(actor, bytes), claimToken);
   }
 
   /** Returns the state for {@code actor} in the result of another node's {@link #wrapState}. */
@@ -79,10 +96,11 @@ final class MovedStates {
     }
   }
 
-  private static byte[] addTrailer(byte[] state, byte[] stateSchema, byte[] senderSchema) {
+  private static byte[] addTrailer(
+      byte[] state, byte[] stateSchema, byte[] senderSchema, long claimToken) {
     WireWriter writer = new WireWriter(state.length + stateSchema.length + 2 * FOOTER_LENGTH);
     writer.writeRawBytes(state, 0, state.length).writeBytes(stateSchema).writeBytes(senderSchema);
-    return writer.writeInt(state.length).writeLong(MAGIC).toByteArray();
+    return writer.writeLong(claimToken).writeInt(state.length).writeLong(MAGIC).toByteArray();
   }
 
   /** Returns -1 if {@code bytes} has no trailer. */
@@ -90,8 +108,13 @@ final class MovedStates {
     if (bytes.length < FOOTER_LENGTH) {
       return -1;
     }
-    WireReader footer = new WireReader().wrap(bytes, bytes.length - FOOTER_LENGTH, FOOTER_LENGTH);
+    WireReader footer = openFooter(bytes);
+    footer.skip(Long.BYTES);
     int length = footer.readInt();
     return footer.readLong() == MAGIC ? length : -1;
+  }
+
+  private static WireReader openFooter(byte[] bytes) {
+    return new WireReader().wrap(bytes, bytes.length - FOOTER_LENGTH, FOOTER_LENGTH);
   }
 }

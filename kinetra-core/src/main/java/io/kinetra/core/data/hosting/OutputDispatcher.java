@@ -145,7 +145,7 @@ final class OutputDispatcher {
             : Refusal.UNAVAILABLE;
     observe(source, tell.target());
     // The tell of a parallel kind has already returned true.
-    if (refusal != null && source != null && source.hostedKind.isParallel) {
+    if (refusal != null && source != null && (tell.isAccepted() || source.hostedKind.isParallel)) {
       router
           .getDeadLetters()
           .drop(
@@ -182,10 +182,16 @@ final class OutputDispatcher {
       subscriptions.publish(source, publish.payload());
     } else if (output instanceof Output.Rejection rejection && source.isRunning()) {
       reject((Delivery) rejection.request(), rejection.outcome());
+    } else if (output instanceof Output.RefuseRequests refusal) {
+      refuseRequests(source, refusal.detail());
     } else if (output instanceof Output.Started) {
       activations.handleStarted(source);
     } else if (output instanceof Output.Stopped stopped) {
-      activations.end(source, stopped.reason(), stopped.state(), stopped.cause());
+      activations.end(
+          source,
+          stopped.reason(),
+          source.hostedKind.movedStates.wrapState(source, stopped.state(), stopped.claimToken()),
+          stopped.cause());
     } else if (output instanceof Output.Declined declined) {
       activations.handleDeclined(source, declined.isBusy());
     } else if (output instanceof Output.PlaceNear near) {
@@ -194,6 +200,21 @@ final class OutputDispatcher {
       placement.setDrainGrace(source, grace.periodNanos());
     } else if (output instanceof Output.StopRequest) {
       mailboxes.addFirst(source, new Input.Stop(StopReason.FINISHED, null));
+    }
+  }
+
+  private void refuseRequests(HostedActor actor, @Nullable String detail) {
+    ActorMailbox mailbox = mailboxes.getMailbox(actor);
+    Outcome.Refused<?> refusal =
+        detail == null ? null : new Outcome.Refused<>(Refusal.UNAVAILABLE, detail);
+    mailbox.requestRefusal = refusal;
+    if (refusal != null) {
+      mailbox.removeMessages(
+          Input.Message::isRequest,
+          request -> {
+            mailboxes.release(actor, request);
+            reject((Delivery) request, refusal);
+          });
     }
   }
 

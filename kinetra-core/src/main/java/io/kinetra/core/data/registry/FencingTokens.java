@@ -34,9 +34,13 @@ final class FencingTokens {
             + cluster.getSelfSlot();
   }
 
-  /** Returns false if this node has used up its share of the current view's counter. */
+  /**
+   * Returns false until the store's floor is known, and after this node's share of the view's
+   * counter.
+   */
   boolean canIssue() {
-    return nextToken >>> ViewNumbers.TOKEN_COUNTER_BITS == cluster.getView().getNumber();
+    return !cluster.getView().isAwaitingFloor()
+        && nextToken >>> ViewNumbers.TOKEN_COUNTER_BITS == cluster.getView().getNumber();
   }
 
   /** Returns a token above every token of an earlier view and every token issued here before. */

@@ -77,7 +77,9 @@ public record RecordedInput(
       case START -> {
         random.setState(body.readLong());
         yield new Input.Start(
-            StartReason.valueOf(body.readString()), body.readBoolean() ? body.readBytes() : null);
+            StartReason.valueOf(body.readString()),
+            body.readBoolean() ? body.readBytes() : null,
+            body.getRemaining() == 0 ? 0 : body.readVarLong());
       }
       case SUSPEND -> new Input.Suspend();
       case RESUME -> new Input.Resume();
@@ -168,7 +170,7 @@ public record RecordedInput(
           .writeString(start.reason.name())
           .writeBoolean(start.state != null);
       if (start.state != null) {
-        writer.writeBytes(start.state);
+        writer.writeBytes(start.state).writeVarLong(start.claimToken);
       }
     } else if (input instanceof Input.Stop stop) {
       writeOwner(writer.writeString(stop.reason.name()), stop.winner);

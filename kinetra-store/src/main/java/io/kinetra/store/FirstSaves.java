@@ -1,0 +1,111 @@
+package io.kinetra.store;
+
+import io.kinetra.api.BatchEffectHandler;
+import io.kinetra.api.PartialBatchException;
+import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.store.CheckpointStore.Loaded;
+import io.kinetra.store.CheckpointStore.Transfer;
+import io.kinetra.store.CheckpointStore.Write;
+import io.kinetra.store.StoreEffects.MovedWrite;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A batch of saves by activations that hold no claim yet. Each takes up to three steps: the
+ * transfer of its source's claim, a load for the stored state's unknown components, and the write.
+ */
+final class FirstSaves {
+  private static final class Save {
+    final MovedWrite request;
+    Write write;
+    boolean isFinished;
+
+    /** Null if the store has failed this row alone. */
+    @Nullable Loaded result = new Loaded(true, null);
+
+    Save(MovedWrite request) {
+      this.request = request;
+      write = request.write();
+    }
+
+    void handleClaim(boolean isOwner) {
+      isFinished = !isOwner;
+      result = isOwner ? result : new Loaded(false, null);
+    }
+
+    void handleLoaded(Loaded loaded) {
+      isFinished = !loaded.isOwner();
+      result = loaded;
+      StoredState state = StoredState.fromBytes(Objects.requireNonNull(write.state()));
+      try {
+        StateRewriter rewriter = StateRewriter.createForFirstSave(loaded.state(), state.schema());
+        write =
+            new Write(
+                write.writer(),
+                write.sequence(),
+                rewriter.rewrite(state).toBytes(),
+                write.wakeUp());
+      } catch (IncompatibleSchemaException e) {
+        isFinished = true; // The activation finds the same conflict in the state that it gets back.
+      }
+    }
+  }
+
+  private final List<Save> saves;
+  private @Nullable PartialBatchException failure;
+
+  private FirstSaves(List<MovedWrite> writes) {
+    saves = writes.stream().map(Save::new).toList();
+  }
+
+  static List<Loaded> saveAll(CheckpointStore store, List<MovedWrite> writes) throws Exception {
+    FirstSaves batch = new FirstSaves(writes);
+    batch.runStep(
+        save -> save.request.sourceToken() != 0,
+        save -> new Transfer(save.request.sourceToken(), save.write.writer()),
+        store::transferAll,
+        Save::handleClaim);
+    batch.runStep(
+        save -> !save.request.isMerged(),
+        save -> save.write.writer(),
+        store::loadAll,
+        Save::handleLoaded);
+    batch.runStep(save -> true, save -> save.write, store::saveAll, Save::handleClaim);
+    List<@Nullable Loaded> results = batch.saves.stream().map(save -> save.result).toList();
+    if (batch.failure != null) {
+      throw new PartialBatchException(
+          results, (Exception) Objects.requireNonNull(batch.failure.getCause()));
+    }
+    return results;
+  }
+
+  @SuppressWarnings("unchecked") // A partial batch has results of the operation's output type.
+  private <I, O> void runStep(
+      Predicate<Save> filter,
+      Function<Save, I> toInput,
+      BatchEffectHandler<I, O> operation,
+      BiConsumer<Save, O> resultHandler)
+      throws Exception {
+    List<Save> selected = saves.stream().filter(save -> !save.isFinished).filter(filter).toList();
+    List<O> outputs;
+    try {
+      outputs = operation.handle(selected.stream().map(toInput).toList());
+    } catch (PartialBatchException partial) {
+      failure = partial;
+      outputs = (List<O>) partial.getResults();
+    }
+    for (int index = 0; index < selected.size(); index++) {
+      Save save = selected.get(index);
+      if (outputs.get(index) == null) {
+        save.isFinished = true;
+        save.result = null;
+      } else {
+        resultHandler.accept(save, outputs.get(index));
+      }
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.kinetra.store;
+
+import io.kinetra.api.ActorContext;
+import io.kinetra.api.Cancellable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a durable actor's messages in its mailbox. While the store is overdue, requests are refused
+ * with its fault. One-way messages go on waiting, because nobody would repeat them.
+ */
+final class InputGate {
+  /**
+   * Longer than a database's failover. Afterwards the gate opens, and the actor refuses everything.
+   */
+  private static final long STORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final ActorContext<?, ?> context;
+  private final Runnable timeoutListener;
+  private @Nullable Cancellable hold;
+  private @Nullable Cancellable storeTimer;
+  private @Nullable String overdueCause;
+  private boolean hasTimedOut;
+
+  InputGate(ActorContext<?, ?> context, Runnable timeoutListener) {
+    this.context = context;
+    this.timeoutListener = timeoutListener;
+  }
+
+  boolean isStoreOverdue() {
+    return storeTimer != null;
+  }
+
+  /** Holds all messages or none, and ends any wait for the store. */
+  void setClosed(boolean isClosed) {
+    if (storeTimer != null) {
+      storeTimer.cancel();
+      storeTimer = null;
+      overdueCause = null;
+      hasTimedOut = false;
+      cancelHold();
+    }
+    if (!isClosed) {
+      cancelHold();
+    } else if (hold == null) {
+      hold = context.holdMessages();
+    }
+  }
+
+  void setStoreOverdue(String cause) {
+    if (storeTimer == null) {
+      storeTimer = context.schedule(STORE_TIMEOUT_NANOS, this::handleTimeout);
+    }
+    if (!hasTimedOut && !cause.equals(overdueCause)) {
+      overdueCause = cause;
+      cancelHold();
+      hold = context.holdOneWayMessages(cause);
+    }
+  }
+
+  private void handleTimeout() {
+    hasTimedOut = true;
+    cancelHold();
+    timeoutListener.run();
+  }
+
+  private void cancelHold() {
+    if (hold != null) {
+      hold.cancel();
+      hold = null;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.kinetra.testkit;
+
+import io.kinetra.store.CheckpointStore;
+import io.kinetra.store.InMemoryCheckpointStore;
+import java.io.IOException;
+import java.util.List;
+
+/** An application's own store, which fails every call while it is down. */
+final class FailingStore implements CheckpointStore {
+  final InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
+  boolean isDown;
+  long clockErrorMillis;
+
+  @Override
+  public long getWallMillis(long nodeMillis) {
+    return nodeMillis + clockErrorMillis;
+  }
+
+  @Override
+  public Loaded load(Writer writer) throws IOException {
+    return getRows().load(writer);
+  }
+
+  @Override
+  public boolean save(Write write) throws IOException {
+    return getRows().save(write);
+  }
+
+  @Override
+  public long getHighestToken() throws IOException {
+    return getRows().getHighestToken();
+  }
+
+  @Override
+  public List<String> takeWakeUps(Poll poll) throws IOException {
+    return getRows().takeWakeUps(poll);
+  }
+
+  private InMemoryCheckpointStore getRows() throws IOException {
+    if (isDown) {
+      throw new IOException("the store is down");
+    }
+    return rows;
+  }
+}
