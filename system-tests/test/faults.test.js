@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Postgres } from "../../independent-check/lib/durability/postgres.js";
+import { Postgres } from "../../independent-check/lib/postgres.js";
 import {
   findGuideCommand,
   openPage,
