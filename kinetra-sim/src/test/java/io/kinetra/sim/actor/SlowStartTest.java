@@ -1,5 +1,12 @@
 package io.kinetra.sim.actor;
 
+import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.sim.SimulationOptions;
+import io.kinetra.sim.ScenarioRunner;
+import io.kinetra.verify.report.FaultFigures;
+import io.kinetra.verify.report.Report;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.kinetra.sim.actor.Ledger.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +59,29 @@ class SlowStartTest {
       assertThat(getView(cluster).isStarting(slot)).isFalse();
       assertThat(getView(cluster).getNumber()).isEqualTo(admissionViewNumber + 3);
     }
+  }
+
+  /** The machine is slow from its return on, or only once it holds its shards again. */
+  @ParameterizedTest
+  @ValueSource(strings = {"13s", "23s"})
+  void keepsOtherNamesAnsweringWhileAReturnedMachineIsOverloaded(String slowTime) {
+    String scenario =
+        """
+        duration: 33s
+        cluster: {nodes: 16, machines: 4}
+        config: {placement.enabled: false}
+        workload: {actors: 40000, rate: 1200, zipf: 0, traced_share: 0.2}
+        faults:
+          - {at: 1s, type: crash, nodes: {machines: [3]}, restart_after: 12s}
+          - {at: %s, type: slow, nodes: {machines: [3]}, factor: 100}
+        """
+            .formatted(slowTime);
+
+    Report report = ScenarioRunner.run(ScenarioReader.readText(scenario), SimulationOptions.DEFAULT);
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.refusals()).containsKey("overloaded");
+    FaultFigures.Return figures = report.faults().returns().get(0);
+    assertThat(figures.failedCount() + figures.overloadedCount()).isLessThan(figures.requestCount() / 1_000);
   }
 
   @Test

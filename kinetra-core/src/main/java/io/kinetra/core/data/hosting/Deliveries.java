@@ -165,10 +165,28 @@ final class Deliveries implements LocalReceiver {
       return delegateStart(message, mustWait);
     } else if (mustWait) {
       bounce(message, cluster.getSelfSlot());
-    } else {
+    } else if (!tryShedStart(message)) {
       return tryStart(message);
     }
     return null;
+  }
+
+  /** Has a name that starts on demand start elsewhere if this node sheds load and another does not. */
+  private boolean tryShedStart(Delivery message) {
+    Envelope envelope = message.envelope;
+    if (!cluster.isShedding(cluster.getSelfSlot())
+        || envelope.type() == DataMessageType.CREATE
+        || checkStart(envelope) != null) {
+      return false;
+    }
+    int host =
+        hosts.selectHost(
+            envelope.key(),
+            slot -> !cluster.isShedding(slot) && !cluster.isUnresponsive(slot) && !cluster.getView().isStarting(slot));
+    if (host >= 0) {
+      responder.delegateStart(message.callerSlot, envelope, host);
+    }
+    return host >= 0;
   }
 
   /**

@@ -13,6 +13,9 @@ final class DefaultRoutes {
   /** How long a primary counts as having names that run elsewhere after the last sign of one. */
   private static final long REMOTE_NAME_TIMEOUT_NANOS = 60_000_000_000L;
 
+  /** How long a member counts as behind after this node has refused a message for it. */
+  private static final long REFUSAL_HOLD_NANOS = 1_000_000_000;
+
   /** The backups that are tried in turn. Each hosts names that failed over from those before it. */
   private static final int MAX_BACKUP_COUNT = 3;
 
@@ -25,6 +28,9 @@ final class DefaultRoutes {
   /** For each slot, until when its shards count as having names that run elsewhere. */
   private long[] remoteNameExpiryNanos = new long[0];
 
+  private long[] refusalExpiryNanos = new long[0];
+  private long lastRefusalExpiryNanos;
+
   DefaultRoutes(ClusterContext cluster, LoopTime time) {
     this.cluster = cluster;
     this.time = time;
@@ -34,6 +40,7 @@ final class DefaultRoutes {
     ShardTable shards = cluster.getShards();
     formerShards = cluster.getState().isMember() ? previous : ShardTable.EMPTY;
     remoteNameExpiryNanos = Arrays.copyOf(remoteNameExpiryNanos, cluster.getView().getSlotCount());
+    refusalExpiryNanos = Arrays.copyOf(refusalExpiryNanos, remoteNameExpiryNanos.length);
     for (int shard = 0; shard < ShardTable.SHARD_COUNT && hasFormerShards(); shard++) {
       int former = previous.getPrimary(shard);
       if (former != shards.getPrimary(shard) && shards.hasSameMember(former, previous)) {
@@ -45,6 +52,11 @@ final class DefaultRoutes {
   /** Notes that a name in a shard of {@code primary} runs on another member. */
   void noteRemoteName(int primary) {
     remoteNameExpiryNanos[primary] = time.getNowNanos() + REMOTE_NAME_TIMEOUT_NANOS;
+  }
+
+  void noteRefusal(int slot) {
+    lastRefusalExpiryNanos = time.getNowNanos() + REFUSAL_HOLD_NANOS;
+    refusalExpiryNanos[slot] = lastRefusalExpiryNanos;
   }
 
   int selectSlot(int shard) {
@@ -88,6 +100,9 @@ final class DefaultRoutes {
   }
 
   private boolean isBehind(int slot) {
-    return cluster.isUnresponsive(slot) || cluster.isShedding(slot);
+    long nowNanos = time.getNowNanos();
+    return cluster.isUnresponsive(slot)
+        || cluster.isShedding(slot)
+        || (nowNanos < lastRefusalExpiryNanos && nowNanos < refusalExpiryNanos[slot]);
   }
 }

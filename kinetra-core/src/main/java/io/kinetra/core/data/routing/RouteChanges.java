@@ -271,8 +271,9 @@ final class RouteChanges {
     }
     boolean isProbing =
         change.getAttempt() >= IMMEDIATE_ATTEMPT_COUNT && !cluster.isUnresponsive(slot);
+    boolean isAlone = queue.size() == 1;
     while (!queue.isEmpty()) {
-      if (tryResend(queue.remove(), slot, change.getAttempt()) && isProbing && !queue.isEmpty()) {
+      if (tryResend(queue.remove(), slot, change.getAttempt(), isAlone) && isProbing && !queue.isEmpty()) {
         RouteChange next = add(change.key, slot, queue);
         next.suggestedSlot = slot;
         next.suggestedGeneration = cluster.getView().getGeneration(slot);
@@ -283,7 +284,7 @@ final class RouteChanges {
   }
 
   /** Sends or refuses {@code held}; {@code attempt} is that of the name's oldest message. */
-  private boolean tryResend(Held held, int slot, int attempt) {
+  private boolean tryResend(Held held, int slot, int attempt, boolean isAlone) {
     Envelope message = take(held);
     Envelope retry = message.createRetry(routes.allocateId(), routes.getFlags(message.key()));
     boolean isOneWay = message.type() == DataMessageType.TELL;
@@ -291,20 +292,24 @@ final class RouteChanges {
       refuse(message, UNREACHABLE);
       return false;
     }
+    int sentSlot = slot;
     if (isOneWay) {
       sender.send(slot, retry);
-    } else if (!tryResendRequest(requests.find(message.id()), slot, retry)) {
-      return false;
+    } else {
+      Request request = requests.find(message.id());
+      // A request that expired while it was held has been reported as refused.
+      if (request == null || !tryResendRequest(request, slot, retry, isAlone)) {
+        return false;
+      }
+      sentSlot = request.slot;
     }
-    routes.noteSent(slot, retry);
-    outputs.addMessage(held.source(), slot, retry);
+    routes.noteSent(sentSlot, retry);
+    outputs.addMessage(held.source(), sentSlot, retry);
     return true;
   }
 
-  private boolean tryResendRequest(@Nullable Request request, int slot, Envelope retry) {
-    if (request == null) {
-      return false; // It expired while it was held, and was reported as refused.
-    }
+  /** Only a name's sole message may take another route, because others would lose their order. */
+  private boolean tryResendRequest(Request request, int slot, Envelope retry, boolean isAlone) {
     long remainingNanos = request.deadlineNanos - time.getNowNanos();
     if (!cluster.isLeased()
         || remainingNanos < request.timeoutNanos / MIN_REMAINING_TIMEOUT_DIVISOR) {
@@ -312,6 +317,9 @@ final class RouteChanges {
       return false;
     }
     if (!sender.trySendRequest(slot, retry)) {
+      if (routes.tryDivert(retry.key(), slot) && isAlone) {
+        return tryResendRequest(request, routes.reroute(retry.key(), -1, slot), retry, isAlone);
+      }
       requests.refuse(
           request, cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED);
       return false;

@@ -132,6 +132,12 @@ final class RouteTable {
     return slot == (cached >= 0 ? cached : defaults.selectSlot(ShardTable.getShard(key)));
   }
 
+  /** Notes that {@code slot} did not admit a message; returns whether that has another route. */
+  boolean tryDivert(ActorKey key, int slot) {
+    defaults.noteRefusal(slot);
+    return !isRoutedTo(key, slot);
+  }
+
   /** Returns the member to which messages for {@code key} may be in flight, or -1. */
   int findLastSlot(ActorKey key) {
     int cached = cache.findSlot(key, nextId);

@@ -271,6 +271,9 @@ public final class Router {
       refusal = localReceiver.receiveLocally(envelope, source);
     } else {
       refusal = transmit(slot, envelope);
+      if (refusal != null && routes.tryDivert(key, slot)) {
+        return submit(type, target, payload, source, request);
+      }
     }
     if (refusal == null && slot >= 0) {
       routes.noteSent(slot, envelope);
