@@ -1,25 +1,25 @@
 package io.kinetra.sim.actor;
 
-import io.kinetra.scenario.ScenarioReader;
-import io.kinetra.sim.SimulationOptions;
-import io.kinetra.sim.ScenarioRunner;
-import io.kinetra.verify.report.FaultFigures;
-import io.kinetra.verify.report.Report;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.kinetra.sim.actor.Ledger.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.model.View;
+import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.sim.SimulationOptions;
 import io.kinetra.sim.actor.Ledger.Append;
 import io.kinetra.sim.actor.Ledger.Command;
+import io.kinetra.verify.report.FaultFigures;
+import io.kinetra.verify.report.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new process joins without shards, and takes them in three views. */
 class SlowStartTest {
@@ -77,11 +77,13 @@ class SlowStartTest {
         """
             .formatted(slowTime);
 
-    Report report = ScenarioRunner.run(ScenarioReader.readText(scenario), SimulationOptions.DEFAULT);
+    Report report =
+        ScenarioRunner.run(ScenarioReader.readText(scenario), SimulationOptions.DEFAULT);
     assertThat(report.violations()).isEmpty();
     assertThat(report.refusals()).containsKey("overloaded");
     FaultFigures.Return figures = report.faults().returns().get(0);
-    assertThat(figures.failedCount() + figures.overloadedCount()).isLessThan(figures.requestCount() / 1_000);
+    assertThat(figures.failedCount() + figures.overloadedCount())
+        .isLessThan(figures.requestCount() / 1_000);
   }
 
   @Test

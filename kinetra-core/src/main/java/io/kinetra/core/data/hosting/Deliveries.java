@@ -171,7 +171,9 @@ final class Deliveries implements LocalReceiver {
     return null;
   }
 
-  /** Has a name that starts on demand start elsewhere if this node sheds load and another does not. */
+  /**
+   * Has a name that starts on demand start elsewhere if this node sheds load and another does not.
+   */
   private boolean tryShedStart(Delivery message) {
     Envelope envelope = message.envelope;
     if (!cluster.isShedding(cluster.getSelfSlot())
@@ -182,7 +184,10 @@ final class Deliveries implements LocalReceiver {
     int host =
         hosts.selectHost(
             envelope.key(),
-            slot -> !cluster.isShedding(slot) && !cluster.isUnresponsive(slot) && !cluster.getView().isStarting(slot));
+            slot ->
+                !cluster.isShedding(slot)
+                    && !cluster.isUnresponsive(slot)
+                    && !cluster.getView().isStarting(slot));
     if (host >= 0) {
       responder.delegateStart(message.callerSlot, envelope, host);
     }

@@ -125,7 +125,9 @@ public final class Registrar<T extends Registration> {
       }
     }
     forPrimaries.sort(SHARD_ORDER);
-    forPrimaries.forEach(next -> transfers.add(() -> updatePrimary(next), next.isRegistered));
+    // A reclaim is granted only after the view has settled.
+    forPrimaries.forEach(
+        next -> transfers.add(() -> updatePrimary(next), next.isRegistered || next.token == 0));
     forBackups.sort(SHARD_ORDER);
     forBackups.forEach(next -> transfers.add(() -> updateBackup(next), false));
   }

@@ -14,7 +14,7 @@ import java.util.function.IntSupplier;
 
 /**
  * Paces the registry traffic that follows a view change. The view waits only for the transfers that
- * new primaries need before they grant names, so those leave first.
+ * new primaries need before they grant names, and the others wait until it has settled.
  */
 public final class TransferQueue {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
@@ -34,6 +34,9 @@ public final class TransferQueue {
   /** The senders of a mass move start within the time that this takes at the paced rate. */
   private static final long START_SPREAD_BYTES = 12 * 1024;
 
+  /** How long the optional transfers wait for a view that does not settle. */
+  private static final long SETTLE_TIMEOUT_NANOS = 5 * NANOS_PER_SECOND;
+
   private final ClusterContext cluster;
   private final LoopTime time;
   private final DataSender sender;
@@ -48,6 +51,8 @@ public final class TransferQueue {
   /** An estimate of the members that share the rate: each moved shard has about one sender. */
   private int senderCount = 1;
 
+  private boolean isSending;
+  private long settleDeadlineNanos;
   private CompletionReporter completions;
 
   public TransferQueue(
@@ -78,8 +83,8 @@ public final class TransferQueue {
 
   /** Sets the rate for the transfers of a new view; call it before they are added. */
   public void handleView(ShardTable previous) {
-    if (isEmpty()) {
-      busyUntilNanos = Math.max(busyUntilNanos, time.getNowNanos());
+    if (optional.isEmpty()) {
+      settleDeadlineNanos = time.getNowNanos() + SETTLE_TIMEOUT_NANOS;
     }
     int movedCount = 0;
     for (int shard = 0; shard < ShardTable.SHARD_COUNT && movedCount < MASS_MOVE_COUNT; shard++) {
@@ -107,6 +112,13 @@ public final class TransferQueue {
         Math.max(busyUntilNanos, time.getNowNanos() + Math.floorMod(hash, spreadNanos + 1));
   }
 
+  private boolean hasSendableTransfer() {
+    return !required.isEmpty()
+        || (!optional.isEmpty()
+            && (cluster.getState().settledViewNumber() >= cluster.getView().getNumber()
+                || time.getNowNanos() >= settleDeadlineNanos));
+  }
+
   private boolean isEmpty() {
     return required.isEmpty() && optional.isEmpty();
   }
@@ -123,20 +135,25 @@ public final class TransferQueue {
 
   /** Sends what the rate allows. */
   public void sendDue() {
-    if (isEmpty() || !cluster.isLeased()) {
+    boolean wasSending = isSending;
+    isSending = hasSendableTransfer() && cluster.isLeased();
+    if (!isSending) {
       return;
     }
     long nowNanos = time.getNowNanos();
     if (nowNanos < busyUntilNanos - BURST_NANOS) {
       return;
     }
-    busyUntilNanos = Math.max(busyUntilNanos, nowNanos - MAX_CATCH_UP_NANOS);
+    busyUntilNanos = Math.max(busyUntilNanos, nowNanos - (wasSending ? MAX_CATCH_UP_NANOS : 0));
     for (int i = 0;
-        i < MAX_TRANSFERS_PER_POLL && !isEmpty() && busyUntilNanos < nowNanos + BURST_NANOS;
+        i < MAX_TRANSFERS_PER_POLL
+            && hasSendableTransfer()
+            && busyUntilNanos < nowNanos + BURST_NANOS;
         i++) {
       IntSupplier transfer = (required.isEmpty() ? optional : required).remove();
       busyUntilNanos += transfer.getAsInt() * NANOS_PER_SECOND / getBytesPerSecond();
     }
+    isSending = hasSendableTransfer();
   }
 
   public void reportCompletion() {
@@ -147,8 +164,9 @@ public final class TransferQueue {
   }
 
   public long getNextDeadlineNanos() {
+    long sendNanos = hasSendableTransfer() ? busyUntilNanos : settleDeadlineNanos;
     return Math.min(
         completions.getNextDeadlineNanos(),
-        isEmpty() || !cluster.isLeased() ? Long.MAX_VALUE : busyUntilNanos);
+        isEmpty() || !cluster.isLeased() ? Long.MAX_VALUE : sendNanos);
   }
 }

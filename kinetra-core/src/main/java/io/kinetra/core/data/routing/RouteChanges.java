@@ -273,7 +273,9 @@ final class RouteChanges {
         change.getAttempt() >= IMMEDIATE_ATTEMPT_COUNT && !cluster.isUnresponsive(slot);
     boolean isAlone = queue.size() == 1;
     while (!queue.isEmpty()) {
-      if (tryResend(queue.remove(), slot, change.getAttempt(), isAlone) && isProbing && !queue.isEmpty()) {
+      if (tryResend(queue.remove(), slot, change.getAttempt(), isAlone)
+          && isProbing
+          && !queue.isEmpty()) {
         RouteChange next = add(change.key, slot, queue);
         next.suggestedSlot = slot;
         next.suggestedGeneration = cluster.getView().getGeneration(slot);
