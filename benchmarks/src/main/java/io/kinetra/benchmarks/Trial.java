@@ -13,6 +13,7 @@ final class Trial {
   static final int NAME_COUNT = Load.TRACKED_NAME_COUNT;
   static final int PEAK_RATE = 40_000;
   static final double STEP_SECONDS = 3;
+  private static final double SATURATED_SECONDS = 10;
   private static final int PEKKO_WINDOW = 10_000;
   private static final int KINETRA_WINDOW = 2_000;
 
@@ -72,9 +73,9 @@ final class Trial {
   }
 
   Measurement runSaturated(Names names) throws IOException {
+    runUntilCompiled(8, () -> cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), 1)));
     Measurement result =
-        runUntilCompiled(
-            2, () -> cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), STEP_SECONDS)));
+        cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), SATURATED_SECONDS));
     capacity = names == Names.ZIPF ? result.getReplyRate() / cluster.getNodeCount() : capacity;
     return result;
   }
