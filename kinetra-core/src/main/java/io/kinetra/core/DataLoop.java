@@ -218,26 +218,6 @@ public final class DataLoop implements Loop {
     return actors.findHottestActors(count);
   }
 
-  ClusterContext getCluster() {
-    return cluster;
-  }
-
-  LoopTime getTime() {
-    return time;
-  }
-
-  LinkLayer getLinks() {
-    return links;
-  }
-
-  Router getRouter() {
-    return router;
-  }
-
-  ActorRuntime getActors() {
-    return actors;
-  }
-
   private void advanceTime(long nowNanos) {
     time.advanceTo(nowNanos);
     actors.checkLease();

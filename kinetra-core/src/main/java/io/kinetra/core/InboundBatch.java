@@ -1,9 +1,8 @@
 package io.kinetra.core;
 
 import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.data.hosting.ActorPrefetcher;
 import io.kinetra.core.data.hosting.ActorRuntime;
-import io.kinetra.core.data.registry.RegistrationPrefetcher;
-import io.kinetra.core.data.routing.RoutePrefetcher;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Envelope;
@@ -14,21 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The consecutive messages and replies of one datagram. Their actors and requests are loaded into
- * the cache together before they are handled in order; journal/actor-executors.md has the
+ * the cache together before they are handled in order; journal/request-path.md has the
  * measurements.
  */
 final class InboundBatch {
-  private static final int CAPACITY = 48;
-
-  /** Fewer misses than this do not repay a second pass. */
-  private static final int MIN_PREFETCH_COUNT = 3;
 
   private final Router router;
   private final ActorRuntime actors;
   private final IntConsumer malformedListener;
-  private final RegistrationPrefetcher registrations = new RegistrationPrefetcher(CAPACITY);
-  private final RoutePrefetcher routes = new RoutePrefetcher(CAPACITY);
-  private final @Nullable DataMessage[] messages = new DataMessage[CAPACITY];
+  private final @Nullable DataMessage[] messages = new DataMessage[ActorPrefetcher.BATCH_SIZE];
   private int count;
   private int slot;
   private int refutation;
@@ -45,7 +38,9 @@ final class InboundBatch {
 
   /** Adds an {@link Envelope} or a {@link RoutingMessages.Reply}. */
   void add(int senderSlot, int senderRefutation, DataMessage message) {
-    if (count == CAPACITY || senderSlot != slot || senderRefutation != refutation) {
+    if (count == ActorPrefetcher.BATCH_SIZE
+        || senderSlot != slot
+        || senderRefutation != refutation) {
       flush();
       slot = senderSlot;
       refutation = senderRefutation;
@@ -54,7 +49,7 @@ final class InboundBatch {
   }
 
   void flush() {
-    if (count >= MIN_PREFETCH_COUNT) {
+    if (count >= ActorPrefetcher.MIN_BATCH_SIZE) {
       prefetch();
     }
     for (int index = 0; index < count; index++) {
@@ -74,13 +69,16 @@ final class InboundBatch {
   }
 
   private void prefetch() {
+    ActorPrefetcher prefetcher = actors.getPrefetcher();
+    int sum = 0;
     for (int index = 0; index < count; index++) {
       if (messages[index] instanceof Envelope envelope) {
-        actors.addActivationTo(registrations, envelope.key().getHash());
+        prefetcher.addName(envelope.key());
       } else if (messages[index] instanceof RoutingMessages.Reply reply) {
-        routes.addAnswer(router, reply.id());
+        sum += router.prefetchRequest(reply.id());
       }
     }
-    checksum = registrations.prefetchAll() + routes.prefetchAll();
+    prefetcher.prefetchAll();
+    checksum = sum;
   }
 }

@@ -1,7 +1,6 @@
 package io.kinetra.sim;
 
 import io.kinetra.api.Application;
-import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.View;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -135,11 +133,6 @@ final class WorkloadDriver implements NodeSoftware {
         loadStartNanos == NOT_STARTED ? -1 : node.getNowNanos() - loadStartNanos,
         node.getIndex(),
         view);
-  }
-
-  @Override
-  public void predictSends(SimulatedNode node, long localNanos, Consumer<ActorKey> consumer) {
-    Objects.requireNonNull(workloads[node.getIndex()]).predictRequests(localNanos, consumer);
   }
 
   void registerNames(List<SimulatedProcess> processes) {

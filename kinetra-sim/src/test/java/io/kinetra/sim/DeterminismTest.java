@@ -63,9 +63,8 @@ class DeterminismTest {
     assertThat(report.traceDigest()).isEqualTo(EXPECTED.traceDigest());
   }
 
-  /** From 200 nodes on events are prefetched, at moments that depend on the threads' timing. */
   @Test
-  void prefetchingLeavesTheDigestIndependentOfTheThreadCount() {
+  void digestOfALargeClusterIsIndependentOfTheThreadCount() {
     Scenario scenario =
         ScenarioReader.readText(
             """

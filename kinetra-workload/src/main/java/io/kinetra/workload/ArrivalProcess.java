@@ -4,7 +4,6 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.Ramp;
 import io.kinetra.scenario.Scenario;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +24,6 @@ final class ArrivalProcess implements Runnable {
   /** A backlog is sent in parts, between which the loop reads its socket. */
   private static final int MAX_BATCH_SIZE = 512;
 
-  private static final int MAX_PREDICTED_COUNT = 16;
-
   private final ActorSystem system;
   private final SeededRandom random;
   private final double periodNanos;
@@ -41,9 +38,6 @@ final class ArrivalProcess implements Runnable {
   private LoadTally.@Nullable Counter skipped;
   private long periodIndex;
   private long dueNanos;
-
-  /** When the pending timer fires, or the maximum value once its arrivals have been predicted. */
-  private long unpredictedTimerNanos = Long.MAX_VALUE;
 
   /** All times are on the node's clock; {@code action} receives each arrival's scheduled time. */
   ArrivalProcess(
@@ -98,23 +92,6 @@ final class ArrivalProcess implements Runnable {
     scheduleTimer(nowNanos, timerIntervalNanos);
   }
 
-  /**
-   * If the timer fires by {@code timeNanos}, passes a copy of the random stream to {@code draw} for
-   * each of its arrivals. {@code draw} must consume the stream as the action does.
-   */
-  void predictArrivals(long timeNanos, Consumer<SeededRandom> draw) {
-    if (unpredictedTimerNanos > timeNanos) {
-      return;
-    }
-    unpredictedTimerNanos = Long.MAX_VALUE;
-    SeededRandom copy = random.copy();
-    long nextDueNanos = dueNanos;
-    for (int count = 0; nextDueNanos <= timeNanos && count < MAX_PREDICTED_COUNT; count++) {
-      draw.accept(copy);
-      nextDueNanos = drawDueNanos(periodIndex + count, copy);
-    }
-  }
-
   private void skipUntil(long timeNanos) {
     periodIndex = (long) (ramp.toFullRateNanos(timeNanos - originNanos) / periodNanos);
     do {
@@ -123,11 +100,11 @@ final class ArrivalProcess implements Runnable {
   }
 
   private void advance() {
-    dueNanos = drawDueNanos(periodIndex++, random);
+    dueNanos = drawDueNanos(periodIndex++);
   }
 
-  private long drawDueNanos(long period, SeededRandom source) {
-    double offsetNanos = (period + source.nextDouble()) * periodNanos;
+  private long drawDueNanos(long period) {
+    double offsetNanos = (period + random.nextDouble()) * periodNanos;
     return offsetNanos < endNanos - originNanos
         ? Math.min(endNanos, originNanos + ramp.toScenarioNanos((long) offsetNanos))
         : endNanos;
@@ -136,7 +113,6 @@ final class ArrivalProcess implements Runnable {
   private void scheduleTimer(long nowNanos, long minDelayNanos) {
     if (dueNanos < endNanos) {
       long delayNanos = Math.max(minDelayNanos, dueNanos - nowNanos);
-      unpredictedTimerNanos = nowNanos + delayNanos;
       system.schedule(delayNanos, this);
     }
   }

@@ -147,11 +147,6 @@ final class Sessions {
     return kind.getRef(WorkloadNames.format(nameId));
   }
 
-  /** Returns the target that {@link #sendRequest} would draw from {@code random}. */
-  ActorRef<WorkloadMessage, SessionReply> drawRef(SeededRandom random, long nowNanos) {
-    return getRef(drawNameId(random, nowNanos));
-  }
-
   /** Sets the node's time at scenario time 0. */
   void start(long newOriginNanos) {
     originNanos = newOriginNanos;

@@ -3,7 +3,6 @@ package io.kinetra.workload;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.api.ApplicationBuilder;
-import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.random.SeededRandom;
@@ -13,7 +12,6 @@ import io.kinetra.scenario.WorkloadSpec;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.WorkloadNames;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -153,20 +151,6 @@ public final class Workload implements Application {
               originNanos,
               scheduledNanos -> sessions.sendLookup(system, lookupRandom));
       lookups.start();
-    }
-  }
-
-  /**
-   * Names the targets of the next requests, if they are due at {@code timeNanos}, for prefetching.
-   */
-  public void predictRequests(long timeNanos, Consumer<ActorKey> consumer) {
-    Consumer<SeededRandom> draw =
-        random -> consumer.accept(sessions.drawRef(random, timeNanos).key());
-    if (requests != null) {
-      requests.predictArrivals(timeNanos, draw);
-    }
-    if (lookups != null) {
-      lookups.predictArrivals(timeNanos, draw);
     }
   }
 

@@ -90,6 +90,12 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     return actor;
   }
 
+  /** Loads the actor into the cache, on any thread; returns a checksum. */
+  public int prefetchActor() {
+    Object current = actor;
+    return current != null && current.getClass() == Object.class ? 1 : 0;
+  }
+
   public boolean isSuspended() {
     return phase == SUSPENDED;
   }

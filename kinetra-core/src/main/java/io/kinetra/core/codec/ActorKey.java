@@ -29,7 +29,7 @@ public final class ActorKey {
   private ActorKey(int kindId, byte[] buffer, int offset, int length) {
     this.kindId = kindId;
     this.length = length;
-    hash = computeHash(kindId, buffer, offset, length);
+    hash = HASHER.hashBytesToLong(buffer, offset, length) + kindId * 0x9E3779B97F4A7C15L;
     int end = offset + length;
     word0 = readWord(buffer, offset, end);
     word1 = readWord(buffer, offset + Long.BYTES, end);
@@ -38,10 +38,6 @@ public final class ActorKey {
         length <= INLINE_LENGTH
             ? NO_SUFFIX
             : Arrays.copyOfRange(buffer, offset + INLINE_LENGTH, end);
-  }
-
-  private static long computeHash(int kindId, byte[] buffer, int offset, int length) {
-    return HASHER.hashBytesToLong(buffer, offset, length) + kindId * 0x9E3779B97F4A7C15L;
   }
 
   /** Reads up to eight little-endian bytes before {@code end}, and fills the rest with zeros. */
@@ -91,13 +87,6 @@ public final class ActorKey {
     int kindId = reader.readInt();
     int length = reader.readUnsignedByte();
     return new ActorKey(kindId, reader.getBuffer(), reader.skip(length), length);
-  }
-
-  /** Returns the hash of the key that {@link #read} would read. */
-  public static long readHash(WireReader reader) {
-    int kindId = reader.readInt();
-    int length = reader.readUnsignedByte();
-    return computeHash(kindId, reader.getBuffer(), reader.skip(length), length);
   }
 
   public void write(WireWriter writer) {

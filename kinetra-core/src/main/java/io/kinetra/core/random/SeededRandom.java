@@ -26,11 +26,6 @@ public final class SeededRandom implements RandomGenerator {
     return bits ^ (bits >>> 31);
   }
 
-  /** Returns a stream that gives the values which this one will give. */
-  public SeededRandom copy() {
-    return new SeededRandom(state);
-  }
-
   @Override
   public long nextLong() {
     state += GAMMA;

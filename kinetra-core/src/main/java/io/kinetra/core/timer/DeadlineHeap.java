@@ -41,11 +41,6 @@ public final class DeadlineHeap {
     return ids[1];
   }
 
-  /** Returns the index of {@code id} in the heap, or 0. */
-  public int getIndex(int id) {
-    return indexes[id];
-  }
-
   public int removeFirstId() {
     int id = ids[1];
     setDeadline(id, NEVER);

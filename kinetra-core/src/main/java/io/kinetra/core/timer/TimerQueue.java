@@ -70,14 +70,6 @@ public final class TimerQueue {
     return deferredTasks.isEmpty() ? nextDeadlineNanos : nowNanos;
   }
 
-  /** Reads the first timer's task if it is due at {@code timeNanos}; returns a checksum. */
-  public int prefetchDueTimer(long timeNanos) {
-    boolean isDue =
-        timeNanos >= nextDeadlineNanos && timeNanos >= nearTimers.getFirstDeadlineNanos();
-    Object task = isDue ? tasks[nearTimers.getFirstId()] : null;
-    return task != null && task.getClass() == Object.class ? 1 : 0;
-  }
-
   private void cancel(int id, long sequence) {
     if (sequences[id] == sequence && tasks[id] != null) {
       nearTimers.setDeadline(id, DeadlineHeap.NEVER);

@@ -66,20 +66,6 @@ public record Envelope(
     return read(type, reader);
   }
 
-  /** Returns the hash of the key that {@link #read} would read, and allocates nothing. */
-  public static long readKeyHash(WireReader reader) {
-    reader.readVarLong();
-    int flags = reader.readVarInt();
-    if (flags >>> FLAG_BITS != 0) {
-      reader.readVarLong();
-    }
-    if ((flags & HAS_TIMEOUT) != 0) {
-      reader.readVarLong();
-    }
-    reader.readVarLong();
-    return ActorKey.readHash(reader);
-  }
-
   @Override
   public void write(WireWriter writer) {
 

@@ -52,11 +52,6 @@ final class EventQueue {
     return event;
   }
 
-  /** Adds the events from {@code startNanos} and before {@code endNanos}; returns their number. */
-  int addEventsTo(Prefetcher prefetcher, long startNanos, long endNanos) {
-    return getFirstNanos() < endNanos ? addSubtreeTo(prefetcher, 0, startNanos, endNanos) : 0;
-  }
-
   /** Removes {@code event} if it is pending. */
   void remove(Event event) {
     int handle = event.handle;
@@ -71,19 +66,6 @@ final class EventQueue {
       restoreHeapOrder(index, times[size], orders[size], handles[size]);
     }
     handles[size] = handle;
-  }
-
-  private int addSubtreeTo(Prefetcher prefetcher, int index, long startNanos, long endNanos) {
-    int count = 0;
-    if (times[index] >= startNanos) {
-      prefetcher.add(Objects.requireNonNull(eventsByHandle[handles[index]]));
-      count++;
-    }
-    int end = Math.min(index * ARITY + ARITY + 1, size);
-    for (int child = index * ARITY + 1; child < end; child++) {
-      count += times[child] < endNanos ? addSubtreeTo(prefetcher, child, startNanos, endNanos) : 0;
-    }
-    return count;
   }
 
   private void restoreHeapOrder(int index, long time, long order, int handle) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * costs every other thread a cache miss.
  *
  * <p>Each thread prefers a fixed range of partitions, whose state then stays in its cache. A
- * waiting thread prefetches their next events, and one that has waited for a while runs any other
+ * waiting thread receives their next events, and one that has waited for a while runs any other
  * partition that is behind. That evens out the load, and a thread that the operating system has
  * descheduled holds nobody up unless it was inside a step.
  */
@@ -112,7 +112,6 @@ final class ParallelScheduler extends Scheduler {
       Partition partition = partitions[index];
       // The horizon was read before the inbox, which therefore holds every event before it.
       exchange.emptyInbox(index, partition);
-      partition.prefetchLateEvents();
       long startNanos = Math.min(horizonNanos, partition.queue.getFirstNanos());
       partition.runUntil(Math.min(horizonNanos, getStepStartNanos(startNanos) + stepNanos));
       outboxes[index].post();
@@ -122,15 +121,12 @@ final class ParallelScheduler extends Scheduler {
     return true;
   }
 
-  /**
-   * Receives and prefetches the events before {@code limitNanos}, unless the partition is locked.
-   */
-  private void prefetchEvents(int index, long limitNanos) {
+  /** Empties the inbox of partition {@code index}, unless that is locked. */
+  private void receiveEvents(int index) {
     if (exchange.tryLock(index)) {
       // Once every clock has reached the end, the scheduler's caller owns all partitions.
       if (exchange.getClock(index) < endNanos) {
         exchange.emptyInbox(index, partitions[index]);
-        partitions[index].prefetchAhead(limitNanos);
       }
       exchange.unlock(index);
     }
@@ -197,12 +193,12 @@ final class ParallelScheduler extends Scheduler {
         hasWorkLeft |= tryStep(index, horizonNanos) && exchange.getClock(index) < horizonNanos;
       }
       return hasWorkLeft
-          || awaitClocks(Math.min(runEndNanos, startNanos + stepNanos), horizonNanos, runEndNanos)
+          || awaitClocks(Math.min(runEndNanos, startNanos + stepNanos), runEndNanos)
           || stepOthers(horizonNanos);
     }
 
     /** Returns true as soon as the horizon can have moved, or false after a short wait. */
-    private boolean awaitClocks(long targetNanos, long horizonNanos, long runEndNanos) {
+    private boolean awaitClocks(long targetNanos, long runEndNanos) {
       boolean isWaitingForNextRun = targetNanos == runEndNanos && !isCaller;
       // Reading one clock at a time leaves the cache lines of the others to their writers.
       int laggard = exchange.findLaggard(0, targetNanos);
@@ -214,8 +210,8 @@ final class ParallelScheduler extends Scheduler {
           return true;
         }
         for (int index = firstIndex; index < endIndex; index++) {
-          if (spinCount == 0 || exchange.hasInboxEvents(index)) {
-            prefetchEvents(index, horizonNanos + 2 * lookaheadNanos);
+          if (exchange.hasInboxEvents(index)) {
+            receiveEvents(index);
           }
         }
         Thread.onSpinWait();

@@ -31,9 +31,6 @@ public final class Fabric {
   /** Schedulers scan all partitions in each step, so further machines share partitions. */
   private static final int MAX_PARTITION_COUNT = 64;
 
-  /** The state of fewer nodes stays in the cache, so prefetching would only add work. */
-  private static final int MIN_PREFETCHED_NODE_COUNT = 200;
-
   private static final int MAX_DESCRIBED_COUNT = 8;
 
   private final Scenario scenario;
@@ -77,9 +74,6 @@ public final class Fabric {
             .map(machine -> machine * partitionCount / machineCount)
             .toArray();
     SharedViews views = new SharedViews();
-    for (int index = 0; nodeCount >= MIN_PREFETCHED_NODE_COUNT && index < partitionCount; index++) {
-      scheduler.getPartition(index).setPrefetcher(new EventPrefetcher(software));
-    }
     List<Machine> machines = new ArrayList<>();
     for (int partition : partitionsByMachine) {
       machines.add(

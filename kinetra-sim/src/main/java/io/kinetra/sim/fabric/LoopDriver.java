@@ -11,7 +11,6 @@ import io.kinetra.sim.engine.Partition;
 import io.kinetra.trace.DropReason;
 import io.kinetra.trace.TraceWriter;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,6 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   private final ArrayDeque<Input<L>> priorityInputs = new ArrayDeque<>(4);
   private final ArrayDeque<Input<L>> inputs = new ArrayDeque<>(4);
   private final ArrayDeque<Datagram> receiveBuffer = new ArrayDeque<>(4);
-  private final ObjectGraph objectGraph = new ObjectGraph();
   private @Nullable L loop;
   private EventSink events = EventSink.NONE;
   private LoopObserver observer = LoopObserver.NONE;
@@ -75,8 +73,6 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   void start(L newLoop, EventSink sink) {
     events = sink;
     loop = newLoop;
-    objectGraph.addRoots(
-        List.of(newLoop, node, socket, clock, priorityInputs, inputs, receiveBuffer));
     socket.bind(this);
     wakeAt(partition.getNowNanos());
   }
@@ -87,14 +83,6 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
 
   SimulatedNode getNode() {
     return node;
-  }
-
-  long getScheduledLocalNanos() {
-    return clock.toLocalNanos(getScheduledNanos());
-  }
-
-  ObjectGraph getObjectGraph() {
-    return objectGraph;
   }
 
   long getTotalCpuNanos() {

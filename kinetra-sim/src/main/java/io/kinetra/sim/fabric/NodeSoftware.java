@@ -1,12 +1,10 @@
 package io.kinetra.sim.fabric;
 
 import io.kinetra.api.Application;
-import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * What the fabric runs on each new process. It is called on the thread of the process's machine.
@@ -48,10 +46,4 @@ public interface NodeSoftware {
   default EventSink decorateEvents(int node, EventSink trace) {
     return trace;
   }
-
-  /**
-   * Names the actors to which the node will probably send when its clock reads {@code localNanos}.
-   * This serves prefetching only, and must not change what the node does.
-   */
-  default void predictSends(SimulatedNode node, long localNanos, Consumer<ActorKey> consumer) {}
 }

@@ -113,7 +113,6 @@ public final class SimulatedProcess {
     long localNanos = clock.read(node.getNowNanos());
     dataTrace.setViewSource(() -> state.view());
     List<Application> applications = software.createApplications(this);
-    data.getObjectGraph().addRoots(applications);
     ApplicationCatalog catalog = ApplicationCatalog.of(applications);
     NodeIdentity identity =
         bareIdentity

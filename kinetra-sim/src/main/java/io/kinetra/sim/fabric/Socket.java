@@ -61,15 +61,6 @@ final class Socket {
     return isSharingMemory(FabricAddresses.findNode(peer, fabric.getNodeCount()));
   }
 
-  @Nullable LoopDriver<?> getBoundLoop() {
-    return boundLoop;
-  }
-
-  /** Reads the fault state that a datagram to or from this socket needs; returns a checksum. */
-  int prefetchConditions() {
-    return conditions == null ? 0 : (int) conditions.getDelayNanos();
-  }
-
   void bind(@Nullable LoopDriver<?> loop) {
     boundLoop = loop;
   }

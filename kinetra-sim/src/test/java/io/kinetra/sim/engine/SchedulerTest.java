@@ -6,15 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kinetra.core.random.SeededRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulerTest {
   private static final int PARTITION_COUNT = 7;
-  private static final int DENSE_TOKEN_COUNT = 1_000;
   private static final long LOOKAHEAD_NANOS = 10;
   private static final long END_NANOS = 5_000;
 
@@ -76,45 +73,6 @@ class SchedulerTest {
       assertThat(parallel.getEventCount())
           .isEqualTo(sequential.getEventCount())
           .isGreaterThan(20_000);
-    }
-  }
-
-  @ParameterizedTest(name = "threadCount={0}")
-  @ValueSource(ints = {1, 3, 7})
-  void prefetcherSeesDenseEventsOnceAndOnlyDuringARun(int threadCount) {
-    try (Scheduler scheduler =
-        Scheduler.createParallel(PARTITION_COUNT, LOOKAHEAD_NANOS, threadCount)) {
-      AtomicBoolean isRunning = new AtomicBoolean();
-      AtomicLong prefetchedCount = new AtomicLong();
-      for (int index = 0; index < PARTITION_COUNT; index++) {
-        scheduler
-            .getPartition(index)
-            .setPrefetcher(
-                new Prefetcher() {
-                  @Override
-                  public void add(Event event) {
-                    assertThat(event.getScheduledNanos()).isLessThan(Long.MAX_VALUE);
-                    prefetchedCount.incrementAndGet();
-                  }
-
-                  @Override
-                  public void prefetchAll() {
-                    assertThat(isRunning).isTrue();
-                  }
-
-                  @Override
-                  public void clear() {}
-                });
-      }
-      new TokenModel(scheduler, DENSE_TOKEN_COUNT);
-      for (long timeNanos = 0; timeNanos < END_NANOS; timeNanos += 330) {
-        isRunning.set(true);
-        scheduler.runUntil(timeNanos);
-        isRunning.set(false);
-      }
-      // The first steps precede the detection of dense traffic, and the last events stay pending.
-      assertThat(prefetchedCount.get() - scheduler.getEventCount())
-          .isBetween(-2L * DENSE_TOKEN_COUNT, (long) DENSE_TOKEN_COUNT);
     }
   }
 

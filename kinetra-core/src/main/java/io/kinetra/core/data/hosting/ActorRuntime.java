@@ -24,7 +24,6 @@ import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
-import io.kinetra.core.data.registry.RegistrationPrefetcher;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.registry.TransferQueue;
 import io.kinetra.core.data.routing.DeadLetters;
@@ -59,6 +58,7 @@ public final class ActorRuntime {
   private final StoreInspector storeInspector;
   private final Registrar<HostedActor> registrar;
 
+  private final ActorPrefetcher prefetcher;
   private final Mailboxes mailboxes;
   private final Quarantine quarantine;
   private final Admission admission;
@@ -99,6 +99,7 @@ public final class ActorRuntime {
     registrar = new Registrar<>(cluster, sender, transfers);
     this.router = router;
     Responder responder = router.getResponder();
+    prefetcher = new ActorPrefetcher(cluster, registrar);
     mailboxes = new Mailboxes(config, time);
     quarantine = new Quarantine(config, cluster, time, sender);
     admission = new Admission(config, time, sender.getLinks(), mailboxes, quarantine);
@@ -185,7 +186,7 @@ public final class ActorRuntime {
 
   private Scheduler createScheduler(
       Config config, ExecutorDriver driver, ExecutorEnvironment environment, Callbacks callbacks) {
-    TurnPrefetcher prefetcher = new TurnPrefetcher(cluster, registrar);
+
     return new Scheduler(
         config, cluster, time, driver, environment, mailboxes, admission, prefetcher, callbacks);
   }
@@ -367,9 +368,8 @@ public final class ActorRuntime {
     }
   }
 
-  /** Adds the activation of the name with {@code keyHash} to {@code prefetcher}. */
-  public void addActivationTo(RegistrationPrefetcher prefetcher, long keyHash) {
-    prefetcher.addName(registrar, keyHash);
+  public ActorPrefetcher getPrefetcher() {
+    return prefetcher;
   }
 
   private void runStartTasksIfDue() {

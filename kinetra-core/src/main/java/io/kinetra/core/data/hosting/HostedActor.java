@@ -161,9 +161,4 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   private static double getHistoryNanos(long nowNanos) {
     return (double) ((1L << EPOCH_SHIFT) + (nowNanos & ((1L << EPOCH_SHIFT) - 1)));
   }
-
-  @Override
-  protected int prefetchFields() {
-    return super.prefetchFields() + (mailbox == null ? 0 : 1);
-  }
 }

@@ -67,10 +67,12 @@ final class RunQueues {
   /**
    * Returns the queue that has received the least time, or null.
    *
+   * @param isFastOnly whether to ignore the queues of slower actors
    * @param mayRunSlowParallel whether slow actors of parallel kinds have a thread to run on
    * @param mayRunSerial whether the other kinds have one
    */
-  @Nullable RunQueue selectQueue(boolean mayRunSlowParallel, boolean mayRunSerial) {
+  @Nullable RunQueue selectQueue(
+      boolean isFastOnly, boolean mayRunSlowParallel, boolean mayRunSerial) {
     RunQueue selected = null;
     for (int index = 0; index < activeQueues.size(); index++) {
       RunQueue queue = activeQueues.get(index);
@@ -78,7 +80,9 @@ final class RunQueues {
           queue.isParallel
               ? mayRunSlowParallel || queue.speed != RunQueue.Speed.SLOW
               : mayRunSerial;
-      if (isEligible && (selected == null || queue.virtualNanos < selected.virtualNanos)) {
+      if (isEligible
+          && (!isFastOnly || queue.speed == RunQueue.Speed.FAST)
+          && (selected == null || queue.virtualNanos < selected.virtualNanos)) {
         selected = queue;
       }
     }

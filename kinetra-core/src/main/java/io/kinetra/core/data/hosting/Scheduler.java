@@ -71,7 +71,7 @@ final class Scheduler implements DirectPort {
       new Object2ObjectOpenHashMap<>(0);
   private final ObjectArrayList<Turn> spareTurns = new ObjectArrayList<>(0);
   private final Listener listener;
-  private final TurnPrefetcher prefetcher;
+  private final ActorPrefetcher prefetcher;
 
   /** The node's requests since the last batch; only a {@code tell} has an immediate result. */
   private final ObjectArrayList<Output> nodeCalls = new ObjectArrayList<>(0);
@@ -112,7 +112,7 @@ final class Scheduler implements DirectPort {
       ExecutorEnvironment environment,
       Mailboxes mailboxes,
       Admission admission,
-      TurnPrefetcher prefetcher,
+      ActorPrefetcher prefetcher,
       Listener listener) {
     this.prefetcher = prefetcher;
     this.cluster = cluster;
@@ -136,7 +136,7 @@ final class Scheduler implements DirectPort {
 
   /** Returns whether {@link #poll} has something to run. */
   boolean hasWork() {
-    return (hasSerialThread && mailboxes.nodeMailbox.getCount() > 0) || selectQueue() != null;
+    return (hasSerialThread && mailboxes.nodeMailbox.getCount() > 0) || selectQueue(false) != null;
   }
 
   void execute(Consumer<ActorSystem> task) {
@@ -150,28 +150,22 @@ final class Scheduler implements DirectPort {
   void poll() {
     spentNanos = 0;
     spentMediumNanos = 0;
-    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      boolean hasRunCallbacks = runNodeCallbacks();
-      if (runQueues.getMailboxCount() == 0) {
-        if (mailboxes.nodeMailbox.getCount() == 0) {
-          return;
-        }
-      } else if (!runTurns(round == 0 && !hasRunCallbacks)) {
-        runNodeCallbacks();
-        return;
-      }
+    runNodeCallbacks();
+    boolean hasBudget = true;
+    for (int round = 0; round < MAX_ROUND_COUNT && hasBudget && hasWork(); round++) {
+      hasBudget = runTurns(false);
+      runNodeCallbacks();
     }
   }
 
-  /** Runs waiting callbacks and fast turns, but nothing for which the queued output should wait. */
+  /**
+   * Runs waiting callbacks and fast turns. Slower turns wait for the poll, in which they go first
+   * because their queues have received less time.
+   */
   void runFastTurns() {
-    spentNanos = 1;
-    spentMediumNanos = MEDIUM_BUDGET_NANOS;
-    boolean hasRunCallbacks = runNodeCallbacks();
-    RunQueue queue = selectQueue();
-    if (queue != null && queue.speed == RunQueue.Speed.FAST) {
-      runTurns(!hasRunCallbacks);
-    }
+    spentNanos = 0;
+    runNodeCallbacks();
+    runTurns(true);
   }
 
   /** Takes back a turn that a worker has run. */
@@ -233,7 +227,7 @@ final class Scheduler implements DirectPort {
     driver.beginLoopAccess();
     if (source == null && inlineMailbox == null && output instanceof Call) {
       nodeCalls.add(output);
-      if (nodeCalls.size() == TurnPrefetcher.BATCH_SIZE) {
+      if (nodeCalls.size() == ActorPrefetcher.BATCH_SIZE) {
         releaseNodeCalls();
       }
       return true;
@@ -277,46 +271,34 @@ final class Scheduler implements DirectPort {
     listener.checkLease();
   }
 
-  /** Runs the callbacks that are waiting; returns whether there were any. */
-  private boolean runNodeCallbacks() {
+  private void runNodeCallbacks() {
     Mailbox mailbox = mailboxes.nodeMailbox;
     int count = hasSerialThread ? mailbox.getCount() : 0;
-    long startNanos = time.getNowNanos();
-    for (int index = 1; index <= count; index++) {
+    long endNanos = time.getNowNanos() + POLL_BUDGET_NANOS;
+    for (int index = 1; index <= count && time.getNowNanos() <= endNanos; index++) {
       nodeScope.runCallback(
           time.getNowNanos(), recheckLookup(Objects.requireNonNull(mailbox.poll(false))));
       if (index % CLOCK_STRIDE == 0 || index == count) {
         refreshTime();
-        releaseNodeCalls();
-        if (time.getNowNanos() - startNanos > POLL_BUDGET_NANOS) {
-          break;
-        }
       }
     }
-    return count > 0;
+    releaseNodeCalls();
   }
 
-  /**
-   * Gives as many turns as there are runnable actors; returns false if the poll must end.
-   *
-   * @param isTimeStale whether other work may have followed the last clock reading
-   */
-  private boolean runTurns(boolean isTimeStale) {
-    if (isTimeStale) {
+  /** Gives as many turns as there are runnable actors; returns false if the poll must end. */
+  private boolean runTurns(boolean isFastOnly) {
+    int count = runQueues.getMailboxCount();
+    if (count > 0) {
       refreshTime();
     }
-    for (int count = runQueues.getMailboxCount(); count > 0; count--) {
-      RunQueue queue = selectQueue();
+    for (; count > 0; count--) {
+      RunQueue queue = selectQueue(isFastOnly);
       if (queue == null) {
         return false;
       }
       if (queue.speed != RunQueue.Speed.FAST && queue.isParallel && needsWorker(queue)) {
         startOnWorker(queue);
       } else if (hasBudget(queue.speed)) {
-        if (--queue.prefetchedCount < 0 && queue.count >= TurnPrefetcher.MIN_BATCH_SIZE) {
-          prefetcher.prefetchActors(queue);
-          queue.prefetchedCount = Math.min(queue.count, TurnPrefetcher.BATCH_SIZE) - 1;
-        }
         runInline(queue);
       } else {
         return false;
@@ -325,9 +307,9 @@ final class Scheduler implements DirectPort {
     return true;
   }
 
-  private @Nullable RunQueue selectQueue() {
+  private @Nullable RunQueue selectQueue(boolean isFastOnly) {
     return runQueues.selectQueue(
-        workerWindowNanos == 0 || assignedNanos < workerWindowNanos, hasSerialThread);
+        isFastOnly, workerWindowNanos == 0 || assignedNanos < workerWindowNanos, hasSerialThread);
   }
 
   private boolean needsWorker(RunQueue queue) {
@@ -350,6 +332,11 @@ final class Scheduler implements DirectPort {
   }
 
   private void runInline(RunQueue queue) {
+    if (--queue.prefetchedCount < 0 && queue.count >= ActorPrefetcher.MIN_BATCH_SIZE) {
+      prefetcher.prefetchQueue(queue.getFirst());
+      queue.prefetchedCount = Math.min(queue.count, ActorPrefetcher.BATCH_SIZE) - 1;
+      refreshTime();
+    }
     ActorMailbox mailbox = runQueues.removeFirst(queue);
     Turn turn = inlineTurn;
     if (!tryFillTurn(mailbox, turn)) {
@@ -502,8 +489,8 @@ final class Scheduler implements DirectPort {
 
   private void releaseAll(@Nullable HostedActor source, List<Output> outputs) {
     for (int index = 0; index < outputs.size(); index++) {
-      if (index % TurnPrefetcher.BATCH_SIZE == 0
-          && outputs.size() - index >= TurnPrefetcher.MIN_BATCH_SIZE) {
+      if (index % ActorPrefetcher.BATCH_SIZE == 0
+          && outputs.size() - index >= ActorPrefetcher.MIN_BATCH_SIZE) {
         prefetcher.prefetchTargets(outputs, index, source != null);
       }
       listener.release(source, outputs.get(index));

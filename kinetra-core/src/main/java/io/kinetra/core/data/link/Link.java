@@ -118,11 +118,6 @@ final class Link {
     this.path = path;
   }
 
-  /** Reads the first, a middle and the last field; see {@link LinkPrefetcher}. */
-  int prefetchFields() {
-    return slot + echoOffsetTicks + (partialMessage == null ? 0 : 1);
-  }
-
   int getQueuedBytes() {
     return queue == null ? 0 : queue.getQueuedBytes();
   }

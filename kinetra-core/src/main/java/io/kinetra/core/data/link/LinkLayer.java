@@ -247,14 +247,6 @@ public final class LinkLayer implements Loop {
         AdmitShare.toShare(table.backlog.node.share.getLevel(table.nowNanos)));
   }
 
-  OutgoingStreams getOutgoing() {
-    return outgoing;
-  }
-
-  LinkTable getTable() {
-    return table;
-  }
-
   private void dropLinks(View previousView, View view) {
     IntSet changedMachineIds = new IntOpenHashSet(0);
     for (int slot = 0; slot < table.getSlotCount(); slot++) {

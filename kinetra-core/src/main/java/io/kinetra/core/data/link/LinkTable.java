@@ -238,16 +238,6 @@ final class LinkTable {
     return Math.min(nearTimers.getFirstDeadlineNanos(), farTimers.getFirstDeadlineNanos());
   }
 
-  /** Returns the slot of a link whose timer is due at {@code timeNanos}, or -1. */
-  int findDueSlot(long timeNanos) {
-    DeadlineHeap timers = nearTimers.getFirstDeadlineNanos() <= timeNanos ? nearTimers : farTimers;
-    return timers.getFirstDeadlineNanos() <= timeNanos ? timers.getFirstId() : -1;
-  }
-
-  int prefetchTimers(int slot) {
-    return nearTimers.getIndex(slot) + farTimers.getIndex(slot);
-  }
-
   void scheduleDueFlushes() {
     while (nearTimers.getFirstDeadlineNanos() <= nowNanos) {
       Link link = getOrCreateLink(nearTimers.removeFirstId());

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Queues the messages of all links, applies acks, detects losses and runs retransmission timers.
@@ -91,11 +90,6 @@ final class OutgoingStreams {
       queuedSlots.set(link.slot);
     }
     return queue;
-  }
-
-  /** Returns the queue that the next link without one will get, unless it has to be created. */
-  @Nullable SendQueue findSpareQueue() {
-    return spareQueues.peek();
   }
 
   /** Adds every link that holds data to {@code fence}; may ask for their acks without delay. */

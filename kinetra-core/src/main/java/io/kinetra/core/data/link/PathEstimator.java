@@ -52,11 +52,6 @@ final class PathEstimator {
     rttDeviationTicks = average.rttDeviationTicks;
   }
 
-  /** Reads the first and the last field; see {@link LinkPrefetcher}. */
-  int prefetchFields() {
-    return lastSampleTicks + roundLostCount;
-  }
-
   int getSmoothedRttTicks() {
     return smoothedRttTicks;
   }

@@ -39,11 +39,6 @@ final class RetryBudget {
   /** The members on the machine; {@link LinkTable} counts them for each view. */
   int nodeCount;
 
-  /** Reads the first and the last field; see {@link LinkPrefetcher}. */
-  int prefetchFields() {
-    return nodeCount + (firstWaitingLink == null ? 0 : 1);
-  }
-
   void updateRate(int memberCount) {
     long rate = CLUSTER_PROBE_RATE * Math.max(nodeCount, NODES_PER_MACHINE) / NODES_PER_MACHINE;
     tokenNanos = NANOS_PER_SECOND * memberCount / rate;

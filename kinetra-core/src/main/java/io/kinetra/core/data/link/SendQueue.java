@@ -83,22 +83,6 @@ final class SendQueue {
     buffer = pool.acquire(BufferPool.MIN_LENGTH);
   }
 
-  /** Reads the first and the last field; see {@link LinkPrefetcher}. */
-  int prefetchFields() {
-    return probeCount + bufferedBytes;
-  }
-
-  /**
-   * Reads the first segment's entry, and the part of the buffer that a short message would fill.
-   */
-  int prefetchArrays() {
-    int mask = buffer.length - 1;
-    return segments[firstSegmentOffset]
-        + buffer[tailOffset & mask]
-        + buffer[(tailOffset + BufferPool.MIN_LENGTH / 2) & mask]
-        + buffer[(tailOffset + BufferPool.MIN_LENGTH - 1) & mask];
-  }
-
   int getQueuedBytes() {
     return tailOffset - headOffset;
   }

@@ -43,12 +43,12 @@ public final class Registrar<T extends Registration> {
   }
 
   public int getCount() {
-    return registrations.size();
+    return registrations.getCount();
   }
 
   /** Returns a copy of all records, so that the caller may add and release while it iterates. */
   public List<T> listAll() {
-    return new ArrayList<>(registrations.values());
+    return registrations.listAll();
   }
 
   /**
@@ -62,7 +62,7 @@ public final class Registrar<T extends Registration> {
   public void addGranted(T registration, long token) {
     registration.token = token;
     registration.isRegistered = true;
-    registrations.put(registration.key, registration);
+    registrations.put(registration);
   }
 
   /**
@@ -70,7 +70,7 @@ public final class Registrar<T extends Registration> {
    * node, its record is replaced without freeing the name.
    */
   public void claim(T registration, @Nullable Predecessor predecessor) {
-    T replaced = registrations.put(registration.key, registration);
+    T replaced = registrations.put(registration);
     if (replaced != null) {
       replaced.isRegistered = false;
       sendUnhint(replaced);
@@ -82,7 +82,7 @@ public final class Registrar<T extends Registration> {
 
   /** Removes a record and frees its name; a record that was already removed is ignored. */
   public void release(Registration registration) {
-    if (registrations.remove(registration.key, registration) && registration.isRegistered) {
+    if (registrations.remove(registration) && registration.isRegistered) {
       registration.isRegistered = false;
       sendRelease(registration.key, registration.token);
       sendUnhint(registration);
@@ -91,7 +91,7 @@ public final class Registrar<T extends Registration> {
 
   /** Marks every record unregistered, to be reclaimed under the next generation. */
   public void handleGenerationEnd() {
-    for (T registration : registrations.values()) {
+    for (T registration : registrations.listAll()) {
       if (registration.isRegistered) {
         registration.evictionView = Registration.UNKNOWN_VIEW;
       }
@@ -112,7 +112,7 @@ public final class Registrar<T extends Registration> {
     hasRemoteState = false;
     List<T> forPrimaries = new ArrayList<>();
     List<T> forBackups = new ArrayList<>();
-    for (T registration : registrations.values()) {
+    for (T registration : registrations.listAll()) {
       boolean wasPrimaryOutdated = registration.isPrimaryOutdated;
       boolean wasBackupOutdated = registration.isBackupOutdated;
       markOutdated(registration, previous);
@@ -173,8 +173,9 @@ public final class Registrar<T extends Registration> {
     }
   }
 
-  RegistrationMap<T> getRegistrations() {
-    return registrations;
+  /** Returns what is probably the record of {@code key}, without reading it. */
+  public @Nullable Object findCandidate(ActorKey key) {
+    return registrations.findCandidate(key);
   }
 
   private boolean isAnswerToClaim(Registration registration, int slot, int claimView) {

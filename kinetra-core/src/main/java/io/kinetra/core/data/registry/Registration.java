@@ -48,11 +48,6 @@ public abstract class Registration {
     return isRegistered;
   }
 
-  /** Reads the first and the last field, which may lie in different cache lines. */
-  protected int prefetchFields() {
-    return claimView;
-  }
-
   /** Runs when a claim or reclaim has succeeded. */
   protected abstract void onGranted();
 

@@ -1,41 +1,82 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
-import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A host's records by name, with the steps of a lookup exposed for {@link RegistrationPrefetcher}.
+ * A host's records by name. The table holds hash codes instead of keys, so a lookup reads no object
+ * but the record that it finds and that record's key.
  */
-@SuppressWarnings("serial") // It is never serialized.
-final class RegistrationMap<T extends Registration> extends Object2ObjectOpenHashMap<ActorKey, T> {
-  /** Returns the key that a lookup of {@code keyHash} compares after {@code probeCount} others. */
-  @Nullable Object getProbedKey(long keyHash, int probeCount) {
-    return getElement(key, keyHash, probeCount);
+final class RegistrationMap<T extends Registration> {
+  @SuppressWarnings("serial") // It is never serialized.
+  private static final class Table<T> extends Int2ObjectOpenHashMap<T> {
+    Object[] getEntries() {
+      return value;
+    }
   }
 
-  /** Returns the record of {@link #getProbedKey}. */
-  @Nullable Object getProbedValue(long keyHash, int probeCount) {
-    return getElement(value, keyHash, probeCount);
+  private final Table<T> byHashCode = new Table<>();
+
+  /** The records whose hash code another record had when they were added. */
+  private final Object2ObjectOpenHashMap<ActorKey, T> collisions =
+      new Object2ObjectOpenHashMap<>(0);
+
+  int getCount() {
+    return byHashCode.size() + collisions.size();
+  }
+
+  /** Returns what is probably the record of {@code key}, without reading it, as a cast would. */
+  @Nullable Object findCandidate(ActorKey key) {
+    return byHashCode.get(key.hashCode());
+  }
+
+  @Nullable T get(ActorKey key) {
+    T candidate = byHashCode.get(key.hashCode());
+    if (candidate != null && candidate.key.equals(key)) {
+      return candidate;
+    }
+    return collisions.isEmpty() ? null : collisions.get(key);
+  }
+
+  /** Adds {@code record}, and returns the record of the same name that it replaces, or null. */
+  @Nullable T put(T record) {
+    T replaced = get(record.key);
+    if (replaced != null) {
+      remove(replaced);
+    }
+    if (byHashCode.putIfAbsent(record.key.hashCode(), record) != null) {
+      collisions.put(record.key, record);
+    }
+    return replaced;
+  }
+
+  /** Removes {@code record}, but no other record of its name; returns whether it was present. */
+  boolean remove(Registration record) {
+    return byHashCode.remove(record.key.hashCode(), record)
+        || collisions.remove(record.key, record);
+  }
+
+  List<T> listAll() {
+    return listSome(0, getCount());
   }
 
   /** Returns up to {@code count} records, from the table position that {@code seed} selects. */
   @SuppressWarnings("unchecked") // The table is an array of objects.
   List<T> listSome(int seed, int count) {
-    List<T> records = new ArrayList<>();
-    for (int i = 0; i <= mask && records.size() < count; i++) {
-      Object record = ((Object[]) value)[(seed + i) & mask];
-      if (record != null) {
-        records.add((T) record);
+    Object[] entries = byHashCode.getEntries();
+    List<Object> records = new ArrayList<>(Math.min(count, getCount()));
+    int index = Math.floorMod(seed, entries.length);
+    for (int remaining = entries.length; remaining > 0 && records.size() < count; remaining--) {
+      if (entries[index] != null) {
+        records.add(entries[index]);
       }
+      index = index + 1 == entries.length ? 0 : index + 1;
     }
-    return records;
-  }
-
-  private @Nullable Object getElement(Object[] table, long keyHash, int probeCount) {
-    return table[(HashCommon.mix((int) keyHash) + probeCount) & mask];
+    collisions.values().stream().limit(count - records.size()).forEach(records::add);
+    return (List<T>) (List<?>) records;
   }
 }

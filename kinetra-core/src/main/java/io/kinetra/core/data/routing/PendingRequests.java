@@ -59,11 +59,6 @@ final class PendingRequests {
     nextScanNanos = Math.min(nextScanNanos, getScanNanos(request));
   }
 
-  /** Returns what is probably the request with {@code id}, without reading any request. */
-  @Nullable Request getCandidate(long id) {
-    return ring[getIndex(id)];
-  }
-
   @Nullable Request find(long id) {
     Request request = ring[getIndex(id)];
     return request != null && request.id == id ? request : displaced.get(id);

@@ -35,7 +35,7 @@ public abstract class Request {
   /** Receives a refusal or an unknown outcome. */
   protected abstract void onRejection(Outcome<?> outcome);
 
-  /** Reads what the answer will need; see {@link RoutePrefetcher}. */
+  /** Loads what the answer will need into the cache, and returns a checksum. */
   protected int prefetchCallback() {
     return 0;
   }

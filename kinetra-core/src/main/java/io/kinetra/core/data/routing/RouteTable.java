@@ -77,11 +77,6 @@ final class RouteTable {
     return lastSentIds[slot];
   }
 
-  /** Reads what a message to {@code slot} for a name in {@code shard} will write. */
-  int prefetchRoute(int shard, int slot) {
-    return shardTargets[shard] + (int) lastSentIds[slot];
-  }
-
   void noteSent(int slot, Envelope envelope) {
     lastSentIds[slot] = envelope.id();
   }

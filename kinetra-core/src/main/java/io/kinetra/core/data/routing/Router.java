@@ -194,12 +194,10 @@ public final class Router {
         routeChanges.getBounceCount());
   }
 
-  RouteTable getRoutes() {
-    return routes;
-  }
-
-  PendingRequests getRequests() {
-    return requests;
+  /** Loads request {@code id}, if it is pending, into the cache; returns a checksum. */
+  public int prefetchRequest(long id) {
+    Request request = requests.find(id);
+    return request == null ? 0 : request.prefetchCallback();
   }
 
   /** A request to a member that has drained may have moved with its actor, which then answers. */
