@@ -40,6 +40,7 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   private static final int MAX_COST_NANOS = 1_000_000_000;
   private static final int CHEAP_INPUT_NANOS = 5_000;
   private static final int COST_WEIGHT_SHIFT = 3;
+  private static final long OUTLIER_RATIO = 8;
 
   /** The load's history is halved after each epoch of about two seconds. */
   private static final int EPOCH_SHIFT = 31;
@@ -58,6 +59,9 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   private float recentHandlerNanos;
   private float recentMessageCount;
   private short epoch;
+
+  /** Whether a cheap turn has once discarded an estimate; see {@link #addCostSample}. */
+  private boolean hasDiscardedCost;
 
   HostedActor(HostedKind hostedKind, ActorKey key, ActorExecutor serialExecutor) {
     super(key);
@@ -121,8 +125,7 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
     // A turn that takes far longer than the actor's usual ones was most likely preempted.
     hostedKind.slowHandlerNanos +=
         inputCount * Math.max(0, Math.min(sampleNanos, 2L * getCostNanos()) - CHEAP_INPUT_NANOS);
-    costNanos =
-        costNanos == 0 ? sampleNanos : costNanos + ((sampleNanos - costNanos) >> COST_WEIGHT_SHIFT);
+    addCostSample(sampleNanos);
     hostedKind.costNanos += (sampleNanos - hostedKind.costNanos) >> COST_WEIGHT_SHIFT;
     hostedKind.handlerNanos += handlerNanos;
     hostedKind.handledCount += messageCount;
@@ -150,6 +153,18 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   @Override
   protected void deliverBuffered(BufferedMessage message) {
     hostedKind.listener.deliverBuffered(this, message);
+  }
+
+  /**
+   * A preemption, a collection or interpreted code makes one turn slow, and the average would send
+   * the next dozens to workers. So a cheap turn discards a far higher estimate, but only once: an
+   * actor whose slow turns recur keeps it.
+   */
+  private void addCostSample(int sampleNanos) {
+    boolean isOutlier =
+        !hasDiscardedCost && costNanos > OUTLIER_RATIO * Math.max(sampleNanos, CHEAP_INPUT_NANOS);
+    hasDiscardedCost |= isOutlier;
+    costNanos += (sampleNanos - costNanos) >> (costNanos == 0 || isOutlier ? 0 : COST_WEIGHT_SHIFT);
   }
 
   private float getDecay(long nowNanos) {

@@ -28,6 +28,9 @@ final class RunQueue {
 
   int count;
 
+  /** The turns from this queue that workers have now. */
+  int assignedCount;
+
   /** The leading mailboxes whose actors are in the cache, if positive. */
   int prefetchedCount;
 

@@ -170,9 +170,8 @@ final class Scheduler implements DirectPort {
 
   /** Takes back a turn that a worker has run. */
   void handleTurn(Turn turn) {
-    Assignment assignment = assignments.remove(turn);
+    Assignment assignment = removeAssignment(turn);
     if (assignment != null) {
-      assignedNanos -= assignment.weightNanos();
       if (assignment.queue() != null) {
         assignment.queue().observeTurn(turn.getHandlerNanos(), turn.getHandledCount());
       }
@@ -196,12 +195,11 @@ final class Scheduler implements DirectPort {
    * just come back. The outputs are lost, and any of the requests may have been handled.
    */
   @Nullable HostedActor abandonTurn(Turn turn, String cause) {
-    Assignment assignment = assignments.remove(turn);
+    Assignment assignment = removeAssignment(turn);
     if (assignment == null) {
       return null;
     }
     turn.cancel();
-    assignedNanos -= assignment.weightNanos();
     ActorMailbox mailbox = assignment.mailbox();
     Outcome.Refused<?> refusal = new Outcome.Refused<>(Refusal.QUARANTINED, cause);
     for (int index = 0; index < turn.getInputCount(); index++) {
@@ -266,6 +264,15 @@ final class Scheduler implements DirectPort {
     return wallOffsetNanos;
   }
 
+  private @Nullable Assignment removeAssignment(Turn turn) {
+    Assignment assignment = assignments.remove(turn);
+    if (assignment != null && assignment.queue() != null) {
+      assignedNanos -= assignment.weightNanos();
+      assignment.queue().assignedCount--;
+    }
+    return assignment;
+  }
+
   private void refreshTime() {
     time.advanceTo(driver.readNanos());
     listener.checkLease();
@@ -317,7 +324,7 @@ final class Scheduler implements DirectPort {
     return assignedNanos < workerWindowNanos
         && (queue.speed == RunQueue.Speed.SLOW
             || spentMediumNanos >= MEDIUM_BUDGET_NANOS
-            || assignedNanos > 0
+            || queue.assignedCount > 0
             || (long) (queue.count + first.getCount()) * first.actor.getCostNanos()
                 > BACKLOG_NANOS);
   }
@@ -373,6 +380,7 @@ final class Scheduler implements DirectPort {
     Assignment assignment =
         new Assignment(mailbox, queue, Math.min(expectedNanos, WORKER_WINDOW_NANOS));
     queue.virtualNanos += expectedNanos;
+    queue.assignedCount++;
     assignedNanos += assignment.weightNanos();
     assignments.put(turn, assignment);
     driver.startTurn(environment, turn);
