@@ -41,6 +41,8 @@ final class ThroughputCases {
     trial.report(label + ": p50, ms", LOW, result.getLatencyMillis(50));
     trial.report(label + ": p99.9, ms", LOW, result.getLatencyMillis(99.9));
     trial.report(label + ": cores used", LOW, result.getCoreCount());
+    trial.cluster.run(Load.createIdle(4));
+    measureIdleCost(trial, "Idle node after uneven load");
   }
 
   /** Lowers an open-loop rate until all requests are answered within the latency limit. */

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -87,6 +88,11 @@ final class ActorThreads implements ExecutorDriver {
   private final AtomicLong inlineState = new AtomicLong();
 
   private final HeapMonitor heap;
+  private final Semaphore activity = new Semaphore(0);
+
+  /** Whether no application code has started since the last {@link #awaitActivity}. */
+  private volatile boolean isIdle;
+
   private volatile @Nullable Thread loopThread;
   private @Nullable Turn inlineTurn;
 
@@ -170,6 +176,7 @@ final class ActorThreads implements ExecutorDriver {
 
   @Override
   public void runInline(ActorExecutor executor, Turn turn, long nowNanos) {
+    noteActivity();
     long sequence = lastSequence += 2;
     inlineTurn = turn;
     inlineSequence = sequence;
@@ -238,7 +245,26 @@ final class ActorThreads implements ExecutorDriver {
     stuckThreads.removeIf(thread -> !thread.isAlive());
   }
 
+  /** Blocks the supervising thread for up to a second, if there is nothing to supervise. */
+  void awaitActivity() throws InterruptedException {
+    if (!isIdle) {
+      activity.drainPermits();
+      isIdle = true;
+    } else if (runs.isEmpty()) {
+      boolean unused = activity.tryAcquire(1, TimeUnit.SECONDS);
+    }
+  }
+
+  /** Ends {@link #awaitActivity} before application code runs; any thread may call it. */
+  void noteActivity() {
+    if (isIdle) {
+      isIdle = false;
+      activity.release();
+    }
+  }
+
   void shutDown() {
+    noteActivity();
     workers.shutdownNow();
   }
 
@@ -251,6 +277,7 @@ final class ActorThreads implements ExecutorDriver {
         executors.set(executor);
       }
       runs.put(thread, new Run(turn, thread));
+      noteActivity();
       heap.runTurn(executor, turn, clock.getAsLong());
       runs.remove(thread);
       stuckThreads.remove(thread);

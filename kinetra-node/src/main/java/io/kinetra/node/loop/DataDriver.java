@@ -110,12 +110,17 @@ public final class DataDriver {
 
   /**
    * Looks for stuck handlers and a full heap; it runs on one thread, twice per {@code
-   * node.blocked_loop_threshold}.
+   * node.blocked_loop_threshold}, and blocks for up to a second while the node is idle.
    */
   public void supervise() {
     try {
       threads.checkProgress();
       heap.checkHeap();
+      if (stack.getEventLoop().getBusyIteration() < 0) {
+        threads.awaitActivity();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     } catch (RuntimeException | Error failure) {
       owner.fail(failure);
     }
@@ -132,6 +137,7 @@ public final class DataDriver {
 
   /** Queues {@code task} from any thread; returns false if the queue is full or the loop ended. */
   public boolean offerTask(Consumer<ActorSystem> task) {
+    threads.noteActivity();
     return stack.getEventLoop().offerTask(nowNanos -> loop.execute(nowNanos, task));
   }
 

@@ -83,11 +83,14 @@ final class LoadBalancer {
   private static final long STRICT_NANOS = 120_000_000_000L;
   private static final long REPORT_NANOS = 4_000_000_000L;
   private static final long RESERVATION_NANOS = 5_000_000_000L;
-  private static final long IDLE_PROBE_INTERVAL_NANOS = 4_000_000_000L;
+  private static final long PROBE_INTERVAL_NANOS = 4_000_000_000L;
   private static final long SURVEY_NANOS = 3_000_000_000L;
 
   /** A node that has moved nothing for this long cannot improve, and rests for as long. */
   private static final long STALL_NANOS = 8_000_000_000L;
+
+  /** An idle node without recent moves probes and surveys this many times less often. */
+  private static final int IDLE_FACTOR = 8;
 
   private final LoadMeter meter;
   private final Peers peers;
@@ -99,9 +102,9 @@ final class LoadBalancer {
       new Int2ObjectLinkedOpenHashMap<>(0);
   private State state = State.BALANCED;
   private @Nullable Load mean;
-  private long nextProbeNanos = Long.MIN_VALUE;
+  private long lastProbeNanos = Long.MIN_VALUE;
   private long surveyEndNanos = Long.MIN_VALUE;
-  private long restEndNanos = Long.MIN_VALUE;
+  private long restStartNanos = Long.MIN_VALUE;
   private long lastProgressNanos;
   private long meanExpiryNanos;
   private long farSinceNanos = Long.MAX_VALUE;
@@ -163,17 +166,21 @@ final class LoadBalancer {
     } else if (nowNanos >= meanExpiryNanos) {
       mean = null;
     }
-    if (state != State.BALANCED && nowNanos - lastProgressNanos > STALL_NANOS) {
+    if (meter.isOutdated()) {
       surveyEndNanos = nowNanos;
       state = State.BALANCED;
-      restEndNanos = nowNanos + STALL_NANOS;
+    } else if (state != State.BALANCED && nowNanos - lastProgressNanos > STALL_NANOS) {
+      surveyEndNanos = nowNanos;
+      state = State.BALANCED;
+      restStartNanos = nowNanos;
     }
     int probeCount = extraProbeCount;
     extraProbeCount = 0;
     if (isActive(nowNanos)) {
       probeCount = Math.min(PROBES_PER_ROUND, peers.getCount());
-    } else if (nowNanos >= nextProbeNanos && getLoad().cost() >= MIN_PROBING_COST) {
-      nextProbeNanos = nowNanos + IDLE_PROBE_INTERVAL_NANOS;
+    } else if (nowNanos >= lastProbeNanos + extendIfIdle(nowNanos, PROBE_INTERVAL_NANOS)
+        && getLoad().cost() >= MIN_PROBING_COST) {
+      lastProbeNanos = nowNanos;
       probeCount++;
     }
     for (int i = 0; i < probeCount; i++) {
@@ -201,11 +208,12 @@ final class LoadBalancer {
       requestTransfer(
           nowNanos, slot, peer, peerMeanCost * (1 + HELPER_DEVIATION), (double) peerMeanCost);
     } else if (state == State.BALANCED
-        && nowNanos >= restEndNanos
+        && nowNanos >= restStartNanos + extendIfIdle(nowNanos, STALL_NANOS)
+        && !meter.isOutdated()
         && isFarFrom(own, peer, nowNanos)) {
       // A survey's own reports must not prolong it.
       surveyEndNanos = nowNanos + SURVEY_NANOS;
-      restEndNanos = surveyEndNanos + STALL_NANOS;
+      restStartNanos = surveyEndNanos;
     }
   }
 
@@ -241,6 +249,12 @@ final class LoadBalancer {
                     Math.max(0, report.load().actorCount() - moved.actorCount())),
                 report.expiryNanos()));
     lastProgressNanos = moved.actorCount() == 0 ? lastProgressNanos : nowNanos;
+  }
+
+  private long extendIfIdle(long nowNanos, long intervalNanos) {
+    return meter.isIdle() && nowNanos >= strictUntilNanos
+        ? IDLE_FACTOR * intervalNanos
+        : intervalNanos;
   }
 
   private Load getLoad() {

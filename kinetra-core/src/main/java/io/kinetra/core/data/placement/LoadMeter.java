@@ -15,8 +15,13 @@ final class LoadMeter {
   private static final double IGNORED_HANDLER_NANOS_PER_SECOND = 100_000_000;
   private static final double MAX_SPIKE_NANOS_PER_SECOND = 100_000_000;
   private static final double SMOOTHING_NANOS = 4e9;
+  private static final long IDLE_NANOS = 2_000_000_000;
+
+  /** A load is outdated while more than this share of it is due to messages that have ended. */
+  private static final double MAX_OUTDATED_SHARE = 0.05;
 
   private long lastNanos;
+  private long lastActiveNanos;
   private WorkCounters lastWork = new WorkCounters(0, 0, 0);
   private double messageRate;
   private double handlerRate;
@@ -54,6 +59,9 @@ final class LoadMeter {
         (1 - weight)
             * Math.max(
                 Math.min(0, expectedCount), Math.min(Math.max(0, expectedCount), remainingCount));
+    if (!work.equals(lastWork) || currentActorCount != actorCount) {
+      lastActiveNanos = nowNanos;
+    }
     actorCount = currentActorCount;
     lastNanos = nowNanos;
     lastWork = work;
@@ -63,6 +71,18 @@ final class LoadMeter {
   void add(Load moved) {
     correction += moved.cost() - COST_PER_ACTOR * moved.actorCount();
     expectedCount += moved.actorCount();
+  }
+
+  /** Returns whether no actor has run, arrived or left for a while. */
+  boolean isIdle() {
+    return lastNanos - lastActiveNanos >= IDLE_NANOS;
+  }
+
+  /** Returns whether the node is idle, but its smoothed load does not show that yet. */
+  boolean isOutdated() {
+    return isIdle()
+        && computeActivityCost(messageRate, handlerRate)
+            > MAX_OUTDATED_SHARE * COST_PER_ACTOR * (actorCount + 1);
   }
 
   Load getLoad() {

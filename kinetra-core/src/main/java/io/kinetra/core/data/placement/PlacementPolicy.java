@@ -234,7 +234,7 @@ public final class PlacementPolicy implements Drain.Planner {
   }
 
   private boolean isBusy() {
-    return !tracker.getTracked().isEmpty()
+    return (!meter.isIdle() && !tracker.getTracked().isEmpty())
         || (balancer.isActive(time.getNowNanos()) && cluster.isLeased());
   }
 }
