@@ -92,7 +92,8 @@ final class BenchmarkCluster implements AutoCloseable {
   /** Kinetra keeps its launcher's defaults; Pekko gets the options of its best run. */
   private List<String> getJvmOptions(boolean isSmall, int coreCount) {
     List<String> options =
-        new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + (isSmall ? coreCount : 2)));
+        new ArrayList<>(
+            List.of("-XX:ActiveProcessorCount=" + (isSmall || !system.isPekko() ? coreCount : 2)));
     if (system.isPekko() && isSmall) {
       options.addAll(
           List.of(

@@ -73,7 +73,7 @@ final class Trial {
   }
 
   Measurement runSaturated(Names names) throws IOException {
-    runUntilCompiled(8, () -> cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), 1)));
+    runUntilCompiled(8, () -> cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), 2)));
     Measurement result =
         cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), SATURATED_SECONDS));
     capacity = names == Names.ZIPF ? result.getReplyRate() / cluster.getNodeCount() : capacity;

@@ -33,6 +33,9 @@ final class BatchPolicy {
   /** Stays below {@code link.ack_delay}, so that a sleeping loop causes no retransmission. */
   private static final long MAX_CROWDED_INTERVAL_NANOS = 3_000_000;
 
+  /** Up to here, longer intervals double the latency to save a tenth of the CPU time. */
+  private static final double MAX_UNCROWDED_NODES_PER_CORE = 2;
+
   private final long configuredIntervalNanos;
   private long maxIntervalNanos;
   private double nodesPerCore = 1;
@@ -52,11 +55,11 @@ final class BatchPolicy {
   }
 
   /**
-   * Lengthens the intervals where nodes outnumber cores. Each wake-up then displaces another node
-   * from a core and its caches, so frequent ones lengthen every queue.
+   * Lengthens the intervals where nodes far outnumber cores. Each wake-up then displaces another
+   * node from a core and its caches, so frequent ones lengthen every queue.
    */
   void setNodesPerCore(double ratio) {
-    nodesPerCore = Math.max(1, ratio);
+    nodesPerCore = ratio > MAX_UNCROWDED_NODES_PER_CORE ? ratio : 1;
     maxIntervalNanos =
         Math.min((long) (configuredIntervalNanos * nodesPerCore), MAX_CROWDED_INTERVAL_NANOS);
   }
