@@ -90,10 +90,13 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     return actor;
   }
 
-  /** Loads the actor into the cache, on any thread; returns a checksum. */
+  /** Loads what the next input will read into the cache; returns a checksum. */
   public int prefetchActor() {
     Object current = actor;
-    return current != null && current.getClass() == Object.class ? 1 : 0;
+    int checksum = current != null && current.getClass() == Object.class ? 0 : pendingCallCount;
+    return extras == null || extras.observer == null
+        ? checksum
+        : checksum + extras.messageHoldCount + extras.observer.prefetchState();
   }
 
   public boolean isSuspended() {

@@ -30,6 +30,11 @@ public interface ActivationObserver {
   /** Runs after each input, when the actor's state may be saved. */
   void onInputHandled();
 
+  /** Loads this observer into the cache, between inputs; returns a checksum. */
+  default int prefetchState() {
+    return 0;
+  }
+
   /** Runs {@code factory}, for the first {@code getLocal} of its type. */
   default <T extends ActorLocal> T createLocal(Supplier<T> factory) {
     return factory.get();

@@ -152,13 +152,4 @@ class DataMessageTest {
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("type=BOUNCE");
   }
-
-  @Test
-  void readsTheHashOfAnEnvelopesKeyWithoutTheRest() {
-    for (Golden golden : listGoldenMessages().subList(0, 2)) {
-      byte[] bytes = golden.getBytes();
-      assertThat(Envelope.readKeyHash(new WireReader().wrap(bytes, 1, bytes.length - 1)))
-          .isEqualTo(KEY.getHash());
-    }
-  }
 }

@@ -6,13 +6,14 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.routing.Router;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a batch of actors into the cache. A message follows a chain of four references to its actor
- * and waits for each miss in turn, whereas the iterations of these short loops overlap. It changes
- * nothing; journal/request-path.md has the measurements.
+ * and waits for each miss in turn, whereas the iterations of these short loops overlap.
+ * journal/request-path.md has the measurements.
  */
 public final class ActorPrefetcher {
   public static final int BATCH_SIZE = 48;
@@ -21,6 +22,7 @@ public final class ActorPrefetcher {
   public static final int MIN_BATCH_SIZE = 3;
 
   private final ClusterContext cluster;
+  private final Router router;
   private final Registrar<HostedActor> registrar;
   private final @Nullable Object[] candidates = new Object[BATCH_SIZE];
   private int count;
@@ -28,7 +30,8 @@ public final class ActorPrefetcher {
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from removing the reads.
   private int checksum;
 
-  ActorPrefetcher(ClusterContext cluster, Registrar<HostedActor> registrar) {
+  ActorPrefetcher(ClusterContext cluster, Router router, Registrar<HostedActor> registrar) {
+    this.router = router;
     this.cluster = cluster;
     this.registrar = registrar;
   }
@@ -43,11 +46,11 @@ public final class ActorPrefetcher {
     int sum = 0;
     for (int index = 0; index < count; index++) {
       if (candidates[index] instanceof HostedActor actor) {
-        sum += actor.getKey().prefetchFields() + actor.phase;
+        sum += actor.getKey().prefetchFields() + actor.phase + (actor.mailbox == null ? 0 : 1);
       }
       candidates[index] = null;
     }
-    checksum = sum;
+    checksum += sum;
     count = 0;
   }
 
@@ -59,27 +62,26 @@ public final class ActorPrefetcher {
       sum += mailbox.actor.activation.prefetchActor();
       mailbox = mailbox.nextInQueue;
     }
-    checksum = sum;
+    checksum += sum;
   }
 
-  /**
-   * Loads the targets of the outputs from {@code firstIndex} on.
-   *
-   * @param areLocal whether most targets are on this node, and not only those whose primary it is
-   */
-  void prefetchTargets(List<?> outputs, int firstIndex, boolean areLocal) {
+  /** Loads the routes and the local targets of the outputs from {@code firstIndex} on. */
+  void prefetchTargets(List<Output> outputs, int firstIndex) {
     int endIndex = cluster.isLeased() ? Math.min(outputs.size(), firstIndex + BATCH_SIZE) : 0;
     for (int index = firstIndex; index < endIndex; index++) {
       if (outputs.get(index) instanceof Output.Tell tell) {
-        addName(tell.target().key());
+        addTarget(tell.target().key());
       } else if (outputs.get(index) instanceof Call<?> call && call.getType() == Call.Type.ASK) {
-        ActorKey key = call.getTarget().key();
-        if (areLocal
-            || cluster.getShards().getPrimary(ShardTable.getShard(key)) == cluster.getSelfSlot()) {
-          addName(key);
-        }
+        addTarget(call.getTarget().key());
       }
     }
     prefetchAll();
+  }
+
+  private void addTarget(ActorKey key) {
+    checksum += cluster.getShards().getPrimary(ShardTable.getShard(key));
+    if (router.findLastSlot(key) == cluster.getSelfSlot()) {
+      addName(key);
+    }
   }
 }

@@ -99,7 +99,7 @@ public final class ActorRuntime {
     registrar = new Registrar<>(cluster, sender, transfers);
     this.router = router;
     Responder responder = router.getResponder();
-    prefetcher = new ActorPrefetcher(cluster, registrar);
+    prefetcher = new ActorPrefetcher(cluster, router, registrar);
     mailboxes = new Mailboxes(config, time);
     quarantine = new Quarantine(config, cluster, time, sender);
     admission = new Admission(config, time, sender.getLinks(), mailboxes, quarantine);

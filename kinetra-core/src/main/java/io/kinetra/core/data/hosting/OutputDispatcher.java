@@ -49,7 +49,7 @@ final class OutputDispatcher {
 
     @Override
     protected int prefetchCallback() {
-      return (int) call.getTimeoutNanos();
+      return call.getType() == Call.Type.ASK && call.getRefusal() == null ? 0 : 1;
     }
 
     @Override

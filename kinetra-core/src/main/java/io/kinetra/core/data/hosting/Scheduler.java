@@ -499,7 +499,7 @@ final class Scheduler implements DirectPort {
     for (int index = 0; index < outputs.size(); index++) {
       if (index % ActorPrefetcher.BATCH_SIZE == 0
           && outputs.size() - index >= ActorPrefetcher.MIN_BATCH_SIZE) {
-        prefetcher.prefetchTargets(outputs, index, source != null);
+        prefetcher.prefetchTargets(outputs, index);
       }
       listener.release(source, outputs.get(index));
     }

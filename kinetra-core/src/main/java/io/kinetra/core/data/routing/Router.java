@@ -194,6 +194,10 @@ public final class Router {
         routeChanges.getBounceCount());
   }
 
+  RouteTable getRoutes() {
+    return routes;
+  }
+
   /** Loads request {@code id}, if it is pending, into the cache; returns a checksum. */
   public int prefetchRequest(long id) {
     Request request = requests.find(id);

@@ -101,6 +101,11 @@ public final class ActivationRecorder implements ActivationObserver {
     return local;
   }
 
+  @Override
+  public int prefetchState() {
+    return (int) (inputCount + handles.getCount());
+  }
+
   private void enterSegment() {
     if (segmentNumber != stripe.getSegmentNumber()) {
       segmentNumber = stripe.getSegmentNumber();
