@@ -101,6 +101,7 @@ public final class DataLoop implements Loop {
     advanceTime(nowNanos);
     links.handleDatagram(time.getNowNanos(), source, buffer, offset, length);
     inbound.flush();
+    actors.runFastTurns();
   }
 
   /** Installs the next snapshot of the control loop. */
@@ -116,12 +117,6 @@ public final class DataLoop implements Loop {
   public void handleEffectResult(long nowNanos, long effectId, EffectResult result) {
     advanceTime(nowNanos);
     actors.handleEffectResult(effectId, result);
-  }
-
-  /** Runs cheap application code whose messages are still in the cache; a poll must follow. */
-  public void runFastTurns(long nowNanos) {
-    advanceTime(nowNanos);
-    actors.runFastTurns();
   }
 
   /** Takes back a turn that {@link ExecutorDriver#startTurn} passed to another thread. */

@@ -83,7 +83,6 @@ public final class DataDriver {
             stack.getEvents(),
             threads,
             nowNanos);
-    stack.getEventLoop().setInterleavedWork(loop::runFastTurns);
   }
 
   /** Starts the thread that drives the loop until its event loop is stopped. */

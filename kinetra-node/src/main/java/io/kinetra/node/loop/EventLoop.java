@@ -26,9 +26,6 @@ public final class EventLoop {
   private static final int QUEUE_CHUNK_LENGTH = 256;
   private static final int MAX_TASK_BATCH = 256;
 
-  /** The messages of this many datagrams still fit the core's cache. */
-  private static final int INTERLEAVE_COUNT = 12;
-
   /** A longer gap before a poll may be a pause, during which acks have reached the socket. */
   private static final long PAUSE_THRESHOLD_NANOS = 5_000_000;
 
@@ -56,7 +53,6 @@ public final class EventLoop {
   private final byte[] datagram = new byte[UdpSocket.BUFFER_LENGTH];
   private long receiveStartNanos;
   private boolean isSocketEmpty = true;
-  private LongConsumer interleavedWork = nowNanos -> {};
 
   /** The loop's thread while it sleeps without watching the socket. */
   private volatile @Nullable Thread parkedThread;
@@ -91,11 +87,6 @@ public final class EventLoop {
     boolean isAccepted = !isStopped && tasks.offer(task);
     wakeUpIfSleeping();
     return isAccepted;
-  }
-
-  /** Sets what runs after every few datagrams of a long batch; call it before {@link #run}. */
-  void setInterleavedWork(LongConsumer work) {
-    interleavedWork = work;
   }
 
   private void wakeUpIfSleeping() {
@@ -178,9 +169,6 @@ public final class EventLoop {
           datagram,
           0,
           length);
-      if (i % INTERLEAVE_COUNT == INTERLEAVE_COUNT - 1) {
-        interleavedWork.accept(nowNanos);
-      }
       if (nowNanos - receiveStartNanos > limits.receiveNanos()) {
         break;
       }

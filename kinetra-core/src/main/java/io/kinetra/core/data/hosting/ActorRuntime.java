@@ -58,7 +58,6 @@ public final class ActorRuntime {
   private final StoreInspector storeInspector;
   private final Registrar<HostedActor> registrar;
 
-  private final ActorPrefetcher prefetcher;
   private final Mailboxes mailboxes;
   private final Quarantine quarantine;
   private final Admission admission;
@@ -99,7 +98,7 @@ public final class ActorRuntime {
     registrar = new Registrar<>(cluster, sender, transfers);
     this.router = router;
     Responder responder = router.getResponder();
-    prefetcher = new ActorPrefetcher(cluster, router, registrar);
+
     mailboxes = new Mailboxes(config, time);
     quarantine = new Quarantine(config, cluster, time, sender);
     admission = new Admission(config, time, sender.getLinks(), mailboxes, quarantine);
@@ -187,6 +186,7 @@ public final class ActorRuntime {
   private Scheduler createScheduler(
       Config config, ExecutorDriver driver, ExecutorEnvironment environment, Callbacks callbacks) {
 
+    ActorPrefetcher prefetcher = new ActorPrefetcher(cluster, router, registrar);
     return new Scheduler(
         config, cluster, time, driver, environment, mailboxes, admission, prefetcher, callbacks);
   }
@@ -369,7 +369,7 @@ public final class ActorRuntime {
   }
 
   public ActorPrefetcher getPrefetcher() {
-    return prefetcher;
+    return scheduler.prefetcher;
   }
 
   private void runStartTasksIfDue() {

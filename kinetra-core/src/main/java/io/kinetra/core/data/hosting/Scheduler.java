@@ -52,6 +52,12 @@ final class Scheduler implements DirectPort {
    */
   private static final int CLOCK_STRIDE = 16;
 
+  /** The replies of one full datagram are a batch. */
+  private static final int FAST_BATCH_SIZE = 32;
+
+  /** The time for a batch between two datagrams, so that local work does not starve the socket. */
+  private static final long FAST_BUDGET_NANOS = 100_000;
+
   private static final long WALL_CLOCK_INTERVAL_NANOS = 1_000_000_000;
 
   /** A turn on a worker; {@code weightNanos} is its share of the workers' window. */
@@ -71,7 +77,7 @@ final class Scheduler implements DirectPort {
       new Object2ObjectOpenHashMap<>(0);
   private final ObjectArrayList<Turn> spareTurns = new ObjectArrayList<>(0);
   private final Listener listener;
-  private final ActorPrefetcher prefetcher;
+  final ActorPrefetcher prefetcher;
 
   /** The node's requests since the last batch; only a {@code tell} has an immediate result. */
   private final ObjectArrayList<Output> nodeCalls = new ObjectArrayList<>(0);
@@ -150,22 +156,27 @@ final class Scheduler implements DirectPort {
   void poll() {
     spentNanos = 0;
     spentMediumNanos = 0;
-    runNodeCallbacks();
+    runNodeCallbacks(POLL_BUDGET_NANOS);
     boolean hasBudget = true;
     for (int round = 0; round < MAX_ROUND_COUNT && hasBudget && hasWork(); round++) {
       hasBudget = runTurns(false);
-      runNodeCallbacks();
+      runNodeCallbacks(POLL_BUDGET_NANOS);
     }
   }
 
   /**
-   * Runs waiting callbacks and fast turns. Slower turns wait for the poll, in which they go first
-   * because their queues have received less time.
+   * Runs callbacks and fast turns once a batch of them waits, while their messages are still in the
+   * cache. Slower turns wait for the poll, in which they go first because their queues have
+   * received less time.
    */
   void runFastTurns() {
-    spentNanos = 0;
-    runNodeCallbacks();
-    runTurns(true);
+    if (mailboxes.nodeMailbox.getCount() >= FAST_BATCH_SIZE) {
+      runNodeCallbacks(FAST_BUDGET_NANOS);
+    }
+    if (runQueues.getMailboxCount() >= FAST_BATCH_SIZE) {
+      spentNanos = POLL_BUDGET_NANOS - FAST_BUDGET_NANOS;
+      runTurns(true);
+    }
   }
 
   /** Takes back a turn that a worker has run. */
@@ -278,10 +289,10 @@ final class Scheduler implements DirectPort {
     listener.checkLease();
   }
 
-  private void runNodeCallbacks() {
+  private void runNodeCallbacks(long budgetNanos) {
     Mailbox mailbox = mailboxes.nodeMailbox;
     int count = hasSerialThread ? mailbox.getCount() : 0;
-    long endNanos = time.getNowNanos() + POLL_BUDGET_NANOS;
+    long endNanos = time.getNowNanos() + budgetNanos;
     for (int index = 1; index <= count && time.getNowNanos() <= endNanos; index++) {
       nodeScope.runCallback(
           time.getNowNanos(), recheckLookup(Objects.requireNonNull(mailbox.poll(false))));
