@@ -57,7 +57,6 @@ public final class ActorRuntime {
   private final ApplicationCatalog catalog;
   private final StoreInspector storeInspector;
   private final Registrar<HostedActor> registrar;
-
   private final Mailboxes mailboxes;
   private final Quarantine quarantine;
   private final Admission admission;
@@ -98,7 +97,6 @@ public final class ActorRuntime {
     registrar = new Registrar<>(cluster, sender, transfers);
     this.router = router;
     Responder responder = router.getResponder();
-
     mailboxes = new Mailboxes(config, time);
     quarantine = new Quarantine(config, cluster, time, sender);
     admission = new Admission(config, time, sender.getLinks(), mailboxes, quarantine);

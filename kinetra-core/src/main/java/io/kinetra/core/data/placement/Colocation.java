@@ -121,6 +121,16 @@ final class Colocation {
     }
   }
 
+  /** Adds {@code actor} to the followers of its anchor, if it has one on this node. */
+  boolean tryFollowLocalAnchor(PlacedActor actor) {
+    ActorRef<?, ?> anchor = actor.traffic == null ? null : actor.traffic.anchor;
+    PlacedActor localAnchor = anchor == null ? null : registrar.find(anchor.key());
+    if (localAnchor != null) {
+      tracker.track(localAnchor, time.getNowNanos()).addFollower(actor);
+    }
+    return localAnchor != null;
+  }
+
   /** Decides whether the proposing actor or its peer on this node moves. */
   void handleProposal(int slot, Proposal proposal) {
     ActorKey proposer = proposal.actor();
@@ -196,9 +206,7 @@ final class Colocation {
   private void checkAnchor(Traffic traffic, ActorRef<?, ?> anchor) {
     long nowNanos = time.getNowNanos();
     PlacedActor actor = traffic.actor;
-    PlacedActor localAnchor = registrar.find(anchor.key());
-    if (localAnchor != null) {
-      tracker.track(localAnchor, nowNanos).addFollower(actor);
+    if (tryFollowLocalAnchor(actor)) {
       traffic.anchorCheckCount = 0;
       traffic.anchorCheckNanos = nowNanos + 2 * FIRST_ANCHOR_INTERVAL_NANOS;
     } else if (actor.isRunning() && traffic.restUntilNanos <= nowNanos && canPropose(actor)) {

@@ -217,7 +217,9 @@ public final class PlacementPolicy implements Drain.Planner {
   public List<Drain.Candidate> listCandidates() {
     List<Drain.Candidate> candidates = new ArrayList<>();
     Groups groups = new Groups(registrar::find, time.getNowNanos());
-    for (PlacedActor member : registrar.listAll()) {
+    List<? extends PlacedActor> actors = registrar.listAll();
+    actors.forEach(colocation::tryFollowLocalAnchor); // No round may have seen an anchor yet.
+    for (PlacedActor member : actors) {
       List<PlacedActor> group = groups.takeGroup(member);
       if (group.isEmpty()) {
         continue;
