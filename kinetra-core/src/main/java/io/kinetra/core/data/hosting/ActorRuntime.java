@@ -183,7 +183,6 @@ public final class ActorRuntime {
 
   private Scheduler createScheduler(
       Config config, ExecutorDriver driver, ExecutorEnvironment environment, Callbacks callbacks) {
-
     ActorPrefetcher prefetcher = new ActorPrefetcher(cluster, router, registrar);
     return new Scheduler(
         config, cluster, time, driver, environment, mailboxes, admission, prefetcher, callbacks);

@@ -27,6 +27,7 @@ class LoadBalancerTest {
   private long nowNanos;
   private long moveCount;
   private long reportCount;
+  private boolean isIdle;
 
   private final class Node implements LoadBalancer.Peers {
     final int slot = nodes.size();
@@ -38,7 +39,7 @@ class LoadBalancerTest {
     int budget;
 
     void measure() {
-      handledCount += (long) MESSAGES_PER_ROUND * actorCount;
+      handledCount += isIdle ? 0 : (long) MESSAGES_PER_ROUND * actorCount;
       budget = Math.min(4 * MOVES_PER_ROUND, budget + MOVES_PER_ROUND);
       handlerNanos += handlerTimes.getAsLong();
       meter.update(
@@ -126,6 +127,24 @@ class LoadBalancerTest {
     long settledCount = moveCount;
     runFor(30);
     assertThat(moveCount - settledCount).isLessThanOrEqualTo(settledCount / 100);
+  }
+
+  @Test
+  void neitherMovesNorSurveysOnceAnUnevenLoadHasEnded() {
+    start(3, slot -> 2_500);
+    nodes.get(0).handledCount += 1_000_000;
+    isIdle = true;
+    for (int round = 0; round < 10; round++) {
+      nowNanos += ROUND_NANOS;
+      nodes.forEach(Node::measure);
+    }
+
+    runFor(60);
+
+    assertThat(moveCount).isZero();
+    assertThat(reportCount)
+        .as("two probes of each node, and their answers")
+        .isLessThanOrEqualTo(12);
   }
 
   @Test
