@@ -102,6 +102,11 @@ public record ControlConfig(
     return 6 * getRenewNanos();
   }
 
+  /** Returns the longest round trip of a good path. */
+  public long getMaxRoundTripNanos() {
+    return evictionTimeoutNanos * 2 / 5;
+  }
+
   /** Returns the interval between a member's lease renewals. */
   public long getRenewNanos() {
     return leaseNanos / 8;

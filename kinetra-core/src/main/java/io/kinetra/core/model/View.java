@@ -187,6 +187,11 @@ public final class View {
     return slots.getGeneration(slot) == 0 ? NodeAddress.NONE : slots.getLastAddress(slot);
   }
 
+  /** Returns the address that occupies {@code slot} or was the last to occupy it. */
+  public NodeAddress getLastAddress(int slot) {
+    return slots.getLastAddress(slot);
+  }
+
   public int getMachineId(int slot) {
     return slots.getMachineId(slot);
   }

@@ -109,12 +109,6 @@ public final class Learner {
     announcement.poll(nowNanos);
   }
 
-  /** Returns the complete decision that {@code delta} follows the current view. */
-  public Decision createCompleteDecision(ViewDelta delta, long fenceRemainingNanos) {
-    return createDecision(
-        history.getView().getRef(), delta, fenceRemainingNanos, /* isRequested= */ true);
-  }
-
   public boolean isAnnouncing() {
     return !announcement.isAcknowledged();
   }

@@ -22,7 +22,7 @@ final class ContactTable {
   /** The start of the last lease that the member was issued. */
   long[] leaseStartNanos = new long[0];
 
-  /** When a renewal last echoed a new time; members are polled from a while after it. */
+  /** The same whether or not it can serve; members are polled from a while after it. */
   long[] arrivalNanos = new long[0];
 
   /** The members whose last report says that they cannot serve. */
@@ -77,15 +77,18 @@ final class ContactTable {
 
   /** Records a renewal, and returns whether it echoes a new time. */
   boolean recordRenewal(long nowNanos, int slot, Renewal renewal, boolean isServing) {
-    if (isServing) {
-      servingNanos[slot] = Math.max(servingNanos[slot], getContactNanos(nowNanos, renewal));
+    boolean isNew = renewal.echoNanos() > echoNanos[slot] && renewal.echoNanos() <= nowNanos;
+    // The delay of a good path must not add to a pause. A longer one is bypassed through relays.
+    long contactNanos =
+        Math.min(
+            nowNanos,
+            getContactNanos(nowNanos, renewal) + (isNew ? config.getMaxRoundTripNanos() : 0));
+    servingNanos[slot] = Math.max(servingNanos[slot], isServing ? contactNanos : 0);
+    if (isNew) {
+      echoNanos[slot] = renewal.echoNanos();
+      arrivalNanos[slot] = Math.max(arrivalNanos[slot], contactNanos);
     }
-    if (renewal.echoNanos() <= echoNanos[slot] || renewal.echoNanos() > nowNanos) {
-      return false;
-    }
-    echoNanos[slot] = renewal.echoNanos();
-    arrivalNanos[slot] = nowNanos;
-    return true;
+    return isNew;
   }
 
   /** Records a direct round trip. An echo covers one renewal interval, when the next is due. */

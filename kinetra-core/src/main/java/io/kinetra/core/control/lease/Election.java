@@ -94,14 +94,14 @@ final class Election {
   }
 
   /**
-   * Returns whether this member is a candidate. One that outranks its leader always is, so that the
-   * role does not change hands later, joiners find it, and a draining leader can leave.
+   * Returns whether this member is a candidate. One that outranks its leader is, unless it yields,
+   * so that joiners find the leader and a draining one can leave.
    */
-  boolean isCandidate(int leaderSlot, long stalenessNanos) {
+  boolean isCandidate(int leaderSlot, long stalenessNanos, boolean isYielding) {
     int leaderRank = rankedSlots.indexOf(leaderSlot);
     boolean outranksLeader = selfRank >= 0 && (leaderRank < 0 || selfRank < leaderRank);
     // The first comparison spares a healthy member the count.
-    return outranksLeader
+    return (outranksLeader && (!isYielding || sender.getView().isDraining(leaderSlot)))
         || (stalenessNanos > renewNanos * 3 / 2
             && stalenessNanos > renewNanos * (15 + 3L * countBetterCandidates(leaderSlot)) / 10);
   }

@@ -64,8 +64,6 @@ final class Issuer {
   private long lastTallyNanos = Durations.DISTANT_PAST;
   private boolean hasUntalliedRenewals;
   private long lastRenewalNanos;
-  private long lastPollNanos;
-  private long yieldEndNanos;
 
   Issuer(long nowNanos, LeaseSender sender, Lease lease) {
     this.sender = sender;
@@ -79,7 +77,6 @@ final class Issuer {
     settlement = new SettlementTracker(sender, lease, new int[0]);
     vouchedNanos = new long[sender.getView().getSlotCount()];
     lastRenewalNanos = nowNanos;
-    lastPollNanos = nowNanos;
   }
 
   void enterView(long nowNanos) {
@@ -189,10 +186,6 @@ final class Issuer {
   }
 
   void poll(long nowNanos) {
-    if (nowNanos - lastPollNanos > 2 * renewNanos) {
-      yieldEndNanos = nowNanos + config.getLeaderTimeoutNanos();
-    }
-    lastPollNanos = nowNanos;
     if (nowNanos >= getTallyDeadlineNanos()) {
       tally(nowNanos);
     }
@@ -209,11 +202,11 @@ final class Issuer {
         Math.min(polls.getNextDeadlineNanos(), settlement.getNextDeadlineNanos()));
   }
 
-  /** Returns whether this member leaves the role to others: it is impaired, or has just paused. */
-  boolean isYielding(long nowNanos) {
-    return isExcluded(selfSlot)
-        || nowNanos < yieldEndNanos
-        || nowNanos - lastPollNanos > 2 * renewNanos;
+  /**
+   * Returns whether this member leaves the role to others: it is impaired, or has lately run late.
+   */
+  private boolean isYielding(long nowNanos) {
+    return isExcluded(selfSlot) || sender.context.membership().hasBeenLate(nowNanos);
   }
 
   /** Returns whether {@code slot} is impaired, and the others can serve without it. */

@@ -311,13 +311,10 @@ public final class LeaseManager {
             ? Durations.NEVER
             : Renewer.getQuorumAgeNanos(config, nowNanos, issuer.getQuorumNanos());
     boolean isImpaired = issuer != null && issuer.isExcluded(selfSlot);
+    boolean isYielding = isImpaired || sender.context.membership().hasBeenLate(nowNanos);
     int leaderSlot =
         election.selectLeader(
-            nowNanos,
-            renewer.getIssuers(),
-            ownNanos,
-            issuer != null && issuer.isYielding(nowNanos),
-            getLeaderSlot());
+            nowNanos, renewer.getIssuers(), ownNanos, isYielding, getLeaderSlot());
     if (leaderSlot != getLeaderSlot()) {
       renewer.follow(leaderSlot);
       renewer.renew(nowNanos, report);
@@ -332,7 +329,7 @@ public final class LeaseManager {
     detector = null;
     long stalenessNanos = Math.min(renewer.getMinStalenessNanos(nowNanos), ownNanos);
 
-    if (!election.isCandidate(leaderSlot, stalenessNanos)) {
+    if (!election.isCandidate(leaderSlot, stalenessNanos, isYielding)) {
       election.endCandidacy();
       return;
     }

@@ -89,7 +89,8 @@ final class Renewer {
     boolean isDirect = relaySlot == LeaseSender.DIRECT;
     boolean wasEchoStale = nowNanos - issuer.echoArrivalNanos > renewNanos * 3 / 2;
     issuer.recordEcho(nowNanos, ack.issuerNanos(), isDirect, renewNanos);
-    issuer.relaySlot = isDirect && issuer.isEchoDirect ? LeaseSender.DIRECT : issuer.relaySlot;
+    boolean isTimely = nowNanos - ack.echoNanos() <= config.getMaxRoundTripNanos();
+    issuer.relaySlot = isDirect && isTimely ? LeaseSender.DIRECT : issuer.relaySlot;
     issuer.quorumAgeNanos = getQuorumAgeNanos(config, ack.issuerNanos(), ack.quorumNanos());
     issuer.ackDueNanos = nowNanos + renewNanos;
     issuer.isYielding = ack.isYielding();

@@ -124,11 +124,6 @@ public final class SilenceDetector {
     if (slots.isEmpty() || nowNanos / roundNanos != round) {
       return null;
     }
-    IntList contactAges = new IntArrayList();
-    slots.forEach(
-        slot ->
-            contactAges.add(
-                (int) Math.min(Long.SIZE, (nowNanos - contacts.servingNanos[slot]) / roundNanos)));
     View view = sender.getView();
     int[] echoCounts = new int[2 * ROUNDS_PER_TIMEOUT];
     long witnessedRounds = 0;
@@ -138,6 +133,19 @@ public final class SilenceDetector {
         echoCounts[age] += (int) (mask >>> age & 1);
         witnessedRounds |= 2 * echoCounts[age] > view.getMemberCount() ? 1L << age : 0;
       }
+    }
+    // A contact that this leader never had may have been just before its first round.
+    long maxAge =
+        Math.max(
+            0,
+            Long.SIZE - 1 - Long.numberOfLeadingZeros(witnessedRounds) + overdueNanos / roundNanos);
+    IntList contactAges = new IntArrayList();
+    for (int slot : slots) {
+      contactAges.add(
+          (int)
+              Math.min(
+                  Math.min(maxAge, Byte.MAX_VALUE),
+                  (nowNanos - contacts.servingNanos[slot]) / roundNanos));
     }
     return new Evidence(view.getRef(), echoNanos, witnessedRounds, slots, contactAges);
   }

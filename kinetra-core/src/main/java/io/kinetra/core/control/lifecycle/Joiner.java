@@ -58,6 +58,7 @@ final class Joiner implements JoinAttempt {
   private boolean hasContactAnswered;
   private int requestCount;
   private int seenViewNumber;
+  private long firstNoticeNanos = Durations.NEVER;
   private long lastNoticeNanos;
   private long welcomeNanos = Durations.DISTANT_PAST;
   private long preferenceEndNanos;
@@ -90,7 +91,7 @@ final class Joiner implements JoinAttempt {
 
   @Override
   public long getPathFailureNanos(long nowNanos) {
-    return readiness.getPathFailureNanos(nowNanos);
+    return Math.min(readiness.getPathFailureNanos(nowNanos), lastNoticeNanos - firstNoticeNanos);
   }
 
   @Override
@@ -138,10 +139,7 @@ final class Joiner implements JoinAttempt {
 
   /** An evicted proposer, or a restarted node, may be the only one that knows a decision. */
   private void sendMissedDecision(NodeAddress source, ViewNotice notice) {
-    Decision decision = memory.findRemovalDecision(notice.view());
-    if (decision == null && !notice.hasQuorum()) {
-      decision = memory.getStore().findDecision(notice.view());
-    }
+    Decision decision = notice.hasQuorum() ? null : memory.getStore().findDecision(notice.view());
     if (decision != null) {
       context.messenger().sendToCluster(memory.getClusterId(), source, decision);
     }
@@ -194,6 +192,7 @@ final class Joiner implements JoinAttempt {
     if (isStranded || (welcome != null && isDownloading())) {
       return;
     }
+    firstNoticeNanos = Math.min(firstNoticeNanos, nowNanos);
     readiness.testViewOf(nowNanos, source);
     int requiredViewNumber =
         Math.max(1, isRemoved ? notice.removalViewNumber() : notice.subjectGeneration());

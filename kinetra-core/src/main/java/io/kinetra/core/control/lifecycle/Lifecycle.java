@@ -5,7 +5,6 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.control.recovery.RecoveryHost;
-import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
@@ -73,7 +72,7 @@ final class Lifecycle implements RecoveryHost {
   }
 
   NodePhase getPhase() {
-    if (hasLeft || readiness.getImpairment() == Impairment.DATA_LOOP) {
+    if (hasLeft || readiness.isStuck()) {
       return hasLeft ? NodePhase.LEFT : NodePhase.STUCK;
     }
     if (session == null) {

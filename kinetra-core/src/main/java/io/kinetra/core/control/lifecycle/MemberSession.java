@@ -402,7 +402,7 @@ final class MemberSession {
     View view = delta.applyTo(previous);
     if (view.getGeneration(selfSlot) != getGeneration()) {
       if (policy.isRemovalBinding(previous, delta, selfSlot)) {
-        memory.setRemovalDecision(learner.createCompleteDecision(delta, leaseEndNanos - nowNanos));
+        memory.getStore().recordRemoval(previous.getRef(), delta);
         end(nowNanos, view.getNumber());
       }
       return;

@@ -39,6 +39,7 @@ public final class Membership {
   private static final int STALL_REPORTER_COUNT = 32;
 
   private static final int ROUNDS_PER_PASS = 8;
+  private static final long LATENESS_MEMORY_NANOS = 10_000_000_000L;
 
   private final SeededRandom random;
   private final MemberTable table;
@@ -52,6 +53,7 @@ public final class Membership {
   private final MessageHandler handler;
   private final long latenessThresholdNanos;
   private long deadlineNanos = Long.MAX_VALUE;
+  private long lateEndNanos;
   private int nonMemberRoundCount;
   private boolean isLinkProbeAllowed = true;
 
@@ -192,6 +194,7 @@ public final class Membership {
   public void poll(long nowNanos) {
     if (nowNanos - deadlineNanos > latenessThresholdNanos) {
       prober.recordLateTimer();
+      lateEndNanos = nowNanos + LATENESS_MEMORY_NANOS;
     }
     if (schedule.tryAdvance(nowNanos)) {
       health.lowerScore();
@@ -213,6 +216,11 @@ public final class Membership {
   /** Returns when {@link #poll} is next needed, or {@code Long.MAX_VALUE}; valid after a poll. */
   public long getNextDeadlineNanos() {
     return deadlineNanos;
+  }
+
+  /** Returns whether this loop has been paused or starved within the time that proves health. */
+  public boolean hasBeenLate(long nowNanos) {
+    return nowNanos - deadlineNanos > latenessThresholdNanos || nowNanos < lateEndNanos;
   }
 
   public MemberTable getTable() {

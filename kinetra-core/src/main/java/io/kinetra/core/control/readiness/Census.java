@@ -50,9 +50,8 @@ final class Census {
         deadlineNanos == Durations.NEVER && peers.countPeers() > 0 ? nowNanos : deadlineNanos;
   }
 
-  /** Ends any census with the result {@code hasFailed}, and returns whether one was running. */
-  boolean finish(boolean hasFailed) {
-    boolean wasRunning = deadlineNanos != Durations.NEVER;
+  /** Ends any census with the result {@code hasFailed}. */
+  void finish(boolean hasFailed) {
     isFailing = hasFailed;
     pingedPeers.clear();
     pingedPeers.trim();
@@ -61,7 +60,6 @@ final class Census {
     tickCount = 0;
     pingCount = 0;
     deadlineNanos = Durations.NEVER;
-    return wasRunning;
   }
 
   void handleAck(NodeAddress peer) {
@@ -77,7 +75,7 @@ final class Census {
     if (nowNanos < deadlineNanos) {
       return;
     }
-    int peerCount = peers.countPeers();
+    int peerCount = peers.countCensusPeers();
     // A joiner's sample may have shrunk since the last answer.
     boolean hasPassed = peers.formsQuorumWith(answeredPeers);
     if (hasPassed
@@ -96,7 +94,7 @@ final class Census {
     for (int i = 0;
         i < (sample.isEmpty() ? peerCount : sample.size()) && pingCount < maxPingCount;
         i++) {
-      NodeAddress peer = sample.isEmpty() ? peers.takePeer() : sample.get(i);
+      NodeAddress peer = sample.isEmpty() ? peers.takeCensusPeer() : sample.get(i);
       pingedPeers.add(peer);
       if (!answeredPeers.contains(peer)) {
         pingCount++;

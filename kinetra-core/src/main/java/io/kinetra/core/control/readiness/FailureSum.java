@@ -10,9 +10,11 @@ final class FailureSum {
   private long value;
   private boolean isFailing;
 
+  /** Creates a test that fails from the start if {@code initialValue} is positive. */
   FailureSum(long limit, long initialValue) {
     this.limit = limit;
-    add(initialValue);
+    value = initialValue;
+    isFailing = value > 0;
   }
 
   void add(long amount) {
@@ -22,10 +24,6 @@ final class FailureSum {
 
   long getValue() {
     return value;
-  }
-
-  boolean isAboveHalf() {
-    return 2 * value > limit;
   }
 
   boolean isAtLimit() {

@@ -22,25 +22,16 @@ final class PathTest {
   private static final int TRIALS_PER_TICK = 2;
   private static final int BOTH_ACKS = 3;
 
-  /**
-   * What a node must show. A trial adds 1 to the sum, a late one 2, and a pass takes a credit off.
-   */
-  enum Standard {
-    /** A rate of 20%. The limit is reached after 2.5 s without an answer. */
-    MEMBER(40, 5),
-    /** A rate of 33%, over enough trials that a node below 20% does not pass by chance. */
-    REJOIN(16, 3),
-    /** The same rate for a process against which there is no evidence: one pass suffices. */
-    FIRST_JOIN(3, 3);
+  /** Reached after 2.5 s without an answer: a trial adds 1 to the sum, and a late one 2. */
+  private static final int MEMBER_LIMIT = 40;
 
-    private final int limit;
-    private final int passCredit;
+  /** High enough that a node which would fail as a member does not pass by chance. */
+  private static final int JOINER_LIMIT = 16;
 
-    Standard(int limit, int passCredit) {
-      this.limit = limit;
-      this.passCredit = passCredit;
-    }
-  }
+  /** What a pass takes off the sum, so a member must pass 20% of its trials. */
+  private static final int MEMBER_CREDIT = 5;
+
+  private static final int JOINER_CREDIT = 3;
 
   /**
    * A trial that has not timed out. Bit 0 of {@code ackMask} is its small probe, and bit 1 the
@@ -54,10 +45,14 @@ final class PathTest {
   private final long tickNanos;
   private final long timeoutNanos;
   private final Int2ObjectLinkedOpenHashMap<Trial> trials = new Int2ObjectLinkedOpenHashMap<>(2);
-  private Standard standard = Standard.FIRST_JOIN;
-  private FailureSum sum = new FailureSum(standard.limit, standard.limit);
+  private int passCredit = JOINER_CREDIT;
+
+  /** There is no evidence against a new process, so its first pass suffices. */
+  private FailureSum sum = new FailureSum(JOINER_LIMIT, 1);
+
   private int trialNumber = PathProbe.CENSUS_NUMBER;
   private long lastTrialNanos = Durations.DISTANT_PAST;
+  private long lastPassNanos;
   private long deadlineNanos;
 
   PathTest(Config config, PeerCycle peers) {
@@ -69,10 +64,9 @@ final class PathTest {
   }
 
   /** Starts over. A member passes until it is shown to fail, and a joiner the other way round. */
-  void start(long nowNanos, Standard newStandard, SeededRandom random) {
-    boolean isMember = newStandard == Standard.MEMBER;
-    standard = newStandard;
-    sum = new FailureSum(standard.limit, isMember ? 0 : standard.limit);
+  void start(long nowNanos, boolean isMember, SeededRandom random) {
+    passCredit = isMember ? MEMBER_CREDIT : JOINER_CREDIT;
+    sum = isMember ? new FailureSum(MEMBER_LIMIT, 0) : new FailureSum(JOINER_LIMIT, JOINER_LIMIT);
     trials.clear();
     deadlineNanos = nowNanos + (isMember ? random.nextLong(checkPeriodNanos) : 0);
   }
@@ -94,7 +88,8 @@ final class PathTest {
     } else if (trial.ackMask() != BOTH_ACKS) {
       int ackMask = trial.ackMask() | (ack.isPadded() ? 2 : 1);
       trials.put(ack.number(), new Trial(trial.startNanos(), ackMask));
-      sum.add(ackMask == BOTH_ACKS ? -standard.passCredit : 0);
+      lastPassNanos = ackMask == BOTH_ACKS ? nowNanos : lastPassNanos;
+      sum.add(ackMask == BOTH_ACKS ? -passCredit : 0);
     }
     scheduleTrials();
   }
@@ -103,12 +98,12 @@ final class PathTest {
     if (nowNanos < getNextDeadlineNanos()) {
       return;
     }
-    if (sum.getValue() > 0) {
+    if (sum.getValue() > 0 && peers.isMember()) {
       // The trials that a starved loop is too late to start have failed too.
       sum.add(Math.min(nowNanos - deadlineNanos, timeoutNanos) / tickNanos * TRIALS_PER_TICK);
     }
     trials.values().removeIf(trial -> nowNanos - trial.startNanos() > timeoutNanos);
-    for (int count = sum.getValue() == 0 || sum.isAtLimit() ? 1 : TRIALS_PER_TICK;
+    for (int count = sum.getValue() == 0 || isSaturated() ? 1 : TRIALS_PER_TICK;
         count > 0;
         count--) {
       NodeAddress peer = peers.takePeer();
@@ -126,12 +121,14 @@ final class PathTest {
     return peers.countPeers() == 0 ? Durations.NEVER : deadlineNanos;
   }
 
-  /** At its limit the sum cannot rise, so one trial per round is enough to notice a recovery. */
+  /** Without a recent pass, one trial per round is enough to notice a recovery. */
+  private boolean isSaturated() {
+    return sum.isAtLimit() && lastTrialNanos - lastPassNanos > timeoutNanos;
+  }
+
   private void scheduleTrials() {
     deadlineNanos =
         lastTrialNanos
-            + (sum.getValue() == 0
-                ? checkPeriodNanos
-                : sum.isAtLimit() && standard != Standard.FIRST_JOIN ? roundNanos : tickNanos);
+            + (sum.getValue() == 0 ? checkPeriodNanos : isSaturated() ? roundNanos : tickNanos);
   }
 }

@@ -21,12 +21,17 @@ final class PeerCycle {
   private final ControlContext context;
   private final ClusterMemory memory;
   private final SlotCycle order;
+
+  /** Under {@code available}, former members may still serve, and so count in a census. */
+  private final boolean countsFormerMembers;
+
   private View view = View.EMPTY;
   private List<NodeAddress> sample = List.of();
 
   PeerCycle(ControlContext context, ClusterMemory memory) {
     this.context = context;
     this.memory = memory;
+    countsFormerMembers = !context.config().getSplitPolicy().hasOneHistory();
     order = new SlotCycle(context.random());
   }
 
@@ -48,16 +53,36 @@ final class PeerCycle {
     return isMember() ? view.getMemberCount() - 1 : sample.size();
   }
 
+  int countCensusPeers() {
+    return isMember() && countsFormerMembers ? view.getSlotCount() - 1 : countPeers();
+  }
+
   boolean formsQuorumWith(ObjectSet<NodeAddress> reachedPeers) {
+    if (2 * (reachedPeers.size() + 1) <= countPeers()) {
+      return false;
+    }
+    int formerCount =
+        (int) reachedPeers.stream().filter(peer -> isMember() && view.findSlot(peer) < 0).count();
     NodeAddress oldest = isMember() ? view.getAddress(view.getOldestSlot()) : NodeAddress.NONE;
     boolean includesOldest = oldest.equals(context.selfAddress()) || reachedPeers.contains(oldest);
-    return Quorums.isQuorum(reachedPeers.size() + 1, includesOldest, countPeers() + 1);
+    return Quorums.isQuorum(
+        reachedPeers.size() + 1, includesOldest, countPeers() + 1 + formerCount);
   }
 
   /** Returns the next peer; {@link #countPeers} must be positive. */
   NodeAddress takePeer() {
+    return takePeer(/* includesFormerMembers= */ false);
+  }
+
+  NodeAddress takeCensusPeer() {
+    return takePeer(countsFormerMembers);
+  }
+
+  private NodeAddress takePeer(boolean includesFormerMembers) {
     while (isMember()) {
-      NodeAddress address = view.getAddress(order.takeSlot(view.getSlotCount()));
+      int slot = order.takeSlot(view.getSlotCount());
+      NodeAddress address =
+          includesFormerMembers ? view.getLastAddress(slot) : view.getAddress(slot);
       if (!address.isNone() && !address.equals(context.selfAddress())) {
         return address;
       }

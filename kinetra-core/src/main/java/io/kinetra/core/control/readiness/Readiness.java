@@ -40,6 +40,7 @@ public final class Readiness {
   private final PathTest paths;
   private final Census census;
   private final FailureSum stall;
+  private final long stallReportNanos;
   private Impairment impairment = Impairment.NONE;
   private long lastPollNanos;
 
@@ -62,7 +63,10 @@ public final class Readiness {
     peers = new PeerCycle(context, memory);
     paths = new PathTest(config, peers);
     census = new Census(config, peers);
-    stall = new FailureSum(config.get(ControlConfig.STUCK_TIMEOUT), 0);
+    long stuckNanos = config.get(ControlConfig.STUCK_TIMEOUT);
+    stall = new FailureSum(stuckNanos, 0);
+    stallReportNanos =
+        Math.max(stuckNanos / 2, stuckNanos - context.config().evictionTimeoutNanos());
     entryNanos = nowNanos;
     lastPollNanos = nowNanos;
   }
@@ -77,6 +81,10 @@ public final class Readiness {
   /** Returns for how long this joiner's paths have failed the entry test, or at most 0. */
   public long getPathFailureNanos(long nowNanos) {
     return paths.isFailing() || census.isFailing() ? nowNanos - entryNanos : 0;
+  }
+
+  public boolean isStuck() {
+    return stall.isFailing();
   }
 
   public boolean mayJoin() {
@@ -104,13 +112,10 @@ public final class Readiness {
       relapseEndNanos = hasFailedBefore ? nowNanos + RELAPSE_NANOS : Durations.DISTANT_PAST;
     }
     if (!peers.isMember() || view.getMemberCount() == 1) {
-      paths.start(nowNanos, PathTest.Standard.MEMBER, context.random());
+      paths.start(nowNanos, /* isMember= */ true, context.random());
       census.finish(/* hasFailed= */ false);
     }
     peers.setView(view);
-    if (census.finish(census.isFailing())) {
-      census.start(nowNanos);
-    }
   }
 
   /**
@@ -121,7 +126,8 @@ public final class Readiness {
    */
   public void recordEviction(long leaseEndNanos) {
     boolean wasStarved =
-        stall.isAboveHalf() || previousPauseNanos > leaseEndNanos - context.config().leaseNanos();
+        impairment == Impairment.DATA_LOOP
+            || previousPauseNanos > leaseEndNanos - context.config().leaseNanos();
     if (wasStarved || leaseEndNanos < relapseEndNanos) {
       entryNanos = leaseEndNanos + PROBATION_NANOS;
       needsSlowStart = true;
@@ -133,7 +139,7 @@ public final class Readiness {
   public void leaveView(long nowNanos) {
     entryNanos = Math.max(entryNanos, nowNanos);
     peers.setView(View.EMPTY);
-    paths.start(nowNanos, PathTest.Standard.REJOIN, context.random());
+    paths.start(nowNanos, /* isMember= */ false, context.random());
     census.finish(/* hasFailed= */ true);
   }
 
@@ -203,7 +209,8 @@ public final class Readiness {
   }
 
   private Impairment findImpairment() {
-    if (stall.isFailing()) {
+    // The early report lets the eviction timeout overlap the end of the stuck timeout.
+    if (isStuck() || stall.getValue() > stallReportNanos) {
       return Impairment.DATA_LOOP;
     }
     if (!peers.isMember() || mayJoin()) {

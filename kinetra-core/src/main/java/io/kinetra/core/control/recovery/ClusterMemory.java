@@ -2,13 +2,10 @@ package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
-import io.kinetra.core.model.ViewRef;
-import io.kinetra.core.wire.ConsensusMessages.Decision;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What a process knows about its cluster, across its generations. */
 public final class ClusterMemory {
@@ -20,7 +17,6 @@ public final class ClusterMemory {
   private long clusterId;
   private int previousGeneration;
   private int evictionViewNumber;
-  private @Nullable Decision removalDecision;
 
   public ClusterMemory(NodeIdentity identity, StateStore store, ContractExchange contracts) {
     this.contracts = contracts;
@@ -81,16 +77,5 @@ public final class ClusterMemory {
     if (generation == previousGeneration && generation != 0) {
       evictionViewNumber = Math.max(evictionViewNumber, viewNumber);
     }
-  }
-
-  public void setRemovalDecision(Decision decision) {
-    removalDecision = decision;
-  }
-
-  /** Returns the decision that last removed this process if it follows {@code parent}, or null. */
-  public @Nullable Decision findRemovalDecision(ViewRef parent) {
-    return removalDecision != null && removalDecision.parent().equals(parent)
-        ? removalDecision
-        : null;
   }
 }

@@ -1,5 +1,6 @@
 package io.kinetra.core.control.recovery;
 
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.consensus.ProposalLog;
 import io.kinetra.core.model.MemberRecord;
@@ -47,7 +48,7 @@ public final class StateStore implements ProposalLog {
     this.context = context;
     this.writer = writer;
     initial = StoredState.decode(hint);
-    history = restoreHistory(initial);
+    history = restoreHistory(initial.lastSteps());
     candidates = new ObjectLinkedOpenHashSet<>(initial.candidates());
     memberId = initial.memberId();
     clusterId = initial.clusterId();
@@ -134,6 +135,16 @@ public final class StateStore implements ProposalLog {
         : new Decision(parent, delta.deriveRef(parent), delta.number(), fenceRemainingNanos, delta);
   }
 
+  /** Stores the decision that removes this process, which may be the only one that knows it. */
+  public void recordRemoval(ViewRef parent, ViewDelta delta) {
+    byte[] earlierSteps = history.encodeStepsBefore(View.MAX_NUMBER);
+    WireWriter steps = delta.write(parent.write(new WireWriter()));
+    history =
+        restoreHistory(steps.writeRawBytes(earlierSteps, 0, earlierSteps.length).toByteArray());
+    isDirty = true;
+    flush();
+  }
+
   public void recordView(long viewClusterId, ViewHistory installedHistory) {
     View installed = installedHistory.getView();
     if (installed.getNumber() <= getViewNumber()) {
@@ -159,7 +170,7 @@ public final class StateStore implements ProposalLog {
   void forgetCluster() {
     if (clusterId != 0) {
       initial = StoredState.EMPTY;
-      history = restoreHistory(initial);
+      history = restoreHistory(initial.lastSteps());
       clusterId = 0;
       candidates.clear();
       drawMemberId();
@@ -215,12 +226,12 @@ public final class StateStore implements ProposalLog {
                 getWireVersion(),
                 listMembers(),
                 listCandidates(),
-                history.encodeStepsBefore(getViewNumber()))
+                history.encodeStepsBefore(View.MAX_NUMBER))
             .encode());
   }
 
-  private static ViewHistory restoreHistory(StoredState state) {
-    return new ViewHistory(new FencedView(View.EMPTY, 0), state.lastSteps());
+  private static ViewHistory restoreHistory(byte[] steps) {
+    return new ViewHistory(new FencedView(View.EMPTY, 0), steps);
   }
 
   private void drawMemberId() {
