@@ -43,6 +43,8 @@ metadata:
 spec:
   serviceName: kinetra-seeds
   replicas: 5
+  # A node whose actors fail to start turns unready within this time, which halts a rollout.
+  minReadySeconds: 30
   podManagementPolicy: Parallel
   selector:
     matchLabels: {app: kinetra}
@@ -68,7 +70,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             - name: KINETRA_MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
-            - {name: KINETRA_BIND, value: "$(POD_IP):7400"}
+            - {name: KINETRA_BIND, value: "[$(POD_IP)]:7400"}
             - {name: KINETRA_SEEDS, value: "kinetra-seeds:7400"}
             - {name: KINETRA_KEY_FILE, value: /etc/kinetra/keys/cluster.key}
             - {name: KINETRA_DATA_DIRECTORY, value: /var/lib/kinetra/node}
@@ -76,7 +78,7 @@ spec:
             # All nodes must share one store, or an actor that moves loses its saved state.
             - name: KINETRA_STORE_URL
               valueFrom: {secretKeyRef: {name: kinetra-store, key: url}}
-            - {name: KINETRA_MONITORING_BIND, value: "$(POD_IP):7403"}
+            - {name: KINETRA_MONITORING_BIND, value: "[$(POD_IP)]:7403"}
             - {name: KINETRA_GATEWAY_BIND, value: "0.0.0.0:7402"}
             - {name: KINETRA_GATEWAY_TOKEN_KEY_FILE, value: /etc/kinetra/keys/token.key}
             - {name: KINETRA_GATEWAY_TLS_CERTIFICATE_FILE, value: /etc/kinetra/tls/tls.crt}

@@ -13,6 +13,7 @@ import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.cli.trace.CheckCommand;
 import io.kinetra.cli.trace.TraceCommand;
 import io.kinetra.config.BadInputException;
+import io.kinetra.node.support.Release;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Option;
  */
 @Command(
     name = "kinetra",
+    versionProvider = KinetraCommand.VersionProvider.class,
     description = "An actor cluster for game backends with one owner per name.",
     subcommands = {
       RecordingsCommand.class,
@@ -50,6 +52,19 @@ public final class KinetraCommand {
       scope = CommandLine.ScopeType.INHERIT,
       description = "Show this help and exit.")
   boolean isHelpRequested;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Print the release and exit.")
+  boolean isVersionRequested;
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"kinetra " + Release.VERSION};
+    }
+  }
 
   public static void main(String[] arguments) {
     System.exit(execute(createWriter(System.out), createWriter(System.err), arguments));

@@ -71,7 +71,7 @@ public final class Gateway implements Closeable {
       return this;
     }
 
-    /** Serves HTTPS with a PEM certificate chain and a PKCS#8 key; renewed files are picked up. */
+    /** Serves HTTPS with a PEM certificate chain and a PEM key; renewed files are picked up. */
     public Builder tls(Path certificateFile, Path keyFile) {
       tlsFiles = new TlsFiles(certificateFile, keyFile);
       return this;

@@ -1,6 +1,7 @@
 package io.kinetra.node;
 
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
 import io.kinetra.node.recording.Recorder;
 import java.io.IOException;
@@ -33,6 +34,14 @@ public final class AdminCommands {
   /** Responds with the hottest actors as JSON; the argument is the most that it lists. */
   public static final String TOP = "top";
 
+  /**
+   * Moves a few actors of each kind to the member that the argument names; it fails if it is too
+   * early.
+   */
+  public static final String MOVE_CANARIES = "move-canaries";
+
+  private static final int CANARY_COUNT_PER_KIND = 4;
+
   private AdminCommands() {}
 
   static Map<String, AdminHandler> create(NodeRuntime runtime) {
@@ -57,6 +66,17 @@ public final class AdminCommands {
                                 .data
                                 .requestHottestActors(Integer.parseInt(argument))
                                 .orTimeout(5, TimeUnit.SECONDS))))));
+    handlers.put(
+        MOVE_CANARIES,
+        (argument, response) -> {
+          if (!awaitResult(
+              runtime
+                  .data
+                  .requestCanaries(NodeAddress.parse(argument), CANARY_COUNT_PER_KIND)
+                  .orTimeout(5, TimeUnit.SECONDS))) {
+            throw new IOException("the view has not settled, or " + argument + " is overloaded");
+          }
+        });
     handlers.put(INITIALIZE, (argument, response) -> runtime.initialize(parseTokenFloor(argument)));
     handlers.put(
         RECOVER,

@@ -1,7 +1,10 @@
 package io.kinetra.node;
 
 import io.kinetra.core.control.recovery.Blocker;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.node.admin.AdminClient;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,19 +15,50 @@ final class BlockerLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(KinetraNode.class);
   private static final int CHECKS_PER_REPETITION = 60;
 
-  private final String address;
+  private static final int MAX_PROBE_COUNT = 3;
+
+  private final NodeSettings settings;
   private Blocker previous = Blocker.NONE;
   private int unchangedCount;
+  private volatile String otherRelease = "";
 
-  BlockerLog(String address) {
-    this.address = address;
+  BlockerLog(NodeSettings settings) {
+    this.settings = settings;
   }
 
-  synchronized void check(Blocker blocker) {
+  /**
+   * Nodes of another release seem silent, and the advice to recover without them would be wrong.
+   */
+  String describeBlocker(Blocker blocker) {
+    String release = otherRelease;
+    return blocker.reason() == Blocker.Reason.NONE || release.isEmpty()
+        ? blocker.describe()
+        : release + "; stop all nodes, then start them with one release";
+  }
+
+  /** It may block for seconds, and runs on one thread. */
+  void check(Blocker blocker) {
     unchangedCount = blocker.equals(previous) ? unchangedCount + 1 : 0;
     previous = blocker;
-    if (blocker.reason() != Blocker.Reason.NONE && unchangedCount % CHECKS_PER_REPETITION == 1) {
-      LOGGER.warn("Node {} is not serving: {}", address, blocker.describe());
+    NodeAddress address = settings.identity().address();
+    if (blocker.reason() == Blocker.Reason.NONE) {
+      otherRelease = "";
+      return;
+    }
+    boolean isLogDue = unchangedCount % CHECKS_PER_REPETITION == 1;
+    if (isLogDue || !otherRelease.isEmpty()) {
+      AdminClient client = new AdminClient(settings.keyRing().get());
+      otherRelease =
+          Stream.concat(blocker.addresses().stream(), settings.seeds().getAddresses().stream())
+              .filter(peer -> !peer.equals(address))
+              .distinct()
+              .limit(MAX_PROBE_COUNT)
+              .flatMap(peer -> client.findOtherRelease(peer).stream())
+              .findFirst()
+              .orElse("");
+    }
+    if (isLogDue) {
+      LOGGER.warn("Node {} is not serving: {}", address, describeBlocker(blocker));
     }
   }
 }

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,7 +151,10 @@ public final class KinetraNode implements AutoCloseable {
     return runtime.clock.getAsLong();
   }
 
-  /** Returns whether this node is a leased member that is not draining. */
+  /**
+   * Returns whether this node is a leased member that is not draining, and no longer waits for the
+   * leases of an earlier cluster.
+   */
   public boolean isReady() {
     return runtime.isReady();
   }
@@ -160,9 +164,13 @@ public final class KinetraNode implements AutoCloseable {
     return runtime.services;
   }
 
-  /** Returns why this node's services are not ready, although its actors may run. */
+  /** Returns why this node's services or most of its actors do not work, although it is ready. */
   public List<String> findServiceProblems() {
-    return runtime.services.stream().map(Service::findProblem).filter(Objects::nonNull).toList();
+    return Stream.concat(
+            runtime.services.stream().map(Service::findProblem),
+            Stream.ofNullable(runtime.failures.findProblem(runtime.clock.getAsLong())))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /**

@@ -29,6 +29,7 @@ import io.kinetra.node.security.KeyFileWatcher;
 import io.kinetra.node.socket.UdpSocket;
 import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.support.DaemonThreads;
+import io.kinetra.node.support.Release;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -64,6 +65,8 @@ final class NodeRuntime {
   final LoopWatchdog watchdog;
   final AdminServer adminServer;
   final List<Service> services;
+  final FailureMonitor failures = new FailureMonitor();
+  final BlockerLog blockerLog;
 
   /** Completes when the node is to stop: normally for a close or a completed drain. */
   final CompletableFuture<@Nullable Void> stopRequest = new CompletableFuture<>();
@@ -73,6 +76,11 @@ final class NodeRuntime {
 
   volatile ClusterState clusterState = ClusterState.INITIAL;
   volatile boolean hasLeft;
+
+  /** Until then names are refused, because an earlier member's lease may still run. */
+  private volatile long readyNanos;
+
+  private int lastGeneration;
 
   /** Why the node drains by itself, after which it ends with a failure so that it is restarted. */
   private volatile @Nullable Throwable drainCause;
@@ -107,6 +115,7 @@ final class NodeRuntime {
     this.settings = settings;
     this.resources = resources;
     config = builder.config;
+    blockerLog = new BlockerLog(settings);
     drainMonitor = new DrainMonitor(stopRequest, config.get(NodeConfig.DRAIN_TIMEOUT));
     clock = builder.clock;
     ApplicationCatalog catalog = ApplicationCatalog.of(builder.applications);
@@ -173,7 +182,8 @@ final class NodeRuntime {
     ChannelHooks hooks =
         builder.createHooks(
             channel,
-            new CompositeEventSink(List.of(new LoggingEventSink(address, logQueue), drainMonitor)));
+            new CompositeEventSink(
+                List.of(new LoggingEventSink(address, logQueue), drainMonitor, failures)));
     return new ChannelStack(
         address,
         channel,
@@ -219,8 +229,9 @@ final class NodeRuntime {
   private void startThreads() {
     schedulePeriodicTasks();
     LOGGER.info(
-        "Node {} starts on machine {} with key {} and {} seed addresses",
+        "Node {} starts Kinetra {} on machine {} with key {} and {} seed addresses",
         settings.identity().address().toString(),
+        Release.VERSION,
         settings.machine(),
         settings.keyRing().get().getPrimary(),
         settings.seeds().getAddresses().size());
@@ -240,8 +251,7 @@ final class NodeRuntime {
         this::superviseDataLoop,
         config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD) / LoopWatchdog.CHECKS_PER_THRESHOLD);
     scheduleTask(monitor, adminServer::closeExpiredConnections, ADMIN_EXPIRY_INTERVAL_NANOS);
-    BlockerLog blockerLog = new BlockerLog(settings.identity().address().toString());
-    scheduleTask(monitor, () -> checkBlocker(blockerLog), BlockerLog.CHECK_INTERVAL_NANOS);
+    scheduleTask(createScheduler("blockers"), this::checkBlocker, BlockerLog.CHECK_INTERVAL_NANOS);
     if (settings.keyRing() instanceof KeyFileWatcher watcher) {
       scheduleTask(
           createScheduler("keys"), watcher::reload, config.get(NodeConfig.KEY_RELOAD_INTERVAL));
@@ -254,12 +264,15 @@ final class NodeRuntime {
     }
   }
 
-  private void checkBlocker(BlockerLog log) {
-    if (clusterState.isLeased(clock.getAsLong())) {
-      log.check(Blocker.NONE);
-    } else {
-      var unused = control.requestStatus().thenAcceptAsync(status -> log.check(status.blocker()));
-    }
+  private void checkBlocker() {
+    blockerLog.check(
+        clusterState.isLeased(clock.getAsLong())
+            ? Blocker.NONE
+            : control
+                .requestStatus()
+                .orTimeout(BlockerLog.CHECK_INTERVAL_NANOS, TimeUnit.NANOSECONDS)
+                .handle((status, failure) -> status == null ? Blocker.NONE : status.blocker())
+                .join());
   }
 
   private void superviseDataLoop() {
@@ -354,6 +367,7 @@ final class NodeRuntime {
     ClusterState state = clusterState;
     return state.isMember()
         && state.isLeased(clock.getAsLong())
+        && clock.getAsLong() >= readyNanos
         && !state.view().isDraining(state.selfSlot())
         && !stopRequest.isDone();
   }
@@ -427,6 +441,12 @@ final class NodeRuntime {
     @Override
     public void publish(ClusterState state) {
       serviceState = state;
+      if (state.isMember() && state.generation() != lastGeneration) {
+        // Unless an earlier member continues, the fence may cover all names, as after a recovery.
+        boolean isFirst = state.view().getGeneration(state.view().getOldestSlot()) > lastGeneration;
+        readyNanos = isFirst ? state.fenceNanos() : readyNanos;
+        lastGeneration = state.generation();
+      }
       // A caller that sees the new state then queues its task behind it.
       data.submitClusterState(state);
       clusterState = state;

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param remembersCluster whether this process or its data directory has been in a cluster, after
  *     which the node founds no other
  * @param blocker why the node holds no lease and how to continue, or an empty string
+ * @param isIncompatible whether the blocker is a conflict with a member's types or values
+ * @param release the version of Kinetra
  * @param wireVersion the active wire version of its view
  * @param profile what it advertises
  * @param fenceRemainingMillis the time until the names of evicted members are free, or 0
@@ -36,6 +38,8 @@ public record NodeStatus(
     String clusterName,
     boolean remembersCluster,
     String blocker,
+    boolean isIncompatible,
+    String release,
     int viewNumber,
     int highestViewNumber,
     int wireVersion,
@@ -48,6 +52,7 @@ public record NodeStatus(
     List<String> keys,
     List<MemberInfo> members,
     @Nullable DataStatus data,
+    Failures failures,
     Map<RejectReason, Long> rejectedDatagrams,
     long sendFailureCount,
     long blockedLoopCount) {
@@ -68,6 +73,20 @@ public record NodeStatus(
           profile.getMaxWireVersion());
     }
   }
+
+  /**
+   * The failures of application code since the process started.
+   *
+   * @param failedStarts the count for each kind
+   * @param exceptionCount the exceptions of actors, codecs and callbacks, and the stuck handlers
+   */
+  public record Failures(
+      long startCount,
+      long failedStartCount,
+      Map<String, Long> failedStarts,
+      String lastFailedStart,
+      long exceptionCount,
+      String lastException) {}
 
   /** One member of the node's view, with the node's opinion of it. */
   public record MemberInfo(

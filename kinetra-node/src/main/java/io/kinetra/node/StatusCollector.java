@@ -2,8 +2,10 @@ package io.kinetra.node;
 
 import io.kinetra.core.DataStatus;
 import io.kinetra.core.control.lifecycle.ControlStatus;
+import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.node.support.Release;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HexFormat;
@@ -55,7 +57,9 @@ final class StatusCollector {
         HexFormat.of().toHexDigits(control.storedClusterId()),
         runtime.identity.clusterName(),
         control.storedClusterId() != 0,
-        control.blocker().describe(),
+        runtime.blockerLog.describeBlocker(control.blocker()),
+        control.blocker().reason() == Blocker.Reason.CONFLICT,
+        Release.VERSION,
         state.view().getNumber(),
         control.highestViewNumber(),
         state.view().getWireVersion(),
@@ -73,6 +77,7 @@ final class StatusCollector {
                 .toList()
             : List.of(),
         data,
+        runtime.failures.getFailures(),
         rejections,
         runtime.controlStack.getSendFailureCount() + runtime.dataStack.getSendFailureCount(),
         runtime.watchdog.getBlockCount());

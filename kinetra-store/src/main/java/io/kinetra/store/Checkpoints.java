@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.api.StartFailedException;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,16 +60,23 @@ public final class Checkpoints<S> {
         StoredState.getSchema(codec),
         (bytes, rewriter) -> {
           failure = null;
-          rewriter.checkReadable();
-          callback.accept(
-              Optional.ofNullable(bytes)
-                  .map(stored -> Codecs.fromBytes(codec, StoredState.fromBytes(stored).value())));
+          callback.accept(decodeState(bytes, rewriter));
         },
         cause -> {
           failure = cause;
           context.schedule(
               retryNanos, () -> restore(callback, Math.min(2 * retryNanos, MAX_RETRY_NANOS)));
         });
+  }
+
+  private Optional<S> decodeState(byte @Nullable [] bytes, StateRewriter rewriter) {
+    try {
+      rewriter.checkReadable();
+      return Optional.ofNullable(bytes)
+          .map(stored -> Codecs.fromBytes(codec, StoredState.fromBytes(stored).value()));
+    } catch (RuntimeException e) {
+      throw new StartFailedException(e);
+    }
   }
 
   private void write(@Nullable StoredState state, Consumer<Boolean> callback) {

@@ -6,10 +6,9 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
+import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
-import io.kinetra.core.codec.IncompatibleSchemaException;
-import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import java.time.Instant;
 import java.util.Map;
@@ -21,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * wait in the mailbox, and then passes everything to a {@link RestoredActor}.
  */
 final class DurableActivation<S, M, R> implements Actor<M, R> {
-  /** How long a name refuses a state that it cannot use, before another node may try. */
-  private static final long REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** Below the default {@code actor.max_mailbox_delay}, whose refusal would not name the store. */
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
@@ -31,7 +27,6 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
 
   private final DurableKind.Definition<S, M, R> definition;
   private @Nullable RestoredActor<S, M, R> restored;
-  private Refusal refusal = Refusal.UNAVAILABLE;
   private String refusalDetail = StateWriter.NO_ANSWER;
 
   /** What the previous host had not written, until it is durable. */
@@ -98,7 +93,7 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
   @Override
   public void onMessage(ActorContext<M, R> context, M message, Reply<R> reply) {
     if (restored == null) {
-      reply.refuse(refusal, refusalDetail);
+      reply.refuse(Refusal.UNAVAILABLE, refusalDetail);
     } else {
       restored.handleMessage(message, reply);
     }
@@ -185,19 +180,18 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
     private void complete(byte @Nullable [] bytes, StateRewriter rewriter) {
       holdTimer.cancel();
       inputGate.setClosed(false);
-      DurableState<S> state;
       try {
         rewriter.checkReadable();
         rewriter.checkRewritable();
-        state = new DurableState<>(definition.stateCodec(), definition.initialState(), bytes);
-      } catch (IncompatibleSchemaException | MalformedMessageException e) {
-        refusal = Refusal.START_FAILED;
-        refusalDetail = String.valueOf(e.getMessage());
-        context.schedule(REFUSAL_NANOS, context::stop);
-        return;
+        restored =
+            new RestoredActor<>(
+                context,
+                definition,
+                new DurableState<>(definition.stateCodec(), definition.initialState(), bytes));
+        restored.start(reason);
+      } catch (RuntimeException | LinkageError e) {
+        throw new StartFailedException(e);
       }
-      restored = new RestoredActor<>(context, definition, state);
-      restored.start(reason);
     }
   }
 }

@@ -152,7 +152,8 @@ final class StateWriter {
   private void armTimer() {
     if (!isTimerArmed) {
       isTimerArmed = true;
-      context.schedule(waitStartNanos + MAX_WAIT_NANOS - context.getNanoTime(), this::checkOverdue);
+      long delayNanos = waitStartNanos + MAX_WAIT_NANOS - context.getNanoTime();
+      context.runAsStart(() -> context.schedule(delayNanos, this::checkOverdue));
     }
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.admin.AdminClient;
+import io.kinetra.node.admin.OtherReleaseException;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
 import java.time.Duration;
@@ -49,6 +50,11 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
     return status.path("blocker").asText();
   }
 
+  /** Returns whether the members refuse the node for its types. */
+  static boolean isIncompatible(JsonNode status) {
+    return status.path("is_incompatible").asBoolean();
+  }
+
   static String getClusterId(JsonNode status) {
     return status.path("cluster_id").asText();
   }
@@ -79,7 +85,8 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
       return JsonNodeFactory.instance
           .objectNode()
           .put("address", address.toString())
-          .put("error", e.getMessage());
+          .put("error", e.getMessage())
+          .put("is_other_release", e instanceof OtherReleaseException);
     }
   }
 
@@ -109,6 +116,14 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
    */
   Contact findContact() throws IOException {
     List<JsonNode> statuses = queryNodes(seeds);
+    for (JsonNode status : statuses) {
+      // Such a node may serve, so no command may treat it as down.
+      if (status.path("is_other_release").asBoolean()) {
+        throw new IOException(
+            status.path("error").asText()
+                + "; use that release's command, or stop all nodes and start them with this one");
+      }
+    }
     List<Contact> contacts = new ArrayList<>();
     for (int i = 0; i < seeds.size(); i++) {
       contacts.add(new Contact(seeds.get(i), statuses.get(i), statuses));

@@ -27,7 +27,8 @@ import java.util.stream.Stream;
  * @param otherClusters the statuses of seeds and members that belong to another cluster, or serve
  *     in a view that shares no member with the contact's
  */
-record ClusterReport(JsonNode contact, List<JsonNode> nodes, List<JsonNode> otherClusters) {
+record ClusterReport(
+    JsonNode contact, List<JsonNode> nodes, List<JsonNode> otherClusters, List<JsonNode> seeds) {
   private static final List<String> HEADINGS =
       List.of(
           "ADDRESS",
@@ -40,12 +41,14 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes, List<JsonNode> othe
           "MACHINE",
           "VERSION",
           "WIRE",
-          "ROLES");
+          "ROLES",
+          "KINETRA");
 
   static ClusterReport collect(ClusterClient client) throws IOException {
     ClusterClient.Contact contact = client.findContact();
     List<JsonNode> nodes = client.queryNodes(ClusterClient.listMembers(contact.status()));
-    return new ClusterReport(contact.status(), nodes, findOtherClusters(client, contact, nodes));
+    return new ClusterReport(
+        contact.status(), nodes, findOtherClusters(client, contact, nodes), contact.seedStatuses());
   }
 
   /** Fails if the seeds belong to more than one cluster, so that no command picks one of them. */
@@ -120,6 +123,9 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes, List<JsonNode> othe
               .<ObjectNode>deepCopy()
               .retain("address", "cluster_id", "cluster_name", "view_number"));
     }
+    ArrayNode refused = report.putArray("refused_seeds");
+    listRefusedSeeds()
+        .forEach(seed -> refused.add(seed.<ObjectNode>deepCopy().retain("address", "blocker")));
     ArrayNode members = report.putArray("members");
     for (int i = 0; i < nodes.size(); i++) {
       ObjectNode member = contact.path("members").get(i).deepCopy();
@@ -165,6 +171,17 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes, List<JsonNode> othe
     if (!blocker.isEmpty()) {
       out.println("Waiting: " + blocker);
     }
+    for (JsonNode seed : listRefusedSeeds()) {
+      out.println(
+          "Refused: "
+              + seed.path("address").asText()
+              + ": "
+              + LogText.escapeInvisible(ClusterClient.getBlocker(seed)));
+    }
+  }
+
+  private List<JsonNode> listRefusedSeeds() {
+    return seeds.stream().filter(ClusterClient::isIncompatible).toList();
   }
 
   private void printKinds(PrintWriter out) {
@@ -210,7 +227,8 @@ record ClusterReport(JsonNode contact, List<JsonNode> nodes, List<JsonNode> othe
         formatCell(profile.path("application_version").asText()),
         formatCell(
             minWireVersion + (minWireVersion.equals(maxWireVersion) ? "" : "-" + maxWireVersion)),
-        formatCell(joinTexts(profile.path("roles"))));
+        formatCell(joinTexts(profile.path("roles"))),
+        formatCell(node.path("release").asText()));
   }
 
   static void printTable(PrintWriter out, List<List<String>> rows) {

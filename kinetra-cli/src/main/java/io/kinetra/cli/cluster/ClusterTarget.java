@@ -68,7 +68,7 @@ public final class ClusterTarget {
     SeedList list = new SeedList(hostPorts, HostPort::resolveAll);
     list.refresh();
     if (list.getAddresses().isEmpty()) {
-      throw new BadInputException("no IPv4 address found for " + hostPorts);
+      throw new BadInputException("no address found for " + hostPorts);
     }
     return list.getAddresses();
   }

@@ -146,7 +146,8 @@ final class LocalCluster {
     return true;
   }
 
-  Process startNode(JvmLauncher launcher, int index) throws IOException {
+  /** {@code keepsJars} reuses the copies from which the node's last process ran. */
+  Process startNode(JvmLauncher launcher, int index, boolean keepsJars) throws IOException {
     HostPort address = HostPort.parse(readAddresses().get(index));
     List<String> arguments =
         new ArrayList<>(
@@ -158,7 +159,7 @@ final class LocalCluster {
                 "--gateway-bind="
                     + new HostPort(address.host(), address.port() + GATEWAY_PORT_OFFSET),
                 "--machine=local-" + index));
-    copyJars(index).forEach(jar -> arguments.add("--app=" + jar));
+    copyJars(index, keepsJars).forEach(jar -> arguments.add("--app=" + jar));
     return launcher.startDetached(MAIN_CLASS, arguments, getStoreVariables(), getLogFile(index));
   }
 
@@ -177,14 +178,17 @@ final class LocalCluster {
   /**
    * A build overwrites a jar in place, which breaks a running node that has not loaded all of it.
    */
-  private List<Path> copyJars(int index) throws IOException {
+  private List<Path> copyJars(int index, boolean keepsJars) throws IOException {
     Path copyDirectory = getDirectory().resolve("node-" + index + ".app");
-    FileTrees.delete(copyDirectory);
+    if (!keepsJars) {
+      FileTrees.delete(copyDirectory);
+    }
     List<Path> paths = new ArrayList<>();
     for (Path jar : readSettings().getPaths(Setting.APP)) {
       if (Files.isRegularFile(jar) && !refersToSiblings(jar)) {
         PrivateFiles.createDirectories(copyDirectory);
-        paths.add(Files.copy(jar, copyDirectory.resolve(paths.size() + "-" + jar.getFileName())));
+        Path copy = copyDirectory.resolve(paths.size() + "-" + jar.getFileName());
+        paths.add(Files.exists(copy) ? copy : Files.copy(jar, copy));
       } else {
         paths.add(jar);
       }

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +35,7 @@ import picocli.CommandLine.Spec;
 
 /**
  * A rolling restart. It drains a node only while all others are ready, and goes on only when that
- * node is back, so a version that cannot start costs one node.
+ * node is back and healthy, so a bad release costs one node.
  */
 @Command(
     name = "restart",
@@ -44,6 +46,8 @@ import picocli.CommandLine.Spec;
           + " status 75, and its supervisor must start it."
     })
 final class RestartCommand implements Callable<Integer> {
+  private static final int LATER_WATCH_DIVISOR = 5;
+
   @Spec CommandSpec spec;
 
   @Parameters(
@@ -58,6 +62,13 @@ final class RestartCommand implements Callable<Integer> {
   String timeoutText = "2m";
 
   @Option(
+      names = "--watch",
+      paramLabel = "DURATION",
+      description =
+          "How long to watch the first node for failed starts and exceptions (default 5s); later ones get a fifth. 0s ignores such failures.")
+  String watchText = "5s";
+
+  @Option(
       names = "--keep-going",
       description = "Continue after a drain that lost actors. The status is still 3.")
   boolean keepsGoing;
@@ -66,11 +77,16 @@ final class RestartCommand implements Callable<Integer> {
   @Mixin ClusterTarget target;
 
   private Duration timeout = Duration.ZERO;
+  private Duration watchPeriod = Duration.ZERO;
   private boolean hasDrainFailed;
+
+  /** The nodes that have been given the new release. */
+  private final List<NodeAddress> restarted = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     timeout = Durations.parseOption("--timeout", timeoutText);
+    watchPeriod = Durations.parseOffsetOption("--watch", watchText);
     ClusterClient client = target.createClient();
     LocalCluster cluster = target.localCluster;
     if (cluster.readAddresses().stream()
@@ -79,23 +95,102 @@ final class RestartCommand implements Callable<Integer> {
         .equals(client.seeds())) {
       Map<String, Object> previous = cluster.readSettings().toMap();
       try {
-        restartLocalNodes(client, cluster);
+        restartLocalNodes(client, cluster, previous);
       } catch (BadInputException e) {
         // No node can start with the new settings, so the next restart must not use them.
         cluster.writeSettings(previous);
         throw e;
+      } catch (IOException e) {
+        throw restarted.isEmpty() ? e : addLocalRollback(e, cluster, previous);
       }
     } else if (!readNewSettings().isEmpty()) {
       throw new BadInputException("--app and --set apply only to the cluster of `cluster up`");
     } else {
-      for (var address :
-          nodes.isEmpty()
-              ? client.findMembers()
-              : nodes.stream().map(ClusterCommand::resolveNode).toList()) {
-        restartSupervisedNode(client, address);
-      }
+      restartSupervisedNodes(client);
     }
     return hasDrainFailed ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
+  }
+
+  private IOException addLocalRollback(
+      IOException failure, LocalCluster cluster, Map<String, Object> previous) throws IOException {
+    Object jars = previous.get(Setting.APP.getKey());
+    boolean isRebuilt =
+        jars != null && jars.equals(readNewSettings().getOrDefault(Setting.APP.getKey(), jars));
+    cluster.writeSettings(previous);
+    return addRollback(
+        failure,
+        "The previous --app and settings are in effect again. To roll back, "
+            + (isRebuilt ? "put the previous build back at " + jars + " and " : "")
+            + "run `kinetra cluster restart --dir "
+            + cluster.getDirectory());
+  }
+
+  private IOException addRollback(IOException failure, String advice) {
+    return new IOException(
+        failure.getMessage()
+            + "\nThe restart has stopped after "
+            + restarted.size()
+            + (restarted.size() == 1 ? " node. " : " nodes. ")
+            + advice
+            + restarted.stream()
+                .map(NodeAddress::toString)
+                .collect(Collectors.joining(" ", " ", "`")),
+        failure);
+  }
+
+  private void restartSupervisedNodes(ClusterClient client)
+      throws IOException, InterruptedException {
+    List<NodeAddress> members = client.findMembers();
+    HealthWatch watch = new HealthWatch(client, client.queryNodes(members));
+    List<NodeAddress> addresses =
+        nodes.isEmpty()
+            ? Stream.concat(
+                    client.queryNodes(client.seeds()).stream()
+                        .filter(ClusterClient::isIncompatible)
+                        .map(ClusterClient::getAddress),
+                    members.stream())
+                .distinct()
+                .toList()
+            : nodes.stream().map(ClusterCommand::resolveNode).toList();
+    try {
+      for (NodeAddress address : sortUnhealthyFirst(client, watch, addresses)) {
+        restartSupervisedNode(client, address);
+        watchNode(watch, address);
+      }
+    } catch (IOException e) {
+      throw restarted.isEmpty()
+          ? e
+          : addRollback(
+              e,
+              "To roll back, install the previous release there and run, with the same options, `kinetra cluster restart");
+    }
+  }
+
+  /** A rollback must not drain a healthy node's actors onto a node that cannot run them. */
+  private static List<NodeAddress> sortUnhealthyFirst(
+      ClusterClient client, HealthWatch watch, List<NodeAddress> addresses) {
+    List<NodeAddress> unhealthy =
+        client.queryNodes(addresses).stream()
+            .filter(status -> watch.findProblem(status).isPresent())
+            .map(ClusterClient::getAddress)
+            .toList();
+    return addresses.stream()
+        .sorted(Comparator.comparing(address -> !unhealthy.contains(address)))
+        .toList();
+  }
+
+  private void watchNode(HealthWatch watch, NodeAddress address)
+      throws IOException, InterruptedException {
+    if (!watchPeriod.isZero()) {
+      watch.watchNode(
+          address,
+          address.equals(restarted.get(0))
+              ? watchPeriod
+              : watchPeriod.dividedBy(LATER_WATCH_DIVISOR),
+          timeout);
+      watch.checkNodes(restarted);
+    }
+    checkDrains();
   }
 
   private Map<String, Object> readNewSettings() {
@@ -105,7 +200,8 @@ final class RestartCommand implements Callable<Integer> {
     return content;
   }
 
-  private void restartLocalNodes(ClusterClient client, LocalCluster cluster)
+  private void restartLocalNodes(
+      ClusterClient client, LocalCluster cluster, Map<String, Object> previous)
       throws IOException, InterruptedException {
     List<Integer> stoppedIndexes = new ArrayList<>();
     List<Integer> runningIndexes = new ArrayList<>();
@@ -122,10 +218,16 @@ final class RestartCommand implements Callable<Integer> {
         throw new BadInputException("app " + jar + ": no such file");
       }
     }
+    HealthWatch watch = new HealthWatch(client, client.queryNodes(client.seeds()));
     // Together, because one of them may not make a quorum.
     startNodes(client, cluster, stoppedIndexes);
-    for (int index : runningIndexes) {
-      var address = client.seeds().get(index);
+    for (int index : stoppedIndexes) {
+      watchNode(watch, client.seeds().get(index));
+    }
+    for (NodeAddress address :
+        sortUnhealthyFirst(
+            client, watch, runningIndexes.stream().map(client.seeds()::get).toList())) {
+      int index = client.seeds().indexOf(address);
       ProcessHandle process =
           cluster
               .findProcess(index)
@@ -133,8 +235,37 @@ final class RestartCommand implements Callable<Integer> {
       waitUntilSafe(client, address);
       drainNode(client, address);
       cluster.waitForExit(index, process);
+      checkAfterDrain(client, watch, cluster, index, previous);
       startNodes(client, cluster, List.of(index));
-      checkDrains();
+      watchNode(watch, address);
+    }
+  }
+
+  /**
+   * Actors that cannot move first reach the new release in a drain. If they fail, the drained node
+   * keeps its release.
+   */
+  private void checkAfterDrain(
+      ClusterClient client,
+      HealthWatch watch,
+      LocalCluster cluster,
+      int index,
+      Map<String, Object> previous)
+      throws IOException, InterruptedException {
+    if (watchPeriod.isZero() || restarted.size() != 1) {
+      return;
+    }
+    Thread.sleep(watchPeriod.dividedBy(LATER_WATCH_DIVISOR).toMillis());
+    try {
+      watch.checkNodes(restarted);
+    } catch (IOException e) {
+      cluster.writeSettings(previous);
+      try (JvmLauncher launcher = new JvmLauncher()) {
+        cluster.startNode(launcher, index, /* keepsJars= */ true);
+        launcher.releaseChildren();
+      }
+      client.waitUntil(client.seeds().get(index), RestartCommand::isReady, timeout);
+      throw e;
     }
   }
 
@@ -143,7 +274,8 @@ final class RestartCommand implements Callable<Integer> {
     Map<Integer, Process> processesByIndex = new TreeMap<>();
     try (JvmLauncher launcher = new JvmLauncher()) {
       for (int index : indexes) {
-        processesByIndex.put(index, cluster.startNode(launcher, index));
+        processesByIndex.put(index, cluster.startNode(launcher, index, /* keepsJars= */ false));
+        restarted.add(client.seeds().get(index));
       }
       launcher.releaseChildren();
     }
@@ -152,7 +284,8 @@ final class RestartCommand implements Callable<Integer> {
       JsonNode status =
           client.waitUntil(
               client.seeds().get(node.getKey()),
-              current -> isReady(current) || !process.isAlive(),
+              current ->
+                  isReady(current) || ClusterClient.isIncompatible(current) || !process.isAlive(),
               timeout);
       cluster.checkRunning(node.getKey(), process);
       reportReturn(status, isReady(status), "see " + cluster.getLogFile(node.getKey()));
@@ -161,22 +294,37 @@ final class RestartCommand implements Callable<Integer> {
 
   private void restartSupervisedNode(ClusterClient client, NodeAddress address)
       throws IOException, InterruptedException {
-    int generation = waitUntilSafe(client, address).path("generation").asInt();
+    JsonNode before = waitUntilSafe(client, address);
+    int generation = before.path("generation").asInt();
     client.admin().call(address, NodeCommand.PREPARE_RESTART, "");
     drainNode(client, address);
+    restarted.add(address);
     Predicate<JsonNode> isBack =
         status -> isReady(status) && status.path("generation").asInt() != generation;
-    JsonNode status = client.waitUntil(address, isBack, timeout);
+    JsonNode status =
+        client.waitUntil(
+            address,
+            isBack.or(
+                current ->
+                    ClusterClient.isIncompatible(current)
+                        && current.path("pid").asLong() != before.path("pid").asLong()),
+            timeout);
     reportReturn(
         status, isBack.test(status), "its supervisor must restart it after exit status 75");
-    checkDrains();
   }
 
   /** Returns the node's status once it and every other member of its view are ready. */
   private JsonNode waitUntilSafe(ClusterClient client, NodeAddress address)
       throws IOException, InterruptedException {
     JsonNode status =
-        client.waitUntil(address, current -> findObstacle(client, current).isEmpty(), timeout);
+        client.waitUntil(
+            address,
+            current ->
+                ClusterClient.isIncompatible(current) || findObstacle(client, current).isEmpty(),
+            timeout);
+    if (ClusterClient.isIncompatible(status)) {
+      return status; // It is no member, and has no actors.
+    }
     Optional<String> obstacle = findObstacle(client, status);
     if (obstacle.isPresent()) {
       throw new IOException(
@@ -226,9 +374,17 @@ final class RestartCommand implements Callable<Integer> {
 
   private void reportReturn(JsonNode status, boolean isBack, String advice) throws IOException {
     String address = status.path("address").asText();
-    if (!isBack) {
+    if (ClusterClient.isIncompatible(status)) {
+      throw new IOException(HealthWatch.describeRefusal(status));
+    } else if (!isBack) {
       throw new IOException(
-          address + " is not ready after --timeout " + timeoutText + "; " + advice);
+          address
+              + " is not ready after --timeout "
+              + timeoutText
+              + "; "
+              + (ClusterClient.getBlocker(status).isEmpty()
+                  ? advice
+                  : ClusterClient.getBlocker(status)));
     }
     spec.commandLine().getOut().println(address + " has restarted and is ready");
   }

@@ -44,6 +44,9 @@ final class UpCommand implements Callable<Integer> {
   private static final int MAX_NODE_COUNT = 200;
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final String GATEWAY_URL_SUFFIX =
+      "://{host}:{port+" + LocalCluster.GATEWAY_PORT_OFFSET + "}";
+
   @Spec CommandSpec spec;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Number of nodes (default 3).")
@@ -83,7 +86,7 @@ final class UpCommand implements Callable<Integer> {
     try (JvmLauncher launcher = new JvmLauncher()) {
       List<Process> processes = new ArrayList<>();
       for (int index = 0; index < nodeCount; index++) {
-        processes.add(cluster.startNode(launcher, index));
+        processes.add(cluster.startNode(launcher, index, /* keepsJars= */ false));
       }
       waitForAll(client, processes, ClusterClient::isReachable);
       foundOrRecover(client, storedStates);
@@ -168,12 +171,25 @@ final class UpCommand implements Callable<Integer> {
   private void writeFiles(List<String> seeds) throws IOException {
     Settings options = new Settings().addOptions(spec.commandLine().getParseResult());
     Map<String, Object> content = new LinkedHashMap<>(options.toMap());
+    if (!spec.commandLine().getParseResult().hasMatchedOption("--app")) {
+      Map<String, Object> kept = cluster.readSettings().toMap();
+      kept.keySet().removeAll(content.keySet());
+      kept.values().removeIf(value -> value.toString().endsWith(GATEWAY_URL_SUFFIX));
+      content.putAll(kept);
+      if (kept.containsKey(Setting.APP.getKey())) {
+        spec.commandLine()
+            .getErr()
+            .println(
+                "Keeping app "
+                    + kept.get(Setting.APP.getKey())
+                    + " and the other settings in "
+                    + cluster.getConfigFile());
+      }
+    }
     content.put(Setting.SEEDS.getKey(), seeds);
     content.putIfAbsent("config." + GatewayConfig.ALLOW_ANONYMOUS_ADMIN.name(), true);
     String scheme = content.containsKey(Setting.GATEWAY_TLS_KEY_FILE.getKey()) ? "https" : "http";
-    content.putIfAbsent(
-        Setting.GATEWAY_PUBLIC_URL.getKey(),
-        scheme + "://{host}:{port+" + LocalCluster.GATEWAY_PORT_OFFSET + "}");
+    content.putIfAbsent(Setting.GATEWAY_PUBLIC_URL.getKey(), scheme + GATEWAY_URL_SUFFIX);
     content.put(Setting.KEY_FILE.getKey(), cluster.getKeyFile().toString());
     PrivateFiles.createDirectories(cluster.getDirectory());
     if (!Files.exists(cluster.getKeyFile())) {
@@ -199,7 +215,11 @@ final class UpCommand implements Callable<Integer> {
                 + index
                 + " did not join within "
                 + timeout.toSeconds()
-                + " s; see "
+                + " s"
+                + (ClusterClient.getBlocker(status).isEmpty()
+                    ? ""
+                    : ": " + ClusterClient.getBlocker(status))
+                + "; see "
                 + cluster.getLogFile(index));
       }
     }

@@ -145,7 +145,7 @@ class ClusterCommandTest {
             .contains("2 clusters");
       }
       assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "status", "--seeds=" + firstAddress))
-          .containsPattern("1\\.4\\.2 +2 +host");
+          .containsPattern("1\\.4\\.2 +4 +host");
     }
   }
 

@@ -6,6 +6,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.recording.RecordingConfig;
+import io.kinetra.node.socket.HostPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keeps docs/configuration.md and the deployment examples equal to the code. */
 class ConfigurationDocumentTest {
@@ -104,6 +107,20 @@ class ConfigurationDocumentTest {
         .isGreaterThan(
             findNumber(manifest, "preStop:\\s+.*sleep, \"(\\d+)")
                 + TimeUnit.NANOSECONDS.toSeconds(Config.DEFAULT.get(NodeConfig.DRAIN_TIMEOUT)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10.1.2.3", "fd00:10::3"})
+  void manifestFormsAddressesOfBothFamilies(String podAddress) throws IOException {
+    String manifest = Files.readString(Path.of("../deploy/kubernetes/kinetra.yaml"));
+
+    assertThat(Pattern.compile("\"(.*POD_IP.*)\"").matcher(manifest).results())
+        .map(
+            match ->
+                HostPort.parse(match.group(1).replace("$(POD_IP)", podAddress))
+                    .resolve()
+                    .formatHost())
+        .containsExactly(podAddress, podAddress);
   }
 
   private static long findNumber(String text, String pattern) {

@@ -9,6 +9,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
+import io.kinetra.api.StartFailedException;
 import io.kinetra.api.Tick;
 import io.kinetra.api.Watcher;
 import io.kinetra.core.codec.WireWriter;
@@ -174,7 +175,10 @@ abstract class Scope implements ActorSystem {
       throw (Error) failure;
     }
     emit(new Output.Failure(subject, failure));
-    return truncateCause(failure.toString());
+    return truncateCause(
+        failure instanceof StartFailedException
+            ? String.valueOf(failure.getCause())
+            : failure.toString());
   }
 
   static String truncateCause(String cause) {

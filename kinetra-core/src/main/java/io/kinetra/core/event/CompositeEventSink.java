@@ -117,6 +117,13 @@ public final class CompositeEventSink implements EventSink {
   }
 
   @Override
+  public void onStartFailure(long nowNanos, String kindName, ActorKey key, String cause) {
+    for (EventSink sink : sinks) {
+      sink.onStartFailure(nowNanos, kindName, key, cause);
+    }
+  }
+
+  @Override
   public void onDeadLetter(long nowNanos, DeadLetter letter) {
     for (EventSink sink : sinks) {
       sink.onDeadLetter(nowNanos, letter);

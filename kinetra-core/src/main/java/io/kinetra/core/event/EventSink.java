@@ -96,6 +96,9 @@ public interface EventSink {
   /** Reports that this node now sends messages for {@code key} to {@code host}. */
   default void onRoute(long nowNanos, ActorKey key, NodeAddress host) {}
 
+  /** Reports that an activation has failed before it could serve. */
+  default void onStartFailure(long nowNanos, String kindName, ActorKey key, String cause) {}
+
   /** Reports an exception from application code; {@code subject} names the actor or callback. */
   default void onApplicationFailure(long nowNanos, String subject, Throwable failure) {}
 

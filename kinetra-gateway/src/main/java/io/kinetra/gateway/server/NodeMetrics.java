@@ -16,22 +16,7 @@ final class NodeMetrics {
   private NodeMetrics() {}
 
   static void collect(NodeStatus status, MetricSamples samples) {
-    samples.addGauge(
-        "kinetra_node_labels",
-        "Always 1; the labels describe this node.",
-        1,
-        "address",
-        status.address(),
-        "machine",
-        status.machine(),
-        "zone",
-        status.zone());
-    samples.addGauge(
-        "kinetra_application_version",
-        "Always 1; the label is the version that the application states.",
-        1,
-        "version",
-        status.profile().applicationVersion());
+    collectLabels(status, samples);
     samples.addGauge(
         "kinetra_ready",
         "1 if the node is a leased member that is not draining.",
@@ -75,14 +60,39 @@ final class NodeMetrics {
     DataStatus data = status.data();
     if (data != null) {
       collectData(data, samples);
+      collectFailedStarts(status, samples);
       data.deadLetters().forEach(count -> collectDeadLetters(count, samples));
       data.executors().kinds().forEach(kind -> collectKind(kind, samples));
       data.executors().effects().forEach(effect -> collectEffect(effect, samples));
     }
   }
 
-  private static void collectData(DataStatus data, MetricSamples samples) {
-    LinkStatus links = data.links();
+  private static void collectLabels(NodeStatus status, MetricSamples samples) {
+    samples.addGauge(
+        "kinetra_node_labels",
+        "Always 1; the labels describe this node.",
+        1,
+        "address",
+        status.address(),
+        "machine",
+        status.machine(),
+        "zone",
+        status.zone());
+    samples.addGauge(
+        "kinetra_application_version",
+        "Always 1; the label is the version that the application states.",
+        1,
+        "version",
+        status.profile().applicationVersion());
+    samples.addGauge(
+        "kinetra_release",
+        "Always 1; the label is the release of Kinetra.",
+        1,
+        "version",
+        status.release());
+  }
+
+  private static void collectRouting(LinkStatus links, MetricSamples samples) {
     samples.addCounter(
         "kinetra_routed_messages",
         "Sent messages that went through routers.",
@@ -99,6 +109,15 @@ final class NodeMetrics {
         "kinetra_router_dropped_frames",
         "Frames that this node dropped as a router.",
         (double) links.droppedFrameCount());
+  }
+
+  private static void collectData(DataStatus data, MetricSamples samples) {
+    LinkStatus links = data.links();
+    collectRouting(links, samples);
+    samples.addGauge(
+        "kinetra_admit_share",
+        "The share of new requests that this node admits; below 1 it is overloaded.",
+        links.admitShare());
     samples.addGauge("kinetra_actors", "Activations on this node.", data.actorCount());
     samples.addGauge(
         "kinetra_directory_entries",
@@ -136,6 +155,17 @@ final class NodeMetrics {
         "kinetra_retransmitted_datagrams",
         "Datagrams that the data loop sent again.",
         (double) links.retransmittedDatagramCount());
+  }
+
+  private static void collectFailedStarts(NodeStatus status, MetricSamples samples) {
+    for (String kind : status.profile().kinds()) {
+      samples.addCounter(
+          "kinetra_kind_failed_starts",
+          "Activations that failed before they could serve.",
+          status.failures().failedStarts().getOrDefault(kind, 0L).doubleValue(),
+          "kind",
+          kind);
+    }
   }
 
   private static void collectKind(KindStatus kind, MetricSamples samples) {

@@ -5,9 +5,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import org.jspecify.annotations.Nullable;
 
-/** A PEM certificate chain and its unencrypted PKCS#8 key. One thread at a time may use it. */
+/** A PEM certificate chain and its unencrypted PEM key. One thread at a time may use it. */
 public final class TlsFiles {
   private final Path certificateFile;
   private final Path keyFile;
@@ -21,19 +22,24 @@ public final class TlsFiles {
 
   /** Returns the context for the files' current content, which is parsed only after a change. */
   public SslContext loadContext() throws IOException {
-    String text = PrivateFiles.readText(certificateFile) + PrivateFiles.readText(keyFile);
+    String certificateText = PrivateFiles.readText(certificateFile);
+    String keyText = PrivateFiles.readText(keyFile);
+    String text = certificateText + keyText;
     if (context == null || !text.equals(loadedText)) {
       try {
         SslContext loaded =
-            SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build();
+            SslContextBuilder.forServer(
+                    PemKeys.openText(certificateText),
+                    PemKeys.openText(PemKeys.convertToPkcs8(keyText, certificateText)))
+                .build();
         // A renewal may have replaced only one of the files so far.
         GatewayWarmUp.exchangeFrame(loaded);
         context = loaded;
-      } catch (IllegalArgumentException e) {
+      } catch (IllegalArgumentException | CertificateException e) {
         throw new IOException(
             e.getMessage()
                 + "; expected a PEM certificate chain and an"
-                + " unencrypted PKCS#8 key, as written by `openssl pkcs8 -topk8 -nocrypt`",
+                + " unencrypted PEM key in PKCS#8, PKCS#1 or SEC 1",
             e);
       }
       loadedText = text;

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 
 /** Runs administrative commands on any node that shares a key. It is thread-safe. */
 public final class AdminClient {
@@ -38,18 +39,36 @@ public final class AdminClient {
   public void call(NodeAddress address, String command, String argument, OutputStream output)
       throws IOException {
     try (Socket socket = new Socket()) {
-      socket.connect(HostPort.toSocketAddress(address), CONNECT_TIMEOUT_MILLIS);
-      socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
-      SecureConnection connection = new SecureConnection(socket, keyRing, /* isClient= */ true);
+      SecureConnection connection = openConnection(socket, address);
       byte[] request = (command + " " + argument).getBytes(StandardCharsets.UTF_8);
       connection.writeFrame(SecureConnection.REQUEST, request, 0, request.length);
       socket.setSoTimeout(RESPONSE_TIMEOUT_MILLIS);
       copyResponse(connection, output);
+    } catch (OtherReleaseException e) {
+      throw new OtherReleaseException(address + " " + e.getMessage());
     } catch (EOFException e) {
       throw new IOException(address + ": the node closed the connection", e);
     } catch (IOException e) {
       throw new IOException(address + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns how the node at {@code address} differs, if it answers as an incompatible release. */
+  public Optional<String> findOtherRelease(NodeAddress address) {
+    try (Socket socket = new Socket()) {
+      openConnection(socket, address);
+      return Optional.empty();
+    } catch (IOException e) {
+      return e instanceof OtherReleaseException
+          ? Optional.of(address + " " + e.getMessage())
+          : Optional.empty();
+    }
+  }
+
+  private SecureConnection openConnection(Socket socket, NodeAddress address) throws IOException {
+    socket.connect(HostPort.toSocketAddress(address), CONNECT_TIMEOUT_MILLIS);
+    socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
+    return new SecureConnection(socket, keyRing, /* isClient= */ true);
   }
 
   private static void copyResponse(SecureConnection connection, OutputStream output)

@@ -4,6 +4,7 @@ import io.kinetra.node.security.ClusterKey;
 import io.kinetra.node.security.GcmCipher;
 import io.kinetra.node.security.JdkGcmCipher;
 import io.kinetra.node.security.KeyRing;
+import io.kinetra.node.support.Release;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -32,8 +33,8 @@ final class SecureConnection {
   static final byte END = 2;
   static final byte ERROR = 3;
 
-  /** "KAD" and the protocol version. */
-  private static final int MAGIC = 0x4B41_4401;
+  /** "KAD" and the protocol version, which rises when releases can no longer form a cluster. */
+  private static final int MAGIC = 0x4B41_4402;
 
   private static final int RANDOM_LENGTH = 16;
   private static final int FRAME_OVERHEAD = 1 + GcmCipher.TAG_LENGTH;
@@ -77,8 +78,15 @@ final class SecureConnection {
   }
 
   private int[] readKeyIds() throws IOException {
-    if (input.readInt() != MAGIC) {
-      throw new ProtocolException("the peer is not a Kinetra node of a compatible version");
+    int magic = input.readInt();
+    if (magic != MAGIC && magic >>> Byte.SIZE == MAGIC >>> Byte.SIZE) {
+      throw new OtherReleaseException(
+          "runs "
+              + (magic < MAGIC ? "Kinetra 0.1.0" : "a later release of Kinetra")
+              + ", which cannot work with this release, "
+              + Release.VERSION);
+    } else if (magic != MAGIC) {
+      throw new ProtocolException("the peer is not a Kinetra node");
     }
     int[] keyIds = new int[input.readUnsignedByte()];
     for (int i = 0; i < keyIds.length; i++) {

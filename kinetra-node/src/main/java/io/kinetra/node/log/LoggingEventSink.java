@@ -11,6 +11,7 @@ import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.node.support.Release;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ public final class LoggingEventSink implements EventSink {
   private final NodeAddress address;
   private final LogQueue queue;
   private final LogThrottle failureThrottle = new LogThrottle(10);
+  private final LogThrottle startThrottle = new LogThrottle(1_000);
   private final LogThrottle lossThrottle = new LogThrottle(20);
   private final LogThrottle rejectionThrottle = new LogThrottle(1);
 
@@ -187,6 +189,18 @@ public final class LoggingEventSink implements EventSink {
   }
 
   @Override
+  public void onStartFailure(long nowNanos, String kindName, ActorKey key, String cause) {
+    if (startThrottle.tryAdmit(nowNanos)) {
+      queue.submit(
+          () ->
+              ACTORS.error(
+                  "Actor {} failed to start: {}",
+                  LogText.quote(kindName + "/" + key.getName()),
+                  LogText.escapeInvisible(cause)));
+    }
+  }
+
+  @Override
   public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
     if (failureThrottle.tryAdmit(nowNanos)) {
       queue.submit(
@@ -205,7 +219,9 @@ public final class LoggingEventSink implements EventSink {
           case UNAUTHENTICATED ->
               "the nodes share no key, or the sender used another address than"
                   + " the one that this node advertises";
-          case INCOMPATIBLE_VERSION -> "the sender runs an incompatible version of Kinetra";
+          case INCOMPATIBLE_VERSION ->
+              "the sender's release or ownership settings are incompatible with this node's Kinetra "
+                  + Release.VERSION;
           case FOREIGN_CLUSTER -> "the sender belongs to another cluster";
           default -> null; // The other reasons are normal during faults and are only counted.
         };

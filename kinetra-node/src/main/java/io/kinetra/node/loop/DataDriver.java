@@ -14,6 +14,7 @@ import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
@@ -142,6 +143,10 @@ public final class DataDriver {
 
   public CompletableFuture<DataStatus> requestStatus() {
     return stack.runQuery(nowNanos -> loop.getStatus());
+  }
+
+  public CompletableFuture<Boolean> requestCanaries(NodeAddress target, int countPerKind) {
+    return stack.runQuery(nowNanos -> loop.tryMoveCanaries(nowNanos, target, countPerKind));
   }
 
   /** Finds at most {@code count} actors, by descending handler time in the last few seconds. */

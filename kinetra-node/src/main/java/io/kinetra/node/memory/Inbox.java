@@ -1,15 +1,11 @@
 package io.kinetra.node.memory;
 
-import io.kinetra.node.storage.PrivateFiles;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.file.LinkOption;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * datagram, padded to eight bytes; {@link #WRAP_MARKER} in place of a length skips to the ring's
  * start.
  */
-final class Inbox {
+final class Inbox implements AutoCloseable {
   static final int MAX_RING_COUNT = 256;
   static final int RING_LENGTH = 64 << 10;
   static final int RECORD_HEADER_LENGTH = 2 * Integer.BYTES;
@@ -45,32 +41,36 @@ final class Inbox {
 
   final ByteBuffer memory;
 
+  private final MappedFile mapping;
+
   private Inbox(FileChannel channel) throws IOException {
-    memory =
-        channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_LENGTH).order(ByteOrder.nativeOrder());
+    mapping = MappedFile.map(channel, FILE_LENGTH);
+    memory = mapping.memory().order(ByteOrder.nativeOrder());
   }
 
-  /** Creates {@code file}, which must not exist, for the current process. */
-  static Inbox create(Path file) throws IOException {
-    PrivateFiles.createFile(file).close();
-    try (FileChannel channel = openChannel(file)) {
-      allocatePages(channel, 0, HEADER_LENGTH);
-      Inbox inbox = new Inbox(channel);
-      inbox.store(PROCESS_ID_OFFSET, ProcessHandle.current().pid());
-      inbox.store(MAGIC_OFFSET, MAGIC);
-      return inbox;
-    }
-  }
-
-  static FileChannel openChannel(Path file) throws IOException {
-    return FileChannel.open(
-        file, StandardOpenOption.READ, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
+  /** Makes the empty file of {@code channel} an inbox of the current process. */
+  static Inbox create(FileChannel channel) throws IOException {
+    allocatePages(channel, 0, HEADER_LENGTH);
+    Inbox inbox = new Inbox(channel);
+    inbox.store(PROCESS_ID_OFFSET, ProcessHandle.current().pid());
+    inbox.store(MAGIC_OFFSET, MAGIC);
+    return inbox;
   }
 
   /** Maps an existing inbox; returns null if it is incomplete, closed or of another format. */
   static @Nullable Inbox tryMap(FileChannel channel) throws IOException {
     Inbox inbox = channel.size() == FILE_LENGTH ? new Inbox(channel) : null;
-    return inbox != null && inbox.isOpen() ? inbox : null;
+    if (inbox != null && !inbox.isOpen()) {
+      inbox.close();
+      return null;
+    }
+    return inbox;
+  }
+
+  /** Unmaps the file. Only the one thread that uses this object may call it, and only last. */
+  @Override
+  public void close() {
+    mapping.unmap();
   }
 
   /** Writing reports a full file system as an exception; touching a mapped hole would be SIGBUS. */

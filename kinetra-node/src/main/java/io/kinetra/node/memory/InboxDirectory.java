@@ -8,8 +8,16 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The inboxes of one user's nodes. A file's name holds the namespaces, the machine and the address
@@ -20,19 +28,16 @@ final class InboxDirectory {
   private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
 
   private final Path directory;
+  private final UserPrincipal user;
   private final String processNamespace;
   private final String prefix;
 
   /** Creates the directory in {@code root}; throws unless this user alone has access to it. */
   InboxDirectory(Path root, int machineId) throws IOException {
-    Object userId = Files.getAttribute(PROCESS_DIRECTORY, "unix:uid");
-    directory = root.resolve("kinetra-" + userId);
+    directory = root.resolve("kinetra-" + Files.getAttribute(PROCESS_DIRECTORY, "unix:uid"));
+    user = Files.getOwner(PROCESS_DIRECTORY);
     PrivateFiles.createDirectories(directory);
-    if (!userId.equals(Files.getAttribute(directory, "unix:uid", LinkOption.NOFOLLOW_LINKS))
-        || !Files.getPosixFilePermissions(directory, LinkOption.NOFOLLOW_LINKS)
-            .equals(PosixFilePermissions.fromString("rwx------"))) {
-      throw new IOException(directory + " must belong to uid=" + userId + " and have mode 0700");
-    }
+    openDirectory().close();
     processNamespace = readNamespace("pid") + "-";
     prefix = processNamespace + readNamespace("net") + "-" + Integer.toHexString(machineId) + "-";
   }
@@ -41,7 +46,7 @@ final class InboxDirectory {
     return Files.getAttribute(PROCESS_DIRECTORY.resolve("ns").resolve(type), "unix:ino");
   }
 
-  Path getFile(NodeAddress address) {
+  private Path getFile(NodeAddress address) {
     return directory.resolve(prefix + address.formatHost() + "-" + address.port());
   }
 
@@ -52,21 +57,79 @@ final class InboxDirectory {
 
   /** Creates the inbox of {@code address}, and removes those that ended processes have left. */
   Inbox createInbox(NodeAddress address) throws IOException {
-    Path ownFile = getFile(address);
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(directory, processNamespace + "*")) {
+    Path ownName = getFile(address).getFileName();
+    try (SecureDirectoryStream<Path> files = openDirectory()) {
       for (Path file : files) {
-        removeIfAbandoned(file, /* isReplaced= */ file.equals(ownFile));
+        if (file.getFileName().toString().startsWith(processNamespace)) {
+          removeIfAbandoned(files, file.getFileName(), /* isReplaced= */ file.endsWith(ownName));
+        }
+      }
+      try (FileChannel channel = openFile(files, ownName, StandardOpenOption.CREATE_NEW)) {
+        return Inbox.create(channel);
       }
     }
-    return Inbox.create(ownFile);
   }
 
-  private static void removeIfAbandoned(Path file, boolean isReplaced) throws IOException {
-    try (FileChannel channel = Inbox.openChannel(file)) {
-      Inbox inbox = Inbox.tryMap(channel);
+  FileChannel openInbox(NodeAddress address) throws IOException {
+    try (SecureDirectoryStream<Path> files = openDirectory()) {
+      return openFile(files, getFile(address).getFileName(), LinkOption.NOFOLLOW_LINKS);
+    }
+  }
+
+  void deleteInbox(NodeAddress address) {
+    try (SecureDirectoryStream<Path> files = openDirectory()) {
+      files.deleteFile(getFile(address).getFileName());
+    } catch (IOException expected) {
+      // The file or the directory has been removed or replaced.
+    }
+  }
+
+  /** Returns the identity of the file that is now the inbox of {@code address}, or null. */
+  @Nullable Object findFileKey(NodeAddress address) {
+    try {
+      return Files.exists(getFile(address))
+          ? Files.getAttribute(getFile(address), "fileKey")
+          : null;
+    } catch (IOException e) {
+      return null;
+    }
+  }
+
+  /**
+   * Throws unless this user alone has access. The directory may have been removed and created by
+   * another user since its last use, so files are opened relative to the descriptor that was
+   * checked.
+   */
+  @SuppressWarnings("StreamResourceLeak") // The caller closes it.
+  private SecureDirectoryStream<Path> openDirectory() throws IOException {
+    DirectoryStream<Path> stream = Files.newDirectoryStream(directory);
+    if (stream instanceof SecureDirectoryStream<Path> files && !Files.isSymbolicLink(directory)) {
+      PosixFileAttributes attributes =
+          files.getFileAttributeView(PosixFileAttributeView.class).readAttributes();
+      if (attributes.owner().equals(user)
+          && attributes.permissions().equals(PosixFilePermissions.fromString("rwx------"))) {
+        return files;
+      }
+    }
+    stream.close();
+    throw new IOException(directory + " must belong to user=" + user + " and have mode 0700");
+  }
+
+  private static FileChannel openFile(
+      SecureDirectoryStream<Path> files, Path name, OpenOption option) throws IOException {
+    return (FileChannel)
+        files.newByteChannel(
+            name,
+            Set.of(StandardOpenOption.READ, StandardOpenOption.WRITE, option),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  private static void removeIfAbandoned(
+      SecureDirectoryStream<Path> files, Path name, boolean isReplaced) throws IOException {
+    try (FileChannel channel = openFile(files, name, LinkOption.NOFOLLOW_LINKS);
+        Inbox inbox = Inbox.tryMap(channel)) {
       if (isReplaced || (inbox != null && ProcessHandle.of(inbox.getProcessId()).isEmpty())) {
-        Files.delete(file);
+        files.deleteFile(name);
         if (inbox != null) {
           inbox.markClosed();
         }

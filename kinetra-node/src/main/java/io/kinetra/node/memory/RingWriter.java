@@ -3,8 +3,7 @@ package io.kinetra.node.memory;
 import io.kinetra.core.model.NodeAddress;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,7 @@ final class RingWriter {
   private final InboxDirectory directory;
   private final int ownPort;
   private @Nullable Inbox inbox;
+  private @Nullable Object fileKey;
   private int ring;
   private long tail;
   private long knownHead;
@@ -42,12 +42,14 @@ final class RingWriter {
   /** Returns whether the peer has an inbox, and looks for one from time to time. */
   boolean checkAttached(long nowNanos) {
     if (inbox != null && !inbox.isOpen()) {
-      inbox = null;
+      detach();
       nextCheckNanos = nowNanos;
     }
     if (nowNanos >= nextCheckNanos) {
       if (inbox == null) {
-        inbox = tryAttach();
+        if (!tryAttach()) {
+          detach();
+        }
       } else {
         isUnread = inbox.getHead(ring) < checkedTail;
         checkedTail = isUnread ? checkedTail : inbox.getTail(ring);
@@ -101,16 +103,33 @@ final class RingWriter {
     return true;
   }
 
-  private @Nullable Inbox tryAttach() {
-    Path file = directory.getFile(peer);
-    if (!Files.exists(file) || !directory.hasFreeSpace()) {
-      return null;
+  /** Releases the memory of an inbox that its peer has closed, or that is deleted and unread. */
+  void detachIfAbandoned() {
+    if (inbox != null
+        && (!inbox.isOpen()
+            || (isUnread && !Objects.equals(fileKey, directory.findFileKey(peer))))) {
+      detach();
     }
-    try (FileChannel channel = Inbox.openChannel(file)) {
+  }
+
+  private void detach() {
+    if (inbox != null) {
+      inbox.close();
+      inbox = null;
+    }
+  }
+
+  private boolean tryAttach() {
+    fileKey = directory.findFileKey(peer);
+    if (fileKey == null || !directory.hasFreeSpace()) {
+      return false;
+    }
+    try (FileChannel channel = directory.openInbox(peer)) {
       Inbox found = Inbox.tryMap(channel);
+      inbox = found;
       ring = found == null ? -1 : found.claimRing(ownPort);
       if (found == null || ring < 0) {
-        return null;
+        return false;
       }
       tail = found.getTail(ring);
       if (tail == 0) {
@@ -120,9 +139,9 @@ final class RingWriter {
       checkedTail = 0;
       signalledWaitNumber = 0;
       isUnread = false;
-      return found;
+      return true;
     } catch (IOException e) {
-      return null; // The socket reaches the peer as well.
+      return false; // The socket reaches the peer as well.
     }
   }
 }

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +30,7 @@ public final class SharedMemorySocket implements UdpSocket {
   /** A busy socket yields to the inbox after this many datagrams. */
   private static final int MAX_SOCKET_RUN_LENGTH = 64;
 
+  private static final long SWEEP_INTERVAL_NANOS = 1_000_000_000;
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
@@ -44,6 +44,7 @@ public final class SharedMemorySocket implements UdpSocket {
   private final CRC32C checksum = new CRC32C();
   private final long originNanos = System.nanoTime();
   private long flushNanos;
+  private long nextSweepNanos;
   private long waitCount;
 
   /** How many more datagrams are read from the socket; 0 during a pass over the inbox. */
@@ -132,6 +133,10 @@ public final class SharedMemorySocket implements UdpSocket {
     }
     socket.flush();
     flushNanos = System.nanoTime() - originNanos;
+    if (flushNanos >= nextSweepNanos) {
+      nextSweepNanos = flushNanos + SWEEP_INTERVAL_NANOS;
+      writersByPort.values().forEach(RingWriter::detachIfAbandoned);
+    }
   }
 
   @Override
@@ -188,8 +193,8 @@ public final class SharedMemorySocket implements UdpSocket {
     try (socket) {
       if (!isClosed) {
         isClosed = true;
-        Files.deleteIfExists(directory.getFile(address));
         inbox.markClosed();
+        directory.deleteInbox(address);
       }
     }
   }

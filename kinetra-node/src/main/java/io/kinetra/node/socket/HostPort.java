@@ -26,9 +26,12 @@ public record HostPort(String host, int port) {
       Pattern.compile("([\\w.-]{1,253}|\\[[\\w:]{2,39}])(?::(\\d{1,5}))?");
   private static final Pattern NUMERIC_HOST = Pattern.compile("[\\d.]+|\\[.*");
 
-  /** Parses {@code host:port}, or {@code host} for the default port. */
+  /**
+   * Parses {@code host:port}, or {@code host} for the default port. An IPv4 address may have
+   * brackets too, so that one template serves both families.
+   */
   public static HostPort parse(String text) {
-    Matcher matcher = SYNTAX.matcher(text.strip());
+    Matcher matcher = SYNTAX.matcher(text.strip().replaceFirst("^\\[([\\d.]+)]", "$1"));
     int port = 0;
     if (matcher.matches()) {
       port = matcher.group(2) == null ? DEFAULT.port() : Integer.parseInt(matcher.group(2));

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,12 +38,13 @@ final class DirectoryLock implements Closeable {
   private static final Set<String> LOCAL_FILE_SYSTEMS =
       Set.of("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay");
 
-  /** Closing any descriptor of a file drops the process's lock, so a held file is never opened. */
+  /** Closing any descriptor of a file drops the JDK's lock, so a held file is never opened. */
   private static final Set<Path> HELD_FILES = ConcurrentHashMap.newKeySet();
 
   private final Path file;
   private final FileChannel channel;
   private final long id;
+  private @Nullable DescriptorLock descriptorLock;
 
   DirectoryLock(Path directory) throws IOException {
     file = directory.toRealPath().resolve("lock");
@@ -84,7 +86,8 @@ final class DirectoryLock implements Closeable {
   @Override
   public void close() throws IOException {
     if (channel.isOpen()) {
-      try (channel) {
+      try (channel;
+          DescriptorLock unused = descriptorLock) {
         channel.truncate(0);
       } finally {
         HELD_FILES.remove(file);
@@ -97,7 +100,8 @@ final class DirectoryLock implements Closeable {
         FileChannel.open(
             file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
     try {
-      if (opened.tryLock() == null) {
+      descriptorLock = DescriptorLock.tryLock(file);
+      if (descriptorLock == null && opened.tryLock() == null) {
         throw createInUseException(directory);
       }
       return opened;
@@ -117,7 +121,8 @@ final class DirectoryLock implements Closeable {
               : HexFormat.of().toHexDigits(new SecureRandom().nextLong());
       String content = ProcessHandle.current().pid() + " " + nonce + "\n";
       channel.truncate(0).write(ByteBuffer.wrap(content.getBytes(StandardCharsets.UTF_8)), 0);
-      if (!Files.isReadable(BOOT_ID_FILE)
+      if (descriptorLock == null
+          || !Files.isReadable(BOOT_ID_FILE)
           || !LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(file).type())) {
         return 0;
       }

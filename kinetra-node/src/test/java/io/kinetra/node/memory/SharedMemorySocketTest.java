@@ -7,9 +7,11 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.socket.JdkUdpSocket;
 import io.kinetra.node.socket.UdpSocket;
+import io.kinetra.node.storage.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedMemorySocketTest {
   @TempDir Path root;
@@ -186,6 +190,57 @@ class SharedMemorySocketTest {
     assertThatIOException()
         .isThrownBy(() -> new InboxDirectory(root, 0))
         .withMessageContaining("0700");
+  }
+
+  @Test
+  void attachesNoRingInADirectoryThatWasReplacedByOneThatOthersCanOpen() throws IOException {
+    Peer sender = createPeer(0);
+    Peer receiver = createPeer(0);
+    Path directory = root.toFile().listFiles()[0].toPath();
+    Path moved = Files.move(directory, root.resolve("moved"));
+    Files.setPosixFilePermissions(
+        Files.createDirectory(directory), PosixFilePermissions.fromString("rwxrwxrwx"));
+    for (Path file : FileTrees.listFiles(moved)) {
+      Files.move(file, directory.resolve(file.getFileName()));
+    }
+
+    sender.send(receiver, new byte[] {1});
+
+    assertThat(sender.networkSendCount).isOne();
+    assertThat(receiver.receiveAll()).isEmpty();
+    FileTrees.delete(directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unmapsADeletedInbox(boolean isClosed) throws Exception {
+    Peer sender = createPeer(0);
+    Peer receiver = createPeer(0);
+    sender.send(receiver, new byte[] {1});
+    assertThat(countMappings(receiver)).isEqualTo(2);
+
+    if (isClosed) {
+      receiver.socket.close();
+    } else {
+      FileTrees.delete(root.toFile().listFiles()[0].toPath());
+    }
+
+    EmbeddedCluster.waitUntil(
+        () -> {
+          if (!isClosed) {
+            sender.write(receiver, new byte[] {1});
+          }
+          sender.socket.flush();
+          return countMappings(receiver) == 1;
+        });
+  }
+
+  private long countMappings(Peer peer) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/maps")).stream()
+        .filter(
+            line ->
+                line.contains(root.toString()) && line.contains("127.0.0.1-" + peer.address.port()))
+        .count();
   }
 
   private Peer createPeer(int machineId) throws IOException {

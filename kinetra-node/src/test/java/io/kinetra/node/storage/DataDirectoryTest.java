@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.core.control.recovery.StoredState;
+import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +93,26 @@ class DataDirectoryTest {
   private static long readLockId(Path directoryPath) throws IOException {
     try (DataDirectory directory = new DataDirectory(directoryPath)) {
       return directory.getLockId();
+    }
+  }
+
+  @Test
+  void staysLockedAfterItsProcessHasReadTheLockFile() throws Exception {
+    try (DataDirectory unused = new DataDirectory(path);
+        JvmLauncher launcher = new JvmLauncher()) {
+      Files.readAllBytes(path.resolve("lock"));
+
+      launcher
+          .start(Opener.class, List.of(), List.of(path.toString()), path.resolve("log"))
+          .waitFor();
+
+      assertThat(path.resolve("log")).content().contains("in use by another node");
+    }
+  }
+
+  static final class Opener {
+    public static void main(String[] arguments) throws IOException {
+      new DataDirectory(Path.of(arguments[0])).close();
     }
   }
 }

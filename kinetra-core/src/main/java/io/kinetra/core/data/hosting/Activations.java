@@ -167,11 +167,16 @@ final class Activations {
     emitEvent(
         events, actor, reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
     subscriptions.terminate(actor);
+    actor.hostedKind.movedStates.forgetActor(actor);
     actor.hostedKind.listener.onEnded(actor);
     boolean hasFailed = reason == StopReason.FAILED;
     ActorMailbox mailbox = mailboxes.getMailbox(actor);
     PendingStart start = mailbox.pendingStart;
     byte[] nextState = state;
+    if (hasFailed && mailbox.isStarting) {
+      events.onStartFailure(
+          time.getNowNanos(), actor.getKindName(), actor.getKey(), String.valueOf(cause));
+    }
     if (hasFailed && start != null && moves.departures.tryStartReturn(actor, start)) {
       mailbox.pendingStart = null;
       nextState = start.getState();

@@ -22,6 +22,7 @@ import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.BufferedMessage;
+import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.TokenFloor;
@@ -338,6 +339,10 @@ public final class ActorRuntime {
         quarantine.getCount(),
         kinds.getStatuses(),
         effects.getStatuses());
+  }
+
+  public PlacementPolicy getPlacement() {
+    return moves.policy;
   }
 
   /** Returns at most {@code count} actors, by descending handler time in the last few seconds. */

@@ -96,6 +96,10 @@ final class MovedStates {
     }
   }
 
+  void forgetActor(Object actor) {
+    keptByActor.remove(actor);
+  }
+
   private static byte[] addTrailer(
       byte[] state, byte[] stateSchema, byte[] senderSchema, long claimToken) {
     WireWriter writer = new WireWriter(state.length + stateSchema.length + 2 * FOOTER_LENGTH);

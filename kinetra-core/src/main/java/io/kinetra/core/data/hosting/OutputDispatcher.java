@@ -3,6 +3,7 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Input;
@@ -171,6 +172,8 @@ final class OutputDispatcher {
       if (source != null && failure.failure() instanceof OutOfMemoryError) {
         // Each retry would cost the node another full collection.
         admission.quarantine.add(source.getKey());
+      } else if (source != null && failure.failure() instanceof StartFailedException) {
+        mailboxes.getMailbox(source).isStarting = true;
       }
     } else if (source != null && !source.isEnded()) {
       releaseActorOutput(source, output);

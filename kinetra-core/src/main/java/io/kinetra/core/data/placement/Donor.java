@@ -8,6 +8,9 @@ import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.Load;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -106,6 +109,23 @@ final class Donor {
       donation.addGroups(sample, primary -> true);
     }
     return new Load(donation.cost, donation.actorCount);
+  }
+
+  /** Moves the busiest groups of each kind to a member that a deploy has just restarted. */
+  void donateCanaries(int slot, int countPerKind) {
+    long nowNanos = time.getNowNanos();
+    List<PlacedActor> sample = new ArrayList<>(registrar.listSample(random.nextInt(), SAMPLE_SIZE));
+    sample.sort(Comparator.comparingDouble(actor -> -actor.getMessageRate(nowNanos)));
+    Groups groups = new Groups(registrar::find, nowNanos);
+    Int2IntOpenHashMap countsByKind = new Int2IntOpenHashMap();
+    for (PlacedActor actor : sample) {
+      List<PlacedActor> group = groups.takeGroup(actor);
+      if (!group.isEmpty()
+          && group.stream().allMatch(member -> mover.canMoveToAnyVersion(member, slot))
+          && countsByKind.addTo(actor.getKey().getKindId(), 1) < countPerKind) {
+        group.forEach(member -> mover.startCanaryMove(member, slot));
+      }
+    }
   }
 
   private long computeCost(List<PlacedActor> group) {

@@ -19,6 +19,10 @@ final class Mover {
       new HandOverRequest(
           HandOverRequest.Mode.MOVE, HandOverRequest.Urgency.OPTIONAL, 10_000_000, false);
 
+  /** A canary is busy, and often waits for a save. */
+  private static final HandOverRequest CANARY_REQUEST =
+      new HandOverRequest(REQUEST.mode(), REQUEST.urgency(), 500_000_000, false);
+
   private static final long BUSY_REST_NANOS = 2_000_000_000;
   private static final long IMMOVABLE_REST_NANOS = 60_000_000_000L;
 
@@ -70,6 +74,13 @@ final class Mover {
   /** Returns whether {@code actor} may move to {@code slot}; states never cross versions. */
   boolean canMove(PlacedActor actor, int slot) {
     View view = cluster.getView();
+    return canMoveToAnyVersion(actor, slot)
+        && view.getProfile(slot)
+            .getApplicationVersion()
+            .equals(view.getProfile(cluster.getSelfSlot()).getApplicationVersion());
+  }
+
+  boolean canMoveToAnyVersion(PlacedActor actor, int slot) {
     long nowNanos = time.getNowNanos();
     int kindId = actor.getKey().getKindId();
     return actor.isRunning()
@@ -79,10 +90,7 @@ final class Mover {
         && slot != cluster.getSelfSlot()
         && hosts.canHost(slot, kindId)
         && !cluster.isUnresponsive(slot)
-        && !cluster.isShedding(slot)
-        && view.getProfile(slot)
-            .getApplicationVersion()
-            .equals(view.getProfile(cluster.getSelfSlot()).getApplicationVersion());
+        && !cluster.isShedding(slot);
   }
 
   boolean isKindMovable(PlacedActor actor) {
@@ -93,6 +101,11 @@ final class Mover {
   void startMove(PlacedActor actor, int slot, MoveCause cause) {
     budget.spend();
     departures.startMove(actor, slot, cause, REQUEST, result -> handleResult(actor, result));
+  }
+
+  void startCanaryMove(PlacedActor actor, int slot) {
+    departures.startMove(
+        actor, slot, MoveCause.LOAD, CANARY_REQUEST, result -> handleResult(actor, result));
   }
 
   private void handleResult(PlacedActor actor, MoveResult result) {

@@ -13,6 +13,7 @@ import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.EventSink;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Load;
@@ -130,6 +131,16 @@ public final class PlacementPolicy implements Drain.Planner {
   /** Makes a drain leave the group of {@code actor} running for up to {@code periodNanos}. */
   public void setDrainGrace(PlacedActor actor, long periodNanos) {
     tracker.track(actor, time.getNowNanos()).drainGraceNanos = periodNanos;
+  }
+
+  /** Starts to move a few actors to {@code target}; returns false if the cluster is not stable. */
+  public boolean tryMoveCanaries(NodeAddress target, int countPerKind) {
+    int slot = cluster.getView().findSlot(target);
+    boolean canMove = slot >= 0 && mover.isClusterStable() && !cluster.isShedding(slot);
+    if (canMove) {
+      donor.donateCanaries(slot, countPerKind);
+    }
+    return canMove;
   }
 
   /** Handles a proposal, an invitation or a message about load. */

@@ -1,0 +1,84 @@
+package io.kinetra.node;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the starts and failures of the data loop's actors; any thread may read the counts. */
+final class FailureMonitor implements EventSink {
+  /** Fewer names point to their own states rather than to the release. */
+  private static final int MIN_FAILED_NAME_COUNT = 3;
+
+  private static final int MAX_FAILED_NAME_COUNT = 10_000;
+  private static final long PROBLEM_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final Map<String, Long> failedStartsByKind = new TreeMap<>();
+  private final Set<ActorKey> failedNames = new HashSet<>();
+  private long startCount;
+  private long failedStartCount;
+  private long exceptionCount;
+  private long lastFailedStartNanos;
+  private String lastFailedStart = "";
+  private String lastException = "";
+
+  @Override
+  public synchronized void onActor(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {
+    startCount += event == ActorEvent.STARTED ? 1 : 0;
+  }
+
+  @Override
+  public synchronized void onStartFailure(
+      long nowNanos, String kindName, ActorKey key, String cause) {
+    failedStartCount++;
+    failedStartsByKind.merge(kindName, 1L, Long::sum);
+    if (failedNames.size() < MAX_FAILED_NAME_COUNT) {
+      failedNames.add(key);
+    }
+    lastFailedStartNanos = nowNanos;
+    lastFailedStart = kindName + "/" + key.getName() + ": " + cause;
+  }
+
+  @Override
+  public synchronized void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
+    exceptionCount++;
+    lastException = subject + ": " + failure;
+  }
+
+  synchronized NodeStatus.Failures getFailures() {
+    return new NodeStatus.Failures(
+        startCount,
+        failedStartCount,
+        new TreeMap<>(failedStartsByKind),
+        lastFailedStart,
+        exceptionCount,
+        lastException);
+  }
+
+  /**
+   * Returns why the node is unhealthy, or null. Names are counted, so that the retries of one
+   * cannot outweigh the starts that succeeded. The text is public, so it holds no cause.
+   */
+  synchronized @Nullable String findProblem(long nowNanos) {
+    boolean isFailing =
+        failedNames.size() >= MIN_FAILED_NAME_COUNT
+            && failedNames.size() > startCount - failedStartCount
+            && nowNanos - lastFailedStartNanos < PROBLEM_EXPIRY_NANOS;
+    return isFailing
+        ? "most actors fail to start, of the kinds " + failedStartsByKind.keySet()
+        : null;
+  }
+}
