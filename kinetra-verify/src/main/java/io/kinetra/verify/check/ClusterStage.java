@@ -49,7 +49,7 @@ final class ClusterStage {
     views = new ViewHistory(manifest, violations);
     truth = new GroundTruth(manifest, processes, views, disks);
     changes = new HostChanges(measurement, truth, nodeCount);
-    roles = new NodeRoles(measurement, truth, changes, nodeCount);
+    roles = new NodeRoles(measurement, truth, changes, processes, nodeCount);
     overload = new OverloadJudge(context, truth, roles, failures, violations);
     tables = new MemberTables(nodeCount);
     detection = new DetectionChecker(nodeCount, truth, tables, violations);

@@ -21,10 +21,17 @@ final class NodeRoles {
   private final Measurement measurement;
   private final GroundTruth truth;
   private final HostChanges changes;
+  private final ProcessTable processes;
   private final int nodeCount;
   private final List<Roles> rolesBySecond = new ArrayList<>();
 
-  NodeRoles(Measurement measurement, GroundTruth truth, HostChanges changes, int nodeCount) {
+  NodeRoles(
+      Measurement measurement,
+      GroundTruth truth,
+      HostChanges changes,
+      ProcessTable processes,
+      int nodeCount) {
+    this.processes = processes;
     this.measurement = measurement;
     this.truth = truth;
     this.changes = changes;
@@ -47,7 +54,9 @@ final class NodeRoles {
   private Roles computeRoles(long timeNanos) {
     BitSet excluded = findSlowNodes(timeNanos - RECOVERY_NANOS, timeNanos);
     for (int node = 0; node < nodeCount; node++) {
-      excluded.set(node, excluded.get(node) || changes.isReturning(node, timeNanos));
+      // Under the available policy, the hosts include the nodes that are between two memberships.
+      boolean isReturning = processes.hasDeparted(node) || changes.isReturning(node, timeNanos);
+      excluded.set(node, excluded.get(node) || isReturning);
     }
     if (excluded.isEmpty()
         && findSlowNodes(timeNanos - Limits.CONVERGENCE_NANOS, timeNanos).isEmpty()) {

@@ -67,6 +67,7 @@ final class Joiner implements JoinAttempt {
   private long deadlineNanos;
   private long admissibleRequestNanos = Durations.DISTANT_PAST;
   private boolean isWithdrawn;
+  private boolean isTestWaived;
 
   /** Whether requests ask for admission, and not only for a notice or for an earlier result. */
   private boolean isAsking;
@@ -92,6 +93,12 @@ final class Joiner implements JoinAttempt {
   @Override
   public long getPathFailureNanos(long nowNanos) {
     return Math.min(readiness.getPathFailureNanos(nowNanos), lastNoticeNanos - firstNoticeNanos);
+  }
+
+  @Override
+  public boolean tryWaiveEntryTest() {
+    isTestWaived = readiness.hasPassedTrial();
+    return isTestWaived;
   }
 
   @Override
@@ -267,7 +274,7 @@ final class Joiner implements JoinAttempt {
 
   void poll(long nowNanos) {
     boolean wasAsking = isAsking;
-    isAsking = !isWithdrawn && readiness.mayJoin();
+    isAsking = !isWithdrawn && (isTestWaived || readiness.mayJoin());
     if (isAsking && !wasAsking && welcome == null) {
       deadlineNanos = nowNanos;
       fastRequestCount = 0;

@@ -75,6 +75,10 @@ final class PathTest {
     return sum.isFailing();
   }
 
+  long getLastPassNanos() {
+    return lastPassNanos;
+  }
+
   /** Starts a check within a round. */
   void requestCheck() {
     deadlineNanos = Math.min(deadlineNanos, lastTrialNanos + roundNanos);
@@ -91,7 +95,7 @@ final class PathTest {
       lastPassNanos = ackMask == BOTH_ACKS ? nowNanos : lastPassNanos;
       sum.add(ackMask == BOTH_ACKS ? -passCredit : 0);
     }
-    scheduleTrials();
+    scheduleTrials(nowNanos);
   }
 
   void poll(long nowNanos) {
@@ -114,7 +118,7 @@ final class PathTest {
       peers.send(peer, new PathProbe(trialNumber, /* isPadded= */ false));
     }
     lastTrialNanos = nowNanos;
-    scheduleTrials();
+    scheduleTrials(nowNanos);
   }
 
   long getNextDeadlineNanos() {
@@ -126,9 +130,9 @@ final class PathTest {
     return sum.isAtLimit() && lastTrialNanos - lastPassNanos > timeoutNanos;
   }
 
-  private void scheduleTrials() {
-    deadlineNanos =
-        lastTrialNanos
-            + (sum.getValue() == 0 ? checkPeriodNanos : isSaturated() ? roundNanos : tickNanos);
+  private void scheduleTrials(long nowNanos) {
+    long intervalNanos =
+        sum.getValue() == 0 ? checkPeriodNanos : isSaturated() ? roundNanos : tickNanos;
+    deadlineNanos = Math.max(nowNanos, lastTrialNanos + intervalNanos);
   }
 }

@@ -83,6 +83,11 @@ public final class Readiness {
     return paths.isFailing() || census.isFailing() ? nowNanos - entryNanos : 0;
   }
 
+  /** Returns whether this joiner has a good path to at least one member. */
+  public boolean hasPassedTrial() {
+    return paths.getLastPassNanos() > entryNanos;
+  }
+
   public boolean isStuck() {
     return stall.isFailing();
   }

@@ -111,7 +111,7 @@ public final class Bootstrap {
 
   /**
    * Under {@code available}, the processes that reach no member continue without the others. So do
-   * those that outnumber a view to which their paths are too bad.
+   * those that outnumber a view to which they have no good path; with one, they join it.
    */
   private boolean mayFoundSide(long nowNanos) {
     JoinAttempt joiner = host.getJoiner();
@@ -119,6 +119,8 @@ public final class Bootstrap {
       return false;
     }
     if (joiner.getPathFailureNanos(nowNanos) > SIDE_TIMEOUT_NANOS
+        && election.countPeers() + 1 >= noticedMemberCount
+        && !joiner.tryWaiveEntryTest()
         && election.countPeers() >= noticedMemberCount) {
       election.recordServingMember(Durations.DISTANT_PAST);
       return true;

@@ -16,6 +16,9 @@ public interface JoinAttempt {
   /** Returns for how long the paths to the members that answer have been too bad to join them. */
   long getPathFailureNanos(long nowNanos);
 
+  /** Asks for admission despite failing paths; false if not even one member has a good path. */
+  boolean tryWaiveEntryTest();
+
   /** Starts over with the cluster that {@code seed} belongs to. */
   void switchCluster(long nowNanos, NodeAddress seed);
 

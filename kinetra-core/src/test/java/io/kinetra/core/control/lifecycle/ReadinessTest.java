@@ -80,6 +80,19 @@ class ReadinessTest {
     assertThat(listEvictionReasons(cluster)).singleElement().asString().contains("answered no");
   }
 
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {60, 220, 350, 490})
+  void readmitsANodeWithinAFewRoundTrips(int delayMillis) {
+    ControlCluster cluster = ControlCluster.startFormed(1, 7);
+    cluster.rules.add((from, to, datagram) -> delayMillis * MILLISECOND);
+    NetworkRule split = cluster.split(index -> index == 6);
+    cluster.runFor(15 * SECOND);
+
+    cluster.rules.remove(split);
+
+    cluster.waitUntilConverged(2 * SECOND + 30 * delayMillis * MILLISECOND);
+  }
+
   @Test
   void evictsANodeWhoseDataLoopMakesProgressInEveryFifthSecondOnce() {
     ControlCluster cluster = ControlCluster.startFormed(1, 5);
