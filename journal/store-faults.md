@@ -38,6 +38,9 @@ its first save after a move, so the token of the claim now travels with every mo
 | Read the row's token, then claim | Another claim fits between the two. It remains the default for an application's own store |
 | One conditional claim | Chosen |
 
+The first version carried only the last confirmed token. An actor that saves in `onStop` claims the row without learning it, so its successor
+was rejected with no fault at all. The tokens of unconfirmed claims now travel too.
+
 ## Waiting for the store
 
 After 0.9 s an actor took its messages and refused them, which only a request's caller learns. A queue in the library would escape the node's

@@ -2,6 +2,8 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
+import io.kinetra.api.Codec;
+import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.StoreClaim;
@@ -12,9 +14,11 @@ import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,9 @@ final class CheckpointSession implements ActorLocal {
     void complete(@Nullable String failure);
   }
 
+  private static final Codec<long[]> TOKENS_CODEC = Codecs.forType(long[].class);
+  private static final int MAX_SOURCE_COUNT = 8;
+
   private final ActorContext<?, ?> context;
   private final StoreClaim claim;
   private Writer writer;
@@ -40,6 +47,7 @@ final class CheckpointSession implements ActorLocal {
 
   private long sequence;
   private boolean isWriting;
+  private boolean isClaimConfirmed;
 
   private CheckpointSession(ActorContext<?, ?> context) {
     this.context = context;
@@ -61,6 +69,7 @@ final class CheckpointSession implements ActorLocal {
       byte[] schema,
       BiConsumer<byte @Nullable [], StateRewriter> onLoaded,
       Consumer<String> onFailure) {
+    long[] unusedSourceTokens = beginClaim();
     context.runEffect(
         CheckpointStore.LOAD,
         writer,
@@ -144,10 +153,11 @@ final class CheckpointSession implements ActorLocal {
             state == null ? null : addUnknownComponents(state).toBytes(),
             waitingWakeUp);
     byte[] schema = state == null ? new byte[0] : state.schema();
-    if (claim.fencingToken != 0 && claim.fencingToken != writer.fencingToken()) {
+    long[] sourceTokens = beginClaim();
+    if (sourceTokens.length > 0) {
       context.runEffect(
           StoreEffects.TRANSFER_AND_SAVE,
-          new StoreEffects.MovedWrite(claim.fencingToken, write, rewriter != null),
+          new StoreEffects.MovedWrite(sourceTokens, write, rewriter != null),
           outcome -> handleFirstSaved(outcome, schema, callbacks));
     } else if (rewriter != null || state == null) {
       context.runEffect(CheckpointStore.SAVE, write, outcome -> handleSaved(outcome, callbacks));
@@ -163,8 +173,9 @@ final class CheckpointSession implements ActorLocal {
     if (outcome instanceof Outcome.Ok<Boolean> ok && !ok.value()) {
       context.stop();
     } else {
-      claim.fencingToken =
-          outcome instanceof Outcome.Ok ? writer.fencingToken() : claim.fencingToken;
+      if (outcome instanceof Outcome.Ok) {
+        confirmClaim();
+      }
       completeWrite(outcome, callbacks);
     }
   }
@@ -188,10 +199,38 @@ final class CheckpointSession implements ActorLocal {
     callbacks.forEach(callback -> callback.complete(failure));
   }
 
+  /**
+   * Returns the tokens of the predecessors whose claim this activation may take over, oldest first.
+   * Its own token joins them, because it may move on before it learns the result.
+   */
+  private long[] beginClaim() {
+    if (isClaimConfirmed || claim.encoded == null) {
+      return new long[0];
+    }
+    long[] sourceTokens =
+        Arrays.stream(Codecs.fromBytes(TOKENS_CODEC, claim.encoded))
+            .filter(token -> token != writer.fencingToken())
+            .toArray();
+    LongStream keptTokens =
+        Arrays.stream(sourceTokens).skip(Math.max(0, sourceTokens.length - MAX_SOURCE_COUNT));
+    claim.encoded =
+        Codecs.toBytes(
+            TOKENS_CODEC,
+            LongStream.concat(keptTokens, LongStream.of(writer.fencingToken())).toArray());
+    return sourceTokens;
+  }
+
+  private void confirmClaim() {
+    if (!isClaimConfirmed) {
+      isClaimConfirmed = true;
+      claim.encoded = Codecs.toBytes(TOKENS_CODEC, new long[] {writer.fencingToken()});
+    }
+  }
+
   /** Stops the activation unless it holds the claim; its successor then gets a higher token. */
   private boolean checkOwner(Loaded loaded) {
     if (loaded.isOwner()) {
-      claim.fencingToken = writer.fencingToken();
+      confirmClaim();
     } else {
       context.raiseFencingTokenFloor(loaded.fencingToken());
       context.stop();

@@ -22,6 +22,7 @@ final class FirstSaves {
   private static final class Save {
     final MovedWrite request;
     Write write;
+    int sourceIndex;
     boolean isFinished;
 
     /** Null if the store has failed this row alone. */
@@ -30,6 +31,17 @@ final class FirstSaves {
     Save(MovedWrite request) {
       this.request = request;
       write = request.write();
+    }
+
+    boolean needsTransfer() {
+      return !isFinished && sourceIndex < request.sourceTokens().length;
+    }
+
+    void handleTransfer(boolean isOwner) {
+      sourceIndex = isOwner ? request.sourceTokens().length : sourceIndex + 1;
+      if (!needsTransfer()) {
+        handleClaim(isOwner);
+      }
     }
 
     void handleClaim(boolean isOwner) {
@@ -64,11 +76,15 @@ final class FirstSaves {
 
   static List<Loaded> saveAll(CheckpointStore store, List<MovedWrite> writes) throws Exception {
     FirstSaves batch = new FirstSaves(writes);
-    batch.runStep(
-        save -> save.request.sourceToken() != 0,
-        save -> new Transfer(save.request.sourceToken(), save.write.writer()),
-        store::transferAll,
-        Save::handleClaim);
+    // A claim passes only to later sources, so trying the oldest first misses none that is under
+    // way.
+    while (batch.saves.stream().anyMatch(Save::needsTransfer)) {
+      batch.runStep(
+          Save::needsTransfer,
+          save -> new Transfer(save.request.sourceTokens()[save.sourceIndex], save.write.writer()),
+          store::transferAll,
+          Save::handleTransfer);
+    }
     batch.runStep(
         save -> !save.request.isMerged(),
         save -> save.write.writer(),

@@ -153,6 +153,7 @@ final class StateWriter {
     if (!isTimerArmed) {
       isTimerArmed = true;
       long delayNanos = waitStartNanos + MAX_WAIT_NANOS - context.getNanoTime();
+      // The timer outlasts its write, and must not keep the actor from moving.
       context.runAsStart(() -> context.schedule(delayNanos, this::checkOverdue));
     }
   }

@@ -23,7 +23,7 @@ final class StoreEffects {
           CheckpointStore.SAVE.timeout());
 
   /** {@code isMerged} says whether the state already has its unknown components. */
-  record MovedWrite(long sourceToken, Write write, boolean isMerged) {}
+  record MovedWrite(long[] sourceTokens, Write write, boolean isMerged) {}
 
   /**
    * The first save of a state that has moved. It writes nothing unless the source still holds the
@@ -55,7 +55,10 @@ final class StoreEffects {
             LOAD_AND_SAVE,
             writes ->
                 FirstSaves.saveAll(
-                    store, writes.stream().map(write -> new MovedWrite(0, write, false)).toList()))
+                    store,
+                    writes.stream()
+                        .map(write -> new MovedWrite(new long[0], write, false))
+                        .toList()))
         .addBatchEffect(TRANSFER_AND_SAVE, writes -> FirstSaves.saveAll(store, writes))
         .addEffect(TAKE_WAKE_UPS, poll -> takeWakeUps(store, poll))
         .setFencedStore(store);

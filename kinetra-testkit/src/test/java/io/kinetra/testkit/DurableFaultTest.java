@@ -118,6 +118,13 @@ class DurableFaultTest {
     cluster.runFor(Duration.ofSeconds(seconds));
   }
 
+  private int findActorOn(int node) {
+    return IntStream.range(0, ACTOR_COUNT)
+        .filter(index -> cluster.findNode(ask(index, READ).host()) == node)
+        .findFirst()
+        .orElseThrow();
+  }
+
   private long countRunningActors() {
     return IntStream.range(0, ACTOR_COUNT)
         .filter(index -> cluster.lookup(0, getRef(index)) instanceof Outcome.Ok)
@@ -244,19 +251,9 @@ class DurableFaultTest {
   void restartsAfterAMovesTargetHasCrashed(SimulationRun run) {
     startCluster(run, definition.withRestartAfterHostLoss());
     askAll(1);
-    int anchor =
-        IntStream.range(0, ACTOR_COUNT)
-            .filter(index -> cluster.findNode(ask(index, READ).host()) == 1)
-            .findFirst()
-            .orElseThrow();
-    int follower =
-        IntStream.range(0, ACTOR_COUNT)
-            .filter(index -> cluster.findNode(ask(index, READ).host()) == 0)
-            .findFirst()
-            .orElseThrow();
     runSeconds(5);
 
-    ask(follower, FOLLOW - anchor);
+    ask(findActorOn(0), FOLLOW - findActorOn(1));
     cluster
         .runUntil("the move", Duration.ofSeconds(20), () -> store.isDown)
         .runFor(Duration.ofMillis(100))
@@ -278,5 +275,21 @@ class DurableFaultTest {
     runSeconds(2);
 
     assertThat(countRunningActors()).isEqualTo(ACTOR_COUNT);
+  }
+
+  @SimulationTest
+  void movesBetweenFrequentWrites(SimulationRun run) {
+    startCluster(run, definition);
+    int follower = findActorOn(0);
+    int anchor = findActorOn(1);
+    ask(follower, 1);
+
+    ask(follower, FOLLOW - anchor);
+    for (int count = 0; count < 20 && !store.isDown; count++) {
+      ask(follower, 1);
+      cluster.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat(cluster.getEvents().getActorChanges().toString()).contains("MIGRATED");
   }
 }

@@ -8,8 +8,10 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
+import io.kinetra.api.StopReason;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
@@ -45,6 +47,9 @@ class MovedClaimTest {
   private static final ActorKind<Long, Long> PLAIN =
       ActorKind.of("plain", Codecs.LONG, Codecs.LONG, PlainCounter::new).withActivationOnDemand();
 
+  private static final ActorKind<Long, Long> SAVING_ON_STOP =
+      ActorKind.of("saving", Codecs.LONG, Codecs.LONG, PlainCounter::new).withActivationOnDemand();
+
   /** Counts the messages of 1 durably, and changes its state in memory on each of its peer's. */
   private static final ActorKind<Long, Long> CHATTY =
       DurableKind.of("chatty", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, ChattyCounter::new)
@@ -72,6 +77,13 @@ class MovedClaimTest {
         checkpoints.save(sum, isDurable -> reply.send(sum));
       } else {
         reply.send(sum);
+      }
+    }
+
+    @Override
+    public void onStop(ActorContext<Long, Long> context, StopReason reason, Owner winner) {
+      if (context.getSelf().kind().name().equals(SAVING_ON_STOP.name())) {
+        new Checkpoints<>(context, Codecs.LONG).save(sum, isDurable -> {});
       }
     }
 
@@ -151,6 +163,13 @@ class MovedClaimTest {
 
     assertThat(moveTwiceAndSave(DURABLE, false)).isEqualTo(109);
     assertThat(moveTwiceAndSave(PLAIN, false)).isEqualTo(109);
+  }
+
+  @SimulationTest(seedCount = 3)
+  void takesOverAClaimThatItsSourceMadeWhileStopping(SimulationRun run) {
+    cluster = run.startCluster(3, store, builder -> builder.addKind(SAVING_ON_STOP));
+
+    assertThat(moveTwiceAndSave(SAVING_ON_STOP, false)).isEqualTo(109);
   }
 
   @SimulationTest(seedCount = 2)

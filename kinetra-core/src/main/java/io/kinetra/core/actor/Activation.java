@@ -395,8 +395,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (start.state != null) {
       created.restoreState(start.state);
     }
-    if (start.claimToken != 0) {
-      getLocal(StoreClaim.class, StoreClaim::new).fencingToken = start.claimToken;
+    if (start.claim != null) {
+      getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;
     }
     runAsStart(() -> created.onStart(this, start.reason));
     if (!isStopRequested) {
@@ -415,15 +415,14 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (stopping != null) {
       runStopCallback(() -> stopping.onStop(this, reason, winner));
     }
-    long claimToken = 0;
+    byte[] claim = null;
     for (int index = 0; extras != null && index < extras.locals.size(); index++) {
       runStopCallback(extras.locals.get(index)::onStop);
-      claimToken =
-          extras.locals.get(index) instanceof StoreClaim claim ? claim.fencingToken : claimToken;
+      claim = extras.locals.get(index) instanceof StoreClaim local ? local.encoded : claim;
     }
     canSend = false;
     actor = null;
-    emit(new Output.Stopped(reason, state, cause, claimToken));
+    emit(new Output.Stopped(reason, state, cause, claim));
   }
 
   private void runStopCallback(Runnable callback) {

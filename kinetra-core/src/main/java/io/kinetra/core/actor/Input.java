@@ -90,16 +90,16 @@ public abstract class Input {
     public final StartReason reason;
     public final byte @Nullable [] state;
 
-    /** The token of the {@link StoreClaim} that has moved with {@code state}, or 0. */
-    public final long claimToken;
+    /** The content of the {@link StoreClaim} that has moved with {@code state}. */
+    public final byte @Nullable [] claim;
 
     public Start(StartReason reason, byte @Nullable [] state) {
-      this(reason, state, 0);
+      this(reason, state, null);
     }
 
-    public Start(StartReason reason, byte @Nullable [] state, long claimToken) {
+    public Start(StartReason reason, byte @Nullable [] state, byte @Nullable [] claim) {
       super(state);
-      this.claimToken = claimToken;
+      this.claim = claim;
       this.reason = reason;
       this.state = state;
     }

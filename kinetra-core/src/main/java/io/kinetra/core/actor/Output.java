@@ -67,10 +67,10 @@ public sealed interface Output
    * @param state the saved state if {@code reason} is {@code MIGRATED}
    * @param cause the exception's text if {@code reason} is {@code FAILED}, what a hand-over has
    *     lost, or null
-   * @param claimToken the token of its {@link StoreClaim}, or 0
+   * @param claim the content of its {@link StoreClaim}
    */
   record Stopped(
-      StopReason reason, byte @Nullable [] state, @Nullable String cause, long claimToken)
+      StopReason reason, byte @Nullable [] state, @Nullable String cause, byte @Nullable [] claim)
       implements Output {}
 
   /** The actor keeps running after a {@link HandOver}: it is busy, or its state cannot move. */

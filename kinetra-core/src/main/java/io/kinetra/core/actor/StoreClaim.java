@@ -1,20 +1,20 @@
 package io.kinetra.core.actor;
 
 import io.kinetra.api.ActorLocal;
-import io.kinetra.api.Codecs;
+import org.jspecify.annotations.Nullable;
 
-/** The claim in a store that an actor's state in memory continues. It moves with that state. */
+/** The claims in a store that an actor's state in memory continues. They move with that state. */
 public final class StoreClaim implements ActorLocal {
-  /** The token of this or an earlier activation whose claim the store has confirmed, or 0. */
-  public long fencingToken;
+  /** In the store's own encoding; null until the store has confirmed a claim. */
+  public byte @Nullable [] encoded;
 
   @Override
   public byte[] saveSnapshot() {
-    return Codecs.toBytes(Codecs.LONG, fencingToken);
+    return encoded == null ? new byte[0] : encoded;
   }
 
   @Override
   public void restoreSnapshot(byte[] snapshot) {
-    fencingToken = Codecs.fromBytes(Codecs.LONG, snapshot);
+    encoded = snapshot.length == 0 ? null : snapshot;
   }
 }

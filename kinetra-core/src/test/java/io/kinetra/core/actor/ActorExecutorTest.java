@@ -118,7 +118,7 @@ class ActorExecutorTest {
     assertThat(runTurn(activation, new Input.Suspend()).getHandledCount()).isOne();
     assertThat(runTurn(activation, new Input.Resume()).getHandledCount()).isZero();
     assertThat(runTurn(activation, new Input.Stop(StopReason.LOST, null)).getOutputs())
-        .containsExactly(new Output.Stopped(StopReason.LOST, null, null, 0));
+        .containsExactly(new Output.Stopped(StopReason.LOST, null, null, null));
   }
 
   @Test
@@ -149,7 +149,7 @@ class ActorExecutorTest {
     assertThat(turn.getOutputs())
         .endsWith(
             new Output.Rejection(request, new Outcome.Unknown<>(cause, true)),
-            new Output.Stopped(StopReason.FAILED, null, cause, 0));
+            new Output.Stopped(StopReason.FAILED, null, cause, null));
   }
 
   @Test

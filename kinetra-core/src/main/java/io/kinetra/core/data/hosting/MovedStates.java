@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each moved state of one kind with its schema, and keeps the components that a later release
- * appended until the actor moves on. Layout: the state; its schema, and the sender's own if that
- * differs (each with a length prefix); the token of its claim in a store (int64); the state's
- * length (int32); a magic number (int64). Bytes without the magic number are a state alone.
+ * appended until the actor moves on. Layout: the state; its {@code StoreClaim}, its schema, and the
+ * sender's own if that differs (each with a length prefix); the state's length (int32); a magic
+ * number (int64). Bytes without the magic number are a state alone.
  */
 final class MovedStates {
   private static final long MAGIC = 0xFF_C1_7E_44_45_56_4F_4DL;
-  private static final int FOOTER_LENGTH = Integer.BYTES + 2 * Long.BYTES;
+  private static final int FOOTER_LENGTH = Integer.BYTES + Long.BYTES;
 
   /** The largest value of {@code actor.max_message_size}, beyond which a link has no room. */
   private static final int MAX_LENGTH = 16 << 20;
@@ -36,23 +36,23 @@ final class MovedStates {
   }
 
   /** Returns what to send for {@code state}. */
-  byte @Nullable [] wrapState(Object actor, byte @Nullable [] state, long claimToken) {
+  byte @Nullable [] wrapState(Object actor, byte @Nullable [] state, byte @Nullable [] claim) {
     UnknownComponents kept = keptByActor.isEmpty() ? null : keptByActor.remove(actor);
-    if (state == null || (schema == null && claimToken == 0 && findStateLength(state) < 0)) {
+    if (state == null || (schema == null && claim == null && findStateLength(state) < 0)) {
       return state;
     }
     try {
       byte[] wrapped =
           kept == null
-              ? addTrailer(state, encodedSchema, new byte[0], claimToken)
+              ? addTrailer(state, encodedSchema, new byte[0], claim)
               : addTrailer(
                   kept.insertInto(state),
                   kept.createMergedSchema().toBytes(),
                   encodedSchema,
-                  claimToken);
+                  claim);
       return wrapped.length <= MAX_LENGTH ? wrapped : state;
     } catch (MalformedMessageException e) {
-      return wrapState(actor, state, claimToken); // The actor has saved with another codec.
+      return wrapState(actor, state, claim); // The actor has saved with another codec.
     }
   }
 
@@ -63,18 +63,18 @@ final class MovedStates {
   }
 
   Input.Start createStart(Object actor, StartReason reason, byte @Nullable [] bytes) {
-    long claimToken =
-        bytes == null || findStateLength(bytes) < 0 ? 0 : openFooter(bytes).readLong();
-    return new Input.Start(reason, unwrapState(actor, bytes), claimToken);
-  }
-
-  /** Returns the state for {@code actor} in the result of another node's {@link #wrapState}. */
-  byte @Nullable [] unwrapState(Object actor, byte @Nullable [] bytes) {
     if (bytes == null || findStateLength(bytes) < 0) {
-      return bytes;
+      return new Input.Start(reason, bytes);
     }
     WireReader reader = new WireReader().wrap(bytes);
     byte[] state = reader.readRawBytes(findStateLength(bytes));
+    byte[] claim = reader.readBytes();
+    return new Input.Start(
+        reason, adaptState(actor, state, reader), claim.length == 0 ? null : claim);
+  }
+
+  /** Returns the state for {@code actor}; {@code reader} is at the schemas. */
+  private byte[] adaptState(Object actor, byte[] state, WireReader reader) {
     byte[] stateSchema = reader.readBytes();
     if (schema == null || stateSchema.length == 0 || Arrays.equals(stateSchema, encodedSchema)) {
       return state;
@@ -101,10 +101,14 @@ final class MovedStates {
   }
 
   private static byte[] addTrailer(
-      byte[] state, byte[] stateSchema, byte[] senderSchema, long claimToken) {
+      byte[] state, byte[] stateSchema, byte[] senderSchema, byte @Nullable [] claim) {
     WireWriter writer = new WireWriter(state.length + stateSchema.length + 2 * FOOTER_LENGTH);
-    writer.writeRawBytes(state, 0, state.length).writeBytes(stateSchema).writeBytes(senderSchema);
-    return writer.writeLong(claimToken).writeInt(state.length).writeLong(MAGIC).toByteArray();
+    writer
+        .writeRawBytes(state, 0, state.length)
+        .writeBytes(claim == null ? new byte[0] : claim)
+        .writeBytes(stateSchema)
+        .writeBytes(senderSchema);
+    return writer.writeInt(state.length).writeLong(MAGIC).toByteArray();
   }
 
   /** Returns -1 if {@code bytes} has no trailer. */
@@ -112,13 +116,8 @@ final class MovedStates {
     if (bytes.length < FOOTER_LENGTH) {
       return -1;
     }
-    WireReader footer = openFooter(bytes);
-    footer.skip(Long.BYTES);
+    WireReader footer = new WireReader().wrap(bytes, bytes.length - FOOTER_LENGTH, FOOTER_LENGTH);
     int length = footer.readInt();
     return footer.readLong() == MAGIC ? length : -1;
-  }
-
-  private static WireReader openFooter(byte[] bytes) {
-    return new WireReader().wrap(bytes, bytes.length - FOOTER_LENGTH, FOOTER_LENGTH);
   }
 }

@@ -193,7 +193,7 @@ final class OutputDispatcher {
       activations.end(
           source,
           stopped.reason(),
-          source.hostedKind.movedStates.wrapState(source, stopped.state(), stopped.claimToken()),
+          source.hostedKind.movedStates.wrapState(source, stopped.state(), stopped.claim()),
           stopped.cause());
     } else if (output instanceof Output.Declined declined) {
       activations.handleDeclined(source, declined.isBusy());

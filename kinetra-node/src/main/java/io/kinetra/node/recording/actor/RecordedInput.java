@@ -79,7 +79,7 @@ public record RecordedInput(
         yield new Input.Start(
             StartReason.valueOf(body.readString()),
             body.readBoolean() ? body.readBytes() : null,
-            body.getRemaining() == 0 ? 0 : body.readVarLong());
+            body.getRemaining() == 0 ? null : body.readBytes());
       }
       case SUSPEND -> new Input.Suspend();
       case RESUME -> new Input.Resume();
@@ -170,7 +170,10 @@ public record RecordedInput(
           .writeString(start.reason.name())
           .writeBoolean(start.state != null);
       if (start.state != null) {
-        writer.writeBytes(start.state).writeVarLong(start.claimToken);
+        writer.writeBytes(start.state);
+      }
+      if (start.claim != null) {
+        writer.writeBytes(start.claim);
       }
     } else if (input instanceof Input.Stop stop) {
       writeOwner(writer.writeString(stop.reason.name()), stop.winner);
