@@ -18,6 +18,8 @@ enum BenchmarkCase {
   IDLE(Setup.LARGE, ThroughputCases::measureIdleNode),
   SPARSE(Setup.LARGE, ThroughputCases::measureSparseTraffic),
   OPERATIONS(Setup.KINETRA_ONLY, OperationCases::measureOperations),
+  SLOW_MACHINE(Setup.NO_CLUSTER, OverloadCases::measureSlowMachine),
+  LARGE_MESSAGES(Setup.NO_CLUSTER, OverloadCases::measureLargeMessages),
   ROOFLINE(Setup.NO_CLUSTER, SocketCases::measureDatagramCosts);
 
   /** The cases of one setup share a cluster. */

@@ -54,6 +54,14 @@ final class BenchmarkCluster implements AutoCloseable {
     return system;
   }
 
+  Map<String, String> getKinetraConfig() {
+    return kinetraConfig;
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
   int getNodeCount() {
     return workers.size();
   }
@@ -79,13 +87,7 @@ final class BenchmarkCluster implements AutoCloseable {
     for (int index = 0; index < nodeCount; index++) {
       int core = firstCore + (isSmall ? index * nodeCoreCount % coreCount : 0);
       String cores = core + "-" + (core + nodeCoreCount - 1);
-      Commands.runCommand(
-          "taskset",
-          "--all-tasks",
-          "--cpu-list",
-          "--pid",
-          cores,
-          Long.toString(workers.get(index).pid()));
+      Commands.pinProcess(workers.get(index).pid(), cores);
     }
   }
 

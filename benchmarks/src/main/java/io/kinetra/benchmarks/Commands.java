@@ -7,6 +7,11 @@ import java.nio.charset.StandardCharsets;
 final class Commands {
   private Commands() {}
 
+  /** Restricts all threads of a process to {@code cores}, such as {@code 0-3}. */
+  static void pinProcess(long processId, String cores) throws IOException, InterruptedException {
+    runCommand("taskset", "--all-tasks", "--cpu-list", "--pid", cores, Long.toString(processId));
+  }
+
   /** Blocks until {@code command} ends, and throws with its output if it fails. */
   static void runCommand(String... command) throws IOException, InterruptedException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();

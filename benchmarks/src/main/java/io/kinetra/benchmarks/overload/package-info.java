@@ -1,0 +1,2 @@
+/** The nodes and the load generator of the cases that overload a machine. */
+package io.kinetra.benchmarks.overload;
