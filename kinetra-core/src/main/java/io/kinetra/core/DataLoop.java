@@ -38,7 +38,6 @@ import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -88,11 +87,6 @@ public final class DataLoop implements Loop {
             transfers, output);
     inbound = new InboundBatch(router, actors, dispatcher::rejectMalformed);
     progress = new ProgressReporter(nowNanos);
-  }
-
-  /** Adds the protocol fields of one link message to {@code fields}. */
-  public static void describeMessage(WireReader reader, Map<String, Object> fields) {
-    DataMessageType.describeMessage(reader, fields);
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.kinetra.trace;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
-import io.kinetra.core.DatagramDescriber;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.event.ActorEvent;
@@ -11,6 +10,7 @@ import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.scenario.DiskState;
+import io.kinetra.trace.datagram.DatagramDescriber;
 import io.kinetra.trace.legacy.LegacyDatagrams;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -357,11 +357,10 @@ public final class Records {
 
     /** Returns the fields of each message; it requires {@link #hasPayload}. */
     public List<Map<String, Object>> describeMessages() {
-      byte[] buffer = payload.getBuffer();
+      WireReader reader = new WireReader().wrap(payload.getBuffer(), payload.getPosition(), size);
       return LegacyDatagrams.isLegacy(payload)
-          ? LegacyDatagrams.describeMessages(
-              channel, new WireReader().wrap(buffer, payload.getPosition(), size))
-          : DatagramDescriber.describe(channel, buffer, payload.getPosition(), size).messages();
+          ? LegacyDatagrams.describeMessages(channel, reader)
+          : DatagramDescriber.describeMessages(channel, reader);
     }
 
     /** Reads the payload's header without consuming it; returns false if it has no valid one. */

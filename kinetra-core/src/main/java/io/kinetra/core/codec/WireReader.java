@@ -1,9 +1,11 @@
 package io.kinetra.core.codec;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /**
  * A reusable cursor that reads what {@link WireWriter} wrote. Every read validates its bounds
@@ -156,6 +158,15 @@ public final class WireReader {
 
   public byte[] readBytes() {
     return readRawBytes(readVarInt());
+  }
+
+  /** Reads a count and that many elements, each of which must take at least one byte. */
+  public <T> List<T> readList(Function<WireReader, T> decoder) {
+    List<T> elements = new ArrayList<>();
+    for (int count = readVarInt(); count > 0; count--) {
+      elements.add(decoder.apply(this));
+    }
+    return elements;
   }
 
   public String readString() {

@@ -5,6 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Appends little-endian and variable-length values to a growing, reusable array. */
 public class WireWriter {
@@ -125,6 +127,13 @@ public class WireWriter {
 
   public WireWriter writeString(String value) {
     return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Writes a count and the elements. */
+  public <T> WireWriter writeList(List<T> elements, BiConsumer<T, WireWriter> encoder) {
+    writeVarLong(elements.size());
+    elements.forEach(element -> encoder.accept(element, this));
+    return this;
   }
 
   private void reserve(int count) {

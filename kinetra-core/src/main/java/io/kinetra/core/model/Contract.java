@@ -3,7 +3,6 @@ package io.kinetra.core.model;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.codec.SchemaComparison;
-import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -18,10 +17,6 @@ import org.jspecify.annotations.Nullable;
 public record Contract(String name, boolean isSchema, byte[] content) {
   /** One contract must fit in a control message; this is about 6,000 record components. */
   public static final int MAX_LENGTH = 96 << 10;
-
-  public static Contract read(WireReader reader) {
-    return new Contract(reader.readString(), reader.readBoolean(), reader.readBytes());
-  }
 
   /** Returns a hash of {@code contracts}, which is 0 if there are none. */
   public static long computeDigest(List<Contract> contracts) {

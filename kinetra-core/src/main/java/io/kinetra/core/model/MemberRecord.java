@@ -23,20 +23,12 @@ public record MemberRecord(long memberId, NodeAddress address, int viewNumber) {
     return members;
   }
 
-  public static List<MemberRecord> readList(WireReader reader) {
-    List<MemberRecord> records = new ArrayList<>();
-    for (int count = reader.readVarInt(); count > 0; count--) {
-      records.add(
-          new MemberRecord(
-              reader.readLong(), NodeAddress.read(reader), ViewRef.readNumber(reader)));
-    }
-    return records;
+  public static MemberRecord read(WireReader reader) {
+    return new MemberRecord(
+        reader.readLong(), NodeAddress.read(reader), ViewRef.readNumber(reader));
   }
 
-  public static void writeList(List<MemberRecord> records, WireWriter writer) {
-    writer.writeVarLong(records.size());
-    for (MemberRecord record : records) {
-      record.address.write(writer.writeLong(record.memberId)).writeVarLong(record.viewNumber);
-    }
+  public void write(WireWriter writer) {
+    address.write(writer.writeLong(memberId)).writeVarLong(viewNumber);
   }
 }

@@ -23,7 +23,6 @@ public final class ViewHistory {
    *
    * @param undoLog null if the step precedes this member's admission
    */
-  @SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
   private record Step(ViewRef parent, byte[] encodedDelta, @Nullable UndoLog undoLog) {
     int countBytes() {
       return encodedDelta.length + (undoLog == null ? 0 : undoLog.slots().length);
@@ -31,7 +30,6 @@ public final class ViewHistory {
   }
 
   /** What a step overwrote; {@code slots} holds the parent's entries for the changed slots. */
-  @SuppressWarnings("ArrayRecordComponent") // Logs are never compared.
   private record UndoLog(
       int slotCount,
       long fenceNanos,

@@ -5,10 +5,14 @@ import io.kinetra.core.codec.WireWriter;
 
 /** A message between control loops. Every implementation is a record. */
 public interface ControlMessage {
-  ControlMessageType getType();
+  default ControlMessageType getType() {
+    return ControlMessageType.of(this);
+  }
 
   /** Writes the fields that follow the type byte. */
-  void write(WireWriter writer);
+  default void write(WireWriter writer) {
+    Layouts.write(this, writer);
+  }
 
   default void writeWithType(WireWriter writer) {
     write(writer.writeByte(getType().getCode()));

@@ -2,6 +2,9 @@ package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,59 +12,63 @@ import org.jspecify.annotations.Nullable;
  * each.
  */
 public enum ControlMessageType {
-  PING(1),
-  ACK(2),
-  PROBE_REQUEST(3),
-  INDIRECT_ACK(4),
-  NOTICE(5),
-  GOSSIP(6),
-  SYNC_REQUEST(7),
-  SYNC_REPLY(8),
-  STALL_REPORT(9),
-  PATH_PROBE(10),
-  PATH_PROBE_ACK(11),
-  FRAGMENT(64),
-  RENEWAL(65),
-  RENEWAL_ACK(66),
-  POLL(67),
-  POLL_REQUEST(68),
-  RELAYED(69),
-  VIEW_SETTLED(70),
-  PREPARE(71),
-  PROMISE(72),
-  ACCEPT(73),
-  ACCEPTED(74),
-  CATCH_UP_REQUEST(75),
-  DECISION(76),
-  VIEW_NOTICE(77),
-  JOIN_REQUEST(78),
-  WELCOME(79),
-  SNAPSHOT_REQUEST(80),
-  SNAPSHOT_PAGE(81),
-  DISCOVERY_REQUEST(82),
-  DISCOVERY_REPLY(83),
-  STATE_REQUEST(84),
-  STATE_REPORT(85),
-  VIEW_REQUEST(86),
-  EVIDENCE(87),
-  CONTRACT_REQUEST(100),
-  CONTRACT_PAGE(101);
+  PING(1, MembershipMessages.Ping.class),
+  ACK(2, MembershipMessages.Ack.class),
+  PROBE_REQUEST(3, MembershipMessages.ProbeRequest.class),
+  INDIRECT_ACK(4, MembershipMessages.IndirectAck.class),
+  NOTICE(5, MembershipMessages.DeathNotice.class),
+  GOSSIP(6, MembershipMessages.Gossip.class),
+  SYNC_REQUEST(7, MembershipMessages.SyncRequest.class),
+  SYNC_REPLY(8, MembershipMessages.SyncReply.class),
+  STALL_REPORT(9, MembershipMessages.StallReport.class),
+  PATH_PROBE(10, PathMessages.PathProbe.class),
+  PATH_PROBE_ACK(11, PathMessages.PathProbeAck.class),
+  FRAGMENT(64, Fragment.class),
+  RENEWAL(65, LeaseMessages.Renewal.class),
+  RENEWAL_ACK(66, LeaseMessages.RenewalAck.class),
+  POLL(67, LeaseMessages.Poll.class),
+  POLL_REQUEST(68, LeaseMessages.PollRequest.class),
+  RELAYED(69, LeaseMessages.Relayed.class),
+  VIEW_SETTLED(70, LeaseMessages.ViewSettled.class),
+  PREPARE(71, ConsensusMessages.Prepare.class),
+  PROMISE(72, ConsensusMessages.Promise.class),
+  ACCEPT(73, ConsensusMessages.Accept.class),
+  ACCEPTED(74, ConsensusMessages.Accepted.class),
+  CATCH_UP_REQUEST(75, ConsensusMessages.CatchUpRequest.class),
+  DECISION(76, ConsensusMessages.Decision.class),
+  VIEW_NOTICE(77, JoinMessages.ViewNotice.class),
+  JOIN_REQUEST(78, JoinMessages.JoinRequest.class),
+  WELCOME(79, JoinMessages.Welcome.class),
+  SNAPSHOT_REQUEST(80, JoinMessages.SnapshotRequest.class),
+  SNAPSHOT_PAGE(81, JoinMessages.SnapshotPage.class),
+  DISCOVERY_REQUEST(82, RecoveryMessages.DiscoveryRequest.class),
+  DISCOVERY_REPLY(83, RecoveryMessages.DiscoveryReply.class),
+  STATE_REQUEST(84, RecoveryMessages.StateRequest.class),
+  STATE_REPORT(85, RecoveryMessages.StateReport.class),
+  VIEW_REQUEST(86, ViewRequest.class),
+  EVIDENCE(87, LeaseMessages.Evidence.class),
+  CONTRACT_REQUEST(100, ContractMessages.ContractRequest.class),
+  CONTRACT_PAGE(101, ContractMessages.ContractPage.class);
 
   /** Lower codes belong to the failure detector. */
   private static final int FIRST_VIEW_CODE = 64;
 
   private static final @Nullable ControlMessageType[] BY_CODE = new ControlMessageType[256];
+  private static final Map<Class<?>, ControlMessageType> BY_CLASS = new LinkedHashMap<>();
 
   static {
     for (ControlMessageType type : values()) {
       BY_CODE[type.code] = type;
+      BY_CLASS.put(type.messageClass, type);
     }
   }
 
   private final int code;
+  private final Class<? extends ControlMessage> messageClass;
 
-  ControlMessageType(int code) {
+  ControlMessageType(int code, Class<? extends ControlMessage> messageClass) {
     this.code = code;
+    this.messageClass = messageClass;
   }
 
   /** Reads the first byte of a message. */
@@ -72,6 +79,10 @@ public enum ControlMessageType {
       throw new MalformedMessageException("code=" + code + " is no type of control message");
     }
     return type;
+  }
+
+  static ControlMessageType of(ControlMessage message) {
+    return Objects.requireNonNull(BY_CLASS.get(message.getClass()));
   }
 
   public int getCode() {
@@ -88,41 +99,9 @@ public enum ControlMessageType {
     return switch (this) {
       case PING -> MembershipMessages.Ping.read(reader);
       case ACK -> MembershipMessages.Ack.read(reader);
-      case PROBE_REQUEST -> MembershipMessages.ProbeRequest.read(reader);
-      case INDIRECT_ACK -> MembershipMessages.IndirectAck.read(reader);
-      case NOTICE -> MembershipMessages.DeathNotice.read(reader);
-      case GOSSIP -> MembershipMessages.Gossip.read(reader);
       case SYNC_REQUEST -> MembershipMessages.SyncRequest.read(reader);
-      case SYNC_REPLY -> MembershipMessages.SyncReply.read(reader);
-      case STALL_REPORT -> new MembershipMessages.StallReport();
-      case PATH_PROBE -> PathMessages.PathProbe.read(reader);
-      case PATH_PROBE_ACK -> PathMessages.PathProbeAck.read(reader);
-      case FRAGMENT -> Fragment.read(reader);
-      case RENEWAL -> LeaseMessages.Renewal.read(reader);
-      case RENEWAL_ACK -> LeaseMessages.RenewalAck.read(reader);
-      case POLL -> LeaseMessages.Poll.read(reader);
-      case POLL_REQUEST -> LeaseMessages.PollRequest.read(reader);
-      case RELAYED -> LeaseMessages.Relayed.read(reader);
       case EVIDENCE -> LeaseMessages.Evidence.read(reader);
-      case VIEW_SETTLED -> LeaseMessages.ViewSettled.read(reader);
-      case PREPARE -> ConsensusMessages.Prepare.read(reader);
-      case PROMISE -> ConsensusMessages.Promise.read(reader);
-      case ACCEPT -> ConsensusMessages.Accept.read(reader);
-      case ACCEPTED -> ConsensusMessages.Accepted.read(reader);
-      case CATCH_UP_REQUEST -> ConsensusMessages.CatchUpRequest.read(reader);
-      case DECISION -> ConsensusMessages.Decision.read(reader);
-      case VIEW_NOTICE -> JoinMessages.ViewNotice.read(reader);
-      case JOIN_REQUEST -> JoinMessages.JoinRequest.read(reader);
-      case WELCOME -> JoinMessages.Welcome.read(reader);
-      case SNAPSHOT_REQUEST -> JoinMessages.SnapshotRequest.read(reader);
-      case SNAPSHOT_PAGE -> JoinMessages.SnapshotPage.read(reader);
-      case DISCOVERY_REQUEST -> RecoveryMessages.DiscoveryRequest.read(reader);
-      case DISCOVERY_REPLY -> RecoveryMessages.DiscoveryReply.read(reader);
-      case STATE_REQUEST -> RecoveryMessages.StateRequest.read(reader);
-      case STATE_REPORT -> RecoveryMessages.StateReport.read(reader);
-      case VIEW_REQUEST -> ViewRequest.read(reader);
-      case CONTRACT_REQUEST -> new ContractMessages.ContractRequest(reader.readVarInt());
-      case CONTRACT_PAGE -> ContractMessages.ContractPage.read(reader);
+      default -> Layouts.read(messageClass, reader);
     };
   }
 }

@@ -1,17 +1,17 @@
 package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.WireWriter;
-import java.util.Map;
 
 /**
  * A message between data loops. On a link it is the code of its type, then the sender's view number
- * if the type is view-stamped, then what {@link #write} appends. Numbers are varints.
+ * if the type is view-stamped, then what {@link #write} appends. Every implementation is a record.
  */
 public interface DataMessage {
-  DataMessageType type();
+  default DataMessageType type() {
+    return DataMessageType.of(this);
+  }
 
-  void write(WireWriter writer);
-
-  /** Adds the fields that traces show. Application payloads stay opaque. */
-  void describe(Map<String, Object> fields);
+  default void write(WireWriter writer) {
+    Layouts.write(this, writer);
+  }
 }

@@ -2,61 +2,66 @@ package io.kinetra.core.wire;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
-import java.util.Locale;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The types of {@link DataMessage}. A code is never changed or used again; golden bytes pin each.
  */
 public enum DataMessageType {
-  TELL(0, false),
-  ASK(1, false),
-  CREATE(2, false),
-  LOOKUP(3, false),
-  WATCH(4, false),
-  REPLY(5, false),
-  REFUSED(6, false),
-  FAILED(7, false),
-  BOUNCE(8, false),
-  FLUSH(9, false),
-  FLUSHED(10, false),
-  SYNC(11, false),
-  SYNCED(12, false),
-  UPDATE(13, false),
-  TERMINATED(14, false),
-  UNWATCH(15, false),
-  MIGRATED(16, true),
-  CLAIM(17, true),
-  GRANT(18, true),
-  DENY(19, true),
-  PUBLISH(20, true),
-  RELEASE(21, true),
-  HINT(22, true),
-  UNHINT(23, true),
-  HAND_OFF(24, true),
-  MIGRATE(25, true),
-  TAKEN_NAMES(26, true),
-  QUARANTINE(27, false),
-  PROPOSAL(28, false),
-  INVITATION(29, false),
-  LOAD_REPORT(30, false),
-  LOAD_REQUEST(31, false),
-  LOAD_TRANSFER(32, false);
+  TELL(0, false, Envelope.class),
+  ASK(1, false, Envelope.class),
+  CREATE(2, false, Envelope.class),
+  LOOKUP(3, false, Envelope.class),
+  WATCH(4, false, Envelope.class),
+  REPLY(5, false, RoutingMessages.Reply.class),
+  REFUSED(6, false, RoutingMessages.Refused.class),
+  FAILED(7, false, RoutingMessages.Failed.class),
+  BOUNCE(8, false, RoutingMessages.Bounce.class),
+  FLUSH(9, false, RoutingMessages.Flush.class),
+  FLUSHED(10, false, RoutingMessages.Flushed.class),
+  SYNC(11, false, RoutingMessages.Sync.class),
+  SYNCED(12, false, RoutingMessages.Synced.class),
+  UPDATE(13, false, WatchMessages.Update.class),
+  TERMINATED(14, false, WatchMessages.Terminated.class),
+  UNWATCH(15, false, WatchMessages.Unwatch.class),
+  MIGRATED(16, true, HostingMessages.Migrated.class),
+  CLAIM(17, true, RegistryMessages.Claim.class),
+  GRANT(18, true, RegistryMessages.Grant.class),
+  DENY(19, true, RegistryMessages.Deny.class),
+  PUBLISH(20, true, RegistryMessages.Publish.class),
+  RELEASE(21, true, RegistryMessages.Release.class),
+  HINT(22, true, RegistryMessages.Hint.class),
+  UNHINT(23, true, RegistryMessages.Unhint.class),
+  HAND_OFF(24, true, RegistryMessages.HandOff.class),
+  MIGRATE(25, true, HostingMessages.Migrate.class),
+  TAKEN_NAMES(26, true, RegistryMessages.TakenHashes.class),
+  QUARANTINE(27, false, HostingMessages.Quarantine.class),
+  PROPOSAL(28, false, PlacementMessages.Proposal.class),
+  INVITATION(29, false, PlacementMessages.Invitation.class),
+  LOAD_REPORT(30, false, PlacementMessages.LoadReport.class),
+  LOAD_REQUEST(31, false, PlacementMessages.LoadRequest.class),
+  LOAD_TRANSFER(32, false, PlacementMessages.LoadTransfer.class);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[256];
+  private static final Map<Class<?>, DataMessageType> BY_CLASS = new LinkedHashMap<>();
 
   static {
     for (DataMessageType type : values()) {
       BY_CODE[type.code] = type;
+      BY_CLASS.put(type.messageClass, type);
     }
   }
 
   private final int code;
+  private final Class<? extends DataMessage> messageClass;
   private final boolean isViewStamped;
 
-  DataMessageType(int code, boolean isViewStamped) {
+  DataMessageType(int code, boolean isViewStamped, Class<? extends DataMessage> messageClass) {
     this.code = code;
+    this.messageClass = messageClass;
     this.isViewStamped = isViewStamped;
   }
 
@@ -70,15 +75,8 @@ public enum DataMessageType {
     return type;
   }
 
-  /** Adds the fields of the message in {@code reader} to {@code fields}. */
-  public static void describeMessage(WireReader reader, Map<String, Object> fields) {
-    DataMessageType type = read(reader);
-    fields.put("type", type.name().toLowerCase(Locale.ROOT));
-    if (type.isViewStamped) {
-      fields.put("view", reader.readVarInt());
-    }
-    type.readBody(reader).describe(fields);
-    fields.putIfAbsent("payload_size", 0);
+  static DataMessageType of(DataMessage message) {
+    return Objects.requireNonNull(BY_CLASS.get(message.getClass()));
   }
 
   public int getCode() {
@@ -103,34 +101,14 @@ public enum DataMessageType {
     return switch (this) {
       case TELL, ASK, CREATE, LOOKUP, WATCH -> Envelope.read(this, reader);
       case REPLY -> RoutingMessages.Reply.read(reader);
-      case REFUSED -> RoutingMessages.Refused.read(reader);
-      case FAILED -> RoutingMessages.Failed.read(reader);
       case BOUNCE -> RoutingMessages.Bounce.read(reader);
 
       case FLUSH -> RoutingMessages.Flush.read(reader);
       case FLUSHED -> RoutingMessages.Flushed.read(reader);
-      case SYNC -> RoutingMessages.Sync.read(reader);
-      case SYNCED -> RoutingMessages.Synced.read(reader);
       case UPDATE -> WatchMessages.Update.read(reader);
-      case TERMINATED -> WatchMessages.Terminated.read(reader);
-      case UNWATCH -> WatchMessages.Unwatch.read(reader);
-      case MIGRATED -> HostingMessages.Migrated.read(reader);
-      case CLAIM -> RegistryMessages.Claim.read(reader);
-      case GRANT -> RegistryMessages.Grant.read(reader);
-      case DENY -> RegistryMessages.Deny.read(reader);
-      case PUBLISH -> RegistryMessages.Publish.read(reader);
-      case RELEASE -> RegistryMessages.Release.read(reader);
-      case HINT -> RegistryMessages.Hint.read(reader);
-      case UNHINT -> RegistryMessages.Unhint.read(reader);
       case HAND_OFF -> RegistryMessages.HandOff.read(reader);
-      case MIGRATE -> HostingMessages.Migrate.read(reader);
       case TAKEN_NAMES -> RegistryMessages.TakenHashes.read(reader);
-      case QUARANTINE -> HostingMessages.Quarantine.read(reader);
-      case PROPOSAL -> PlacementMessages.Proposal.read(reader);
-      case INVITATION -> PlacementMessages.Invitation.read(reader);
-      case LOAD_REPORT -> PlacementMessages.LoadReport.read(reader);
-      case LOAD_REQUEST -> PlacementMessages.LoadRequest.read(reader);
-      case LOAD_TRANSFER -> PlacementMessages.LoadTransfer.read(reader);
+      default -> Layouts.read(messageClass, reader);
     };
   }
 }

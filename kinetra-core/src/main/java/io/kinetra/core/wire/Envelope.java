@@ -4,7 +4,6 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import java.util.Map;
 
 /**
  * A message to a name. Layout: id, attempt and flags, first id if attempt &gt; 0, timeout if
@@ -16,7 +15,6 @@ import java.util.Map;
  * @param timeoutMillis a request's timeout if it exceeds {@code actor.request_timeout}, or else 0
  * @param flags a sum of this class's public flags
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record Envelope(
     DataMessageType type,
     long id,
@@ -80,14 +78,6 @@ public record Envelope(
     }
     key.write(writer.writeVarLong(pinnedToken));
     writer.writeRawBytes(payload, 0, payload.length);
-  }
-
-  @Override
-  public void describe(Map<String, Object> fields) {
-    fields.put("id", id);
-    fields.put("attempt", attempt);
-    fields.put("name", key.getName());
-    fields.put("payload_size", payload.length);
   }
 
   /** Returns whether this message starts an actor whose kind is activated on demand. */

@@ -1,13 +1,17 @@
 package io.kinetra.core.wire;
 
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
+import static io.kinetra.core.wire.Encoded.Form.BYTE;
+import static io.kinetra.core.wire.Encoded.Form.FIXED;
+import static io.kinetra.core.wire.Encoded.Form.SIGNED;
+import static io.kinetra.core.wire.Encoded.Form.SLOT;
+import static io.kinetra.core.wire.Encoded.Form.TIME;
+import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
+
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewRef;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The messages between a member and a process outside its view. */
 public final class JoinMessages {
@@ -23,51 +27,20 @@ public final class JoinMessages {
    */
   public record ViewNotice(
       ViewRef view,
-      int memberCount,
-      int oldestGeneration,
+      @Encoded(SLOT) int memberCount,
+      @Encoded(VIEW_NUMBER) int oldestGeneration,
       NodeAddress oldestAddress,
       boolean hasQuorum,
-      long challengeNanos,
-      long echoNanos,
-      int configFingerprint,
-      int subjectGeneration,
-      int removalViewNumber)
+      @Encoded(TIME) long challengeNanos,
+      @Encoded(TIME) long echoNanos,
+      @Encoded(FIXED) int configFingerprint,
+      @Encoded(VIEW_NUMBER) int subjectGeneration,
+      @Encoded(VIEW_NUMBER) int removalViewNumber)
       implements ControlMessage {
-    static ViewNotice read(WireReader reader) {
-      return new ViewNotice(
-          ViewRef.read(reader),
-          ViewRef.readSlot(reader),
-          ViewRef.readNumber(reader),
-          NodeAddress.read(reader),
-          reader.readBoolean(),
-          Timestamps.read(reader),
-          Timestamps.read(reader),
-          reader.readInt(),
-          ViewRef.readNumber(reader),
-          ViewRef.readNumber(reader));
-    }
 
     /** Returns whether the sender's view has the receiver's {@code generation}. */
     public boolean containsReceiver(int generation) {
       return subjectGeneration == generation && removalViewNumber == 0;
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.VIEW_NOTICE;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      view.write(writer);
-      writer.writeVarLong(memberCount);
-      writer.writeVarLong(oldestGeneration);
-      oldestAddress.write(writer).writeBoolean(hasQuorum);
-      Timestamps.write(challengeNanos, writer);
-      Timestamps.write(echoNanos, writer);
-      writer.writeInt(configFingerprint);
-      writer.writeVarLong(subjectGeneration);
-      writer.writeVarLong(removalViewNumber);
     }
   }
 
@@ -86,32 +59,17 @@ public final class JoinMessages {
   public record JoinRequest(
       NodeAddress address,
       String clusterName,
-      int machineId,
-      long memberId,
-      int joinId,
-      int endedJoinId,
-      int configFingerprint,
-      int seenViewNumber,
-      int floorViewNumber,
+      @Encoded(FIXED) int machineId,
+      @Encoded(FIXED) long memberId,
+      @Encoded(FIXED) int joinId,
+      @Encoded(FIXED) int endedJoinId,
+      @Encoded(FIXED) int configFingerprint,
+      @Encoded(VIEW_NUMBER) int seenViewNumber,
+      @Encoded(VIEW_NUMBER) int floorViewNumber,
       MemberProfile profile,
       boolean needsSlowStart,
-      List<Long> verifiedDigests)
+      @Encoded(FIXED) List<Long> verifiedDigests)
       implements ControlMessage {
-    static JoinRequest read(WireReader reader) {
-      return new JoinRequest(
-          NodeAddress.read(reader),
-          reader.readString(),
-          reader.readInt(),
-          reader.readLong(),
-          reader.readInt(),
-          reader.readInt(),
-          reader.readInt(),
-          ViewRef.readNumber(reader),
-          ViewRef.readNumber(reader),
-          MemberProfile.read(reader),
-          reader.readBoolean(),
-          Stream.generate(reader::readLong).limit(reader.readVarInt()).toList());
-    }
 
     /** Returns whether the contracts of the joiner and of {@code member} are known to agree. */
     public boolean isCompatibleWith(MemberProfile member) {
@@ -127,23 +85,6 @@ public final class JoinMessages {
       int slot = view.findSlot(address);
       return slot >= 0 && endedJoinId != 0 && endedJoinId == view.getJoinId(slot);
     }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.JOIN_REQUEST;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      address.write(writer).writeString(clusterName);
-      writer.writeInt(machineId).writeLong(memberId);
-      writer.writeInt(joinId).writeInt(endedJoinId);
-      writer.writeInt(configFingerprint);
-      writer.writeVarLong(seenViewNumber);
-      profile.write(writer.writeVarLong(floorViewNumber));
-      writer.writeBoolean(needsSlowStart).writeVarLong(verifiedDigests.size());
-      verifiedDigests.forEach(writer::writeLong);
-    }
   }
 
   /**
@@ -155,47 +96,16 @@ public final class JoinMessages {
    * @param joinerCount the number of nodes that are welcomed at the same moment
    */
   public record Welcome(
-      ViewRef view, int joinId, int previousGeneration, int removalViewNumber, int joinerCount)
-      implements ControlMessage {
-    static Welcome read(WireReader reader) {
-      return new Welcome(
-          ViewRef.read(reader),
-          reader.readInt(),
-          ViewRef.readNumber(reader),
-          ViewRef.readNumber(reader),
-          ViewRef.readSlot(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.WELCOME;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      view.write(writer);
-      writer.writeInt(joinId).writeVarLong(previousGeneration).writeVarLong(removalViewNumber);
-      writer.writeVarLong(joinerCount);
-    }
-  }
+      ViewRef view,
+      @Encoded(FIXED) int joinId,
+      @Encoded(VIEW_NUMBER) int previousGeneration,
+      @Encoded(VIEW_NUMBER) int removalViewNumber,
+      @Encoded(SLOT) int joinerCount)
+      implements ControlMessage {}
 
   /** Asks for the page of {@code view} that begins at {@code firstSlot}. */
-  public record SnapshotRequest(ViewRef view, int firstSlot) implements ControlMessage {
-    static SnapshotRequest read(WireReader reader) {
-      return new SnapshotRequest(ViewRef.read(reader), ViewRef.readSlot(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.SNAPSHOT_REQUEST;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      view.write(writer);
-      writer.writeVarLong(firstSlot);
-    }
-  }
+  public record SnapshotRequest(ViewRef view, @Encoded(SLOT) int firstSlot)
+      implements ControlMessage {}
 
   /**
    * Consecutive slots of a view.
@@ -204,44 +114,15 @@ public final class JoinMessages {
    * @param fenceRemainingNanos the time until the fence of {@code view}; negative if it has passed
    * @param earlierSteps in the last page, the latest decisions up to {@code view}
    */
-  @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
   public record SnapshotPage(
       ViewRef view,
-      int wireVersion,
+      @Encoded(BYTE) int wireVersion,
       long storeId,
-      int slotCount,
-      int firstSlot,
+      @Encoded(SLOT) int slotCount,
+      @Encoded(SLOT) int firstSlot,
       boolean hasFence,
-      long fenceRemainingNanos,
+      @Encoded(SIGNED) long fenceRemainingNanos,
       byte[] slots,
       byte[] earlierSteps)
-      implements ControlMessage {
-    static SnapshotPage read(WireReader reader) {
-      return new SnapshotPage(
-          ViewRef.read(reader),
-          reader.readUnsignedByte(),
-          reader.readVarLong(),
-          ViewRef.readSlot(reader),
-          ViewRef.readSlot(reader),
-          reader.readBoolean(),
-          reader.readSignedVarLong(),
-          reader.readBytes(),
-          reader.readBytes());
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.SNAPSHOT_PAGE;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      view.write(writer);
-      writer.writeByte(wireVersion).writeVarLong(storeId).writeVarLong(slotCount);
-      writer.writeVarLong(firstSlot);
-      writer.writeBoolean(hasFence);
-      writer.writeSignedVarLong(fenceRemainingNanos);
-      writer.writeBytes(slots).writeBytes(earlierSteps);
-    }
-  }
+      implements ControlMessage {}
 }

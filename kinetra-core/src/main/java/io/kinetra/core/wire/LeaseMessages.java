@@ -1,5 +1,9 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.wire.Encoded.Form.SLOT;
+import static io.kinetra.core.wire.Encoded.Form.TIME;
+import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
+
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -15,6 +19,15 @@ public final class LeaseMessages {
   /** A message that can travel through a relay. */
   public sealed interface Relayable extends ViewMessage permits Renewal, RenewalAck, Poll {}
 
+  static Relayable readRelayable(WireReader reader) {
+    ControlMessageType type = ControlMessageType.read(reader);
+    if (type != ControlMessageType.RELAYED
+        && type.readBody(reader) instanceof Relayable relayable) {
+      return relayable;
+    }
+    throw new MalformedMessageException("type=" + type + " cannot be relayed");
+  }
+
   /**
    * Asks for a lease. Unless the sender has accepted a proposal, it vouches for the receiver until
    * {@code echoNanos + heldNanos} on the receiver's clock.
@@ -26,37 +39,12 @@ public final class LeaseMessages {
    */
   public record Renewal(
       ViewRef view,
-      long sentNanos,
-      long echoNanos,
-      long heldNanos,
+      @Encoded(TIME) long sentNanos,
+      @Encoded(TIME) long echoNanos,
+      @Encoded(TIME) long heldNanos,
       boolean isEchoDirect,
       Report report)
-      implements Relayable {
-    static Renewal read(WireReader reader) {
-      return new Renewal(
-          ViewRef.read(reader),
-          Timestamps.read(reader),
-          Timestamps.read(reader),
-          Timestamps.read(reader),
-          reader.readBoolean(),
-          Report.read(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.RENEWAL;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      view.write(writer);
-      Timestamps.write(sentNanos, writer);
-      Timestamps.write(echoNanos, writer);
-      Timestamps.write(heldNanos, writer);
-      writer.writeBoolean(isEchoDirect);
-      report.write(writer);
-    }
-  }
+      implements Relayable {}
 
   /**
    * Answers a renewal. All times but {@code echoNanos} are on the issuer's clock.
@@ -69,78 +57,22 @@ public final class LeaseMessages {
    */
   public record RenewalAck(
       ViewRef view,
-      long echoNanos,
-      long issuerNanos,
-      long leaseStartNanos,
-      long quorumNanos,
+      @Encoded(TIME) long echoNanos,
+      @Encoded(TIME) long issuerNanos,
+      @Encoded(TIME) long leaseStartNanos,
+      @Encoded(TIME) long quorumNanos,
       boolean isYielding,
-      int settledViewNumber)
-      implements Relayable {
-    static RenewalAck read(WireReader reader) {
-      return new RenewalAck(
-          ViewRef.read(reader),
-          Timestamps.read(reader),
-          Timestamps.read(reader),
-          Timestamps.read(reader),
-          Timestamps.read(reader),
-          reader.readBoolean(),
-          ViewRef.readNumber(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.RENEWAL_ACK;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      view.write(writer);
-      Timestamps.write(echoNanos, writer);
-      Timestamps.write(issuerNanos, writer);
-      Timestamps.write(leaseStartNanos, writer);
-      Timestamps.write(quorumNanos, writer);
-      writer.writeBoolean(isYielding).writeVarLong(settledViewNumber);
-    }
-  }
+      @Encoded(VIEW_NUMBER) int settledViewNumber)
+      implements Relayable {}
 
   /**
    * Asks for a renewal at once. {@code issuerNanos} numbers the poll, and the renewal echoes it.
    */
-  public record Poll(ViewRef view, long issuerNanos) implements Relayable {
-    static Poll read(WireReader reader) {
-      return new Poll(ViewRef.read(reader), Timestamps.read(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.POLL;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      view.write(writer);
-      Timestamps.write(issuerNanos, writer);
-    }
-  }
+  public record Poll(ViewRef view, @Encoded(TIME) long issuerNanos) implements Relayable {}
 
   /** Asks a member to relay the sender's poll to {@code slots}. */
-  public record PollRequest(ViewRef view, long issuerNanos, IntList slots) implements ViewMessage {
-    static PollRequest read(WireReader reader) {
-      return new PollRequest(ViewRef.read(reader), Timestamps.read(reader), SlotLists.read(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.POLL_REQUEST;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      view.write(writer);
-      Timestamps.write(issuerNanos, writer);
-      SlotLists.write(slots, writer);
-    }
-  }
+  public record PollRequest(ViewRef view, @Encoded(TIME) long issuerNanos, IntList slots)
+      implements ViewMessage {}
 
   /**
    * Carries {@code message} on either hop through a third member.
@@ -148,38 +80,12 @@ public final class LeaseMessages {
    * @param view the view of the sender of this hop
    */
   public record Relayed(
-      ViewRef view, int originSlot, int originGeneration, int destinationSlot, Relayable message)
-      implements ViewMessage {
-    static Relayed read(WireReader reader) {
-      return new Relayed(
-          ViewRef.read(reader),
-          ViewRef.readSlot(reader),
-          ViewRef.readNumber(reader),
-          ViewRef.readSlot(reader),
-          readRelayable(reader));
-    }
-
-    private static Relayable readRelayable(WireReader reader) {
-      ControlMessageType type = ControlMessageType.read(reader);
-      if (type != ControlMessageType.RELAYED
-          && type.readBody(reader) instanceof Relayable relayable) {
-        return relayable;
-      }
-      throw new MalformedMessageException("type=" + type + " cannot be relayed");
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.RELAYED;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      view.write(writer);
-      writer.writeVarLong(originSlot).writeVarLong(originGeneration).writeVarLong(destinationSlot);
-      message.writeWithType(writer);
-    }
-  }
+      ViewRef view,
+      @Encoded(SLOT) int originSlot,
+      @Encoded(VIEW_NUMBER) int originGeneration,
+      @Encoded(SLOT) int destinationSlot,
+      Relayable message)
+      implements ViewMessage {}
 
   /**
    * Gives a possible successor the leader's evidence for evictions.
@@ -204,11 +110,6 @@ public final class LeaseMessages {
     }
 
     @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.EVIDENCE;
-    }
-
-    @Override
     public void write(WireWriter writer) {
       Timestamps.write(echoNanos, view.write(writer));
       SlotLists.write(slots, writer.writeLong(witnessedRounds));
@@ -220,20 +121,6 @@ public final class LeaseMessages {
    * States that every member of {@code view} has completed {@code settledViewNumber} for the
    * receiver.
    */
-  public record ViewSettled(ViewRef view, int settledViewNumber) implements ViewMessage {
-    static ViewSettled read(WireReader reader) {
-      return new ViewSettled(ViewRef.read(reader), ViewRef.readNumber(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.VIEW_SETTLED;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      view.write(writer);
-      writer.writeVarLong(settledViewNumber);
-    }
-  }
+  public record ViewSettled(ViewRef view, @Encoded(VIEW_NUMBER) int settledViewNumber)
+      implements ViewMessage {}
 }

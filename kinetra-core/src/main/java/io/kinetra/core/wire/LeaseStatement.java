@@ -1,9 +1,8 @@
 package io.kinetra.core.wire;
 
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.model.ViewRef;
-import java.util.ArrayList;
+import static io.kinetra.core.wire.Encoded.Form.SLOT;
+import static io.kinetra.core.wire.Encoded.Form.TIME;
+
 import java.util.List;
 
 /**
@@ -13,25 +12,10 @@ import java.util.List;
  * @param issuedAgeNanos the least age of the start of any lease that it issued to those members
  * @param vouches its vouches for others than the proposer that can still back a lease
  */
-public record LeaseStatement(long issuedAgeNanos, List<Vouch> vouches) {
+public record LeaseStatement(@Encoded(TIME) long issuedAgeNanos, List<Vouch> vouches) {
   /** The statement in a refusal, which nobody reads. */
   public static final LeaseStatement NONE = new LeaseStatement(0, List.of());
 
   /** States that the sender has not vouched for {@code issuerSlot} for {@code ageNanos}. */
-  public record Vouch(int issuerSlot, long ageNanos) {}
-
-  static LeaseStatement read(WireReader reader) {
-    LeaseStatement statement = new LeaseStatement(Timestamps.read(reader), new ArrayList<>());
-    for (int count = ViewRef.readSlot(reader); count > 0; count--) {
-      statement.vouches.add(new Vouch(ViewRef.readSlot(reader), Timestamps.read(reader)));
-    }
-    return statement;
-  }
-
-  void write(WireWriter writer) {
-    Timestamps.write(issuedAgeNanos, writer);
-    writer.writeVarLong(vouches.size());
-    vouches.forEach(
-        vouch -> Timestamps.write(vouch.ageNanos(), writer.writeVarLong(vouch.issuerSlot())));
-  }
+  public record Vouch(@Encoded(SLOT) int issuerSlot, @Encoded(TIME) long ageNanos) {}
 }

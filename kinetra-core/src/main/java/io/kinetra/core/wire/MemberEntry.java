@@ -3,8 +3,6 @@ package io.kinetra.core.wire;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * A statement about one incarnation. The wire format has no status for death: an accusation, even
@@ -44,10 +42,6 @@ public record MemberEntry(
     return (Integer.SIZE - Integer.numberOfLeadingZeros(value | 1) + 6) / 7;
   }
 
-  static void writeAll(List<MemberEntry> entries, WireWriter writer) {
-    entries.forEach(entry -> entry.write(writer));
-  }
-
   void write(WireWriter writer) {
     writer
         .writeVarLong(slot)
@@ -71,14 +65,5 @@ public record MemberEntry(
         ? new MemberEntry(
             slot, generation, refutation, true, reader.readVarInt() - 1, reader.readVarInt() - 1)
         : new MemberEntry(slot, generation, refutation, false);
-  }
-
-  /** Reads entries up to the end of the datagram, so no count can overflow. */
-  static List<MemberEntry> readAll(WireReader reader) {
-    List<MemberEntry> entries = new ArrayList<>();
-    while (reader.getRemaining() > 0) {
-      entries.add(read(reader));
-    }
-    return entries;
   }
 }

@@ -1,5 +1,7 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.wire.Encoded.Form.REST;
+
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -68,72 +70,17 @@ public final class MembershipMessages {
   }
 
   /** Asks a helper to ping {@code entries} for the sender. */
-  public record ProbeRequest(long nonce, List<MemberEntry> entries) implements ControlMessage {
-    static ProbeRequest read(WireReader reader) {
-      return new ProbeRequest(reader.readVarLong(), MemberEntry.readAll(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.PROBE_REQUEST;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      MemberEntry.writeAll(entries, writer.writeVarLong(nonce));
-    }
-  }
+  public record ProbeRequest(long nonce, @Encoded(REST) List<MemberEntry> entries)
+      implements ControlMessage {}
 
   /** Tells a prober that {@code target} has answered its helper. */
-  public record IndirectAck(long nonce, MemberEntry target) implements ControlMessage {
-    static IndirectAck read(WireReader reader) {
-      return new IndirectAck(reader.readVarLong(), MemberEntry.read(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.INDIRECT_ACK;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      target.write(writer.writeVarLong(nonce));
-    }
-  }
+  public record IndirectAck(long nonce, MemberEntry target) implements ControlMessage {}
 
   /** Tells the receiver that the sender has marked its incarnation {@code target} dead. */
-  public record DeathNotice(boolean isReply, MemberEntry target) implements ControlMessage {
-    static DeathNotice read(WireReader reader) {
-      return new DeathNotice(reader.readBoolean(), MemberEntry.read(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.NOTICE;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      target.write(writer.writeBoolean(isReply));
-    }
-  }
+  public record DeathNotice(boolean isReply, MemberEntry target) implements ControlMessage {}
 
   /** Entries that have lately changed the sender's table. */
-  public record Gossip(List<MemberEntry> entries) implements ControlMessage {
-    static Gossip read(WireReader reader) {
-      return new Gossip(MemberEntry.readAll(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.GOSSIP;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      MemberEntry.writeAll(entries, writer);
-    }
-  }
+  public record Gossip(@Encoded(REST) List<MemberEntry> entries) implements ControlMessage {}
 
   /** Asks for the entries of the buckets whose digests differ from the sender's. */
   public record SyncRequest(IntList bucketDigests) implements ControlMessage {
@@ -146,41 +93,14 @@ public final class MembershipMessages {
     }
 
     @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.SYNC_REQUEST;
-    }
-
-    @Override
     public void write(WireWriter writer) {
       bucketDigests.forEach((int digest) -> writer.writeInt(digest));
     }
   }
 
   /** A part of the answer to a {@link SyncRequest}. */
-  public record SyncReply(List<MemberEntry> entries) implements ControlMessage {
-    static SyncReply read(WireReader reader) {
-      return new SyncReply(MemberEntry.readAll(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.SYNC_REPLY;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      MemberEntry.writeAll(entries, writer);
-    }
-  }
+  public record SyncReply(@Encoded(REST) List<MemberEntry> entries) implements ControlMessage {}
 
   /** Tells the receiver that a link to it has stalled, so that it checks its paths. */
-  public record StallReport() implements ControlMessage {
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.STALL_REPORT;
-    }
-
-    @Override
-    public void write(WireWriter writer) {}
-  }
+  public record StallReport() implements ControlMessage {}
 }

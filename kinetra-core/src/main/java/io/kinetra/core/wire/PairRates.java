@@ -1,8 +1,5 @@
 package io.kinetra.core.wire;
 
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
-
 /**
  * One actor's side of the question whether it or its peer on another node should move. Rates are in
  * messages per second.
@@ -13,24 +10,4 @@ import io.kinetra.core.codec.WireWriter;
  * @param totalRate what it exchanges with anybody
  */
 public record PairRates(
-    boolean canMove, float pairRate, float otherRemoteRate, float localRate, float totalRate) {
-  static PairRates read(WireReader reader) {
-    return new PairRates(
-        reader.readBoolean(),
-        readRate(reader),
-        readRate(reader),
-        readRate(reader),
-        readRate(reader));
-  }
-
-  void write(WireWriter writer) {
-    writer.writeBoolean(canMove);
-    for (float rate : new float[] {pairRate, otherRemoteRate, localRate, totalRate}) {
-      writer.writeInt(Float.floatToIntBits(rate));
-    }
-  }
-
-  private static float readRate(WireReader reader) {
-    return Float.intBitsToFloat(reader.readInt());
-  }
-}
+    boolean canMove, float pairRate, float otherRemoteRate, float localRate, float totalRate) {}

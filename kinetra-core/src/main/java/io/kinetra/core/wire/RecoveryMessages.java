@@ -1,12 +1,13 @@
 package io.kinetra.core.wire;
 
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
+import static io.kinetra.core.wire.Encoded.Form.BYTE;
+import static io.kinetra.core.wire.Encoded.Form.FIXED;
+import static io.kinetra.core.wire.Encoded.Form.SLOT;
+import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
+
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.core.model.ViewRef;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The messages that select, found and recover a cluster. They are valid between any processes. */
@@ -23,53 +24,19 @@ public final class RecoveryMessages {
    */
   public record PeerInfo(
       String clusterName,
-      long clusterId,
-      long memberId,
-      int viewNumber,
-      int wireVersion,
-      int maxWireVersion) {
+      @Encoded(FIXED) long clusterId,
+      @Encoded(FIXED) long memberId,
+      @Encoded(VIEW_NUMBER) int viewNumber,
+      @Encoded(BYTE) int wireVersion,
+      @Encoded(BYTE) int maxWireVersion) {
     /** Returns whether the process knows a cluster and can be a member of it. */
     public boolean canCoordinate() {
       return clusterId != 0 && wireVersion <= maxWireVersion;
     }
-
-    static PeerInfo read(WireReader reader) {
-      return new PeerInfo(
-          reader.readString(),
-          reader.readLong(),
-          reader.readLong(),
-          ViewRef.readNumber(reader),
-          reader.readUnsignedByte(),
-          reader.readUnsignedByte());
-    }
-
-    WireWriter write(WireWriter writer) {
-      return writer
-          .writeString(clusterName)
-          .writeLong(clusterId)
-          .writeLong(memberId)
-          .writeVarLong(viewNumber)
-          .writeByte(wireVersion)
-          .writeByte(maxWireVersion);
-    }
   }
 
   /** Announces a process without a lease, and asks for a {@link DiscoveryReply}. */
-  public record DiscoveryRequest(PeerInfo sender) implements ControlMessage {
-    static DiscoveryRequest read(WireReader reader) {
-      return new DiscoveryRequest(PeerInfo.read(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.DISCOVERY_REQUEST;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      sender.write(writer);
-    }
-  }
+  public record DiscoveryRequest(PeerInfo sender) implements ControlMessage {}
 
   /**
    * Describes a process.
@@ -84,33 +51,7 @@ public final class RecoveryMessages {
       NodeAddress coordinator,
       int missingCount,
       List<NodeAddress> missingAddresses)
-      implements ControlMessage {
-    static DiscoveryReply read(WireReader reader) {
-      DiscoveryReply reply =
-          new DiscoveryReply(
-              PeerInfo.read(reader),
-              reader.readBoolean(),
-              NodeAddress.read(reader),
-              reader.readVarInt(),
-              new ArrayList<>());
-      for (int count = reader.readVarInt(); count > 0; count--) {
-        reply.missingAddresses.add(NodeAddress.read(reader));
-      }
-      return reply;
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.DISCOVERY_REPLY;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      coordinator.write(sender.write(writer).writeBoolean(isLeased));
-      writer.writeVarLong(missingCount).writeVarLong(missingAddresses.size());
-      missingAddresses.forEach(address -> address.write(writer));
-    }
-  }
+      implements ControlMessage {}
 
   /** What a {@link StateRequest} prepares. */
   public enum Purpose {
@@ -119,10 +60,7 @@ public final class RecoveryMessages {
     /** The sender recovers the cluster if no quorum can exist. */
     INSPECT,
     /** The receiver must end its membership and sync the founders. */
-    SEAL;
-
-    /** The index is the code on the wire. */
-    private static final List<Purpose> BY_CODE = List.of(INITIALIZE, INSPECT, SEAL);
+    SEAL
   }
 
   /**
@@ -133,39 +71,15 @@ public final class RecoveryMessages {
    * @param founders for a seal, the members of the view {@code sealNumber} + 1
    */
   public record StateRequest(
-      long nonce,
+      @Encoded(FIXED) long nonce,
       Purpose purpose,
       String clusterName,
-      long clusterId,
-      int configFingerprint,
-      int wireVersion,
-      int sealNumber,
+      @Encoded(FIXED) long clusterId,
+      @Encoded(FIXED) int configFingerprint,
+      @Encoded(BYTE) int wireVersion,
+      @Encoded(VIEW_NUMBER) int sealNumber,
       List<MemberRecord> founders)
-      implements ControlMessage {
-    static StateRequest read(WireReader reader) {
-      return new StateRequest(
-          reader.readLong(),
-          reader.readChoice(Purpose.BY_CODE),
-          reader.readString(),
-          reader.readLong(),
-          reader.readInt(),
-          reader.readUnsignedByte(),
-          ViewRef.readNumber(reader),
-          MemberRecord.readList(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.STATE_REQUEST;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      writer.writeLong(nonce).writeByte(Purpose.BY_CODE.indexOf(purpose));
-      writer.writeString(clusterName).writeLong(clusterId).writeInt(configFingerprint);
-      MemberRecord.writeList(founders, writer.writeByte(wireVersion).writeVarLong(sealNumber));
-    }
-  }
+      implements ControlMessage {}
 
   /**
    * The state of a process and its disk.
@@ -178,49 +92,18 @@ public final class RecoveryMessages {
    * @param profile empty unless it may be a founder
    */
   public record StateReport(
-      long nonce,
+      @Encoded(FIXED) long nonce,
       PeerInfo sender,
-      int highestViewNumber,
+      @Encoded(VIEW_NUMBER) int highestViewNumber,
       List<MemberRecord> candidates,
-      int memberViewNumber,
-      int memberCount,
+      @Encoded(VIEW_NUMBER) int memberViewNumber,
+      @Encoded(SLOT) int memberCount,
       boolean isOldest,
       boolean isLeased,
       boolean isContending,
       boolean isCompatible,
-      int machineId,
-      int joinId,
+      @Encoded(FIXED) int machineId,
+      @Encoded(FIXED) int joinId,
       MemberProfile profile)
-      implements ControlMessage {
-    static StateReport read(WireReader reader) {
-      return new StateReport(
-          reader.readLong(),
-          PeerInfo.read(reader),
-          ViewRef.readNumber(reader),
-          MemberRecord.readList(reader),
-          ViewRef.readNumber(reader),
-          ViewRef.readSlot(reader),
-          reader.readBoolean(),
-          reader.readBoolean(),
-          reader.readBoolean(),
-          reader.readBoolean(),
-          reader.readInt(),
-          reader.readInt(),
-          MemberProfile.read(reader));
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.STATE_REPORT;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      sender.write(writer.writeLong(nonce)).writeVarLong(highestViewNumber);
-      MemberRecord.writeList(candidates, writer);
-      writer.writeVarLong(memberViewNumber).writeVarLong(memberCount).writeBoolean(isOldest);
-      writer.writeBoolean(isLeased).writeBoolean(isContending).writeBoolean(isCompatible);
-      profile.write(writer.writeInt(machineId).writeInt(joinId));
-    }
-  }
+      implements ControlMessage {}
 }

@@ -1,5 +1,8 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.wire.Encoded.Form.OPTIONAL;
+import static io.kinetra.core.wire.Encoded.Form.OPTIONAL_SLOT;
+
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
@@ -12,7 +15,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between the hosts, the primary and the backup of a name. */
@@ -24,162 +26,45 @@ public final class RegistryMessages {
     ActorKey key();
 
     long token();
-
-    @Override
-    default void write(WireWriter writer) {
-      key().write(writer);
-      writer.writeVarLong(token());
-    }
-
-    @Override
-    default void describe(Map<String, Object> fields) {
-      fields.put("name", key().getName());
-      fields.put("fencing_token", token());
-    }
   }
 
   /**
    * Asks the primary for a name; {@code token} is 0 unless the sender reclaims it after its
    * eviction.
    */
-  public record Claim(ActorKey key, long token, int evictionView, @Nullable Predecessor predecessor)
-      implements DataMessage {
-    public static Claim read(WireReader reader) {
-      return new Claim(
-          ActorKey.read(reader),
-          reader.readVarLong(),
-          reader.readVarInt(),
-          Predecessor.read(reader));
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.CLAIM;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      key.write(writer);
-      writer.writeVarLong(token);
-      writer.writeVarLong(evictionView);
-      Predecessor.write(predecessor, writer);
-    }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("name", key.getName());
-      fields.put("fencing_token", token);
-    }
-  }
+  public record Claim(
+      ActorKey key,
+      long token,
+      int evictionView,
+      @Encoded(OPTIONAL) @Nullable Predecessor predecessor)
+      implements DataMessage {}
 
   /** Grants the claim that was sent in {@code claimView}. */
-  public record Grant(ActorKey key, long token, int claimView) implements DataMessage {
-    public static Grant read(WireReader reader) {
-      return new Grant(ActorKey.read(reader), reader.readVarLong(), reader.readVarInt());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.GRANT;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      key.write(writer);
-      writer.writeVarLong(token);
-      writer.writeVarLong(claimView);
-    }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("name", key.getName());
-      fields.put("fencing_token", token);
-    }
-  }
+  public record Grant(ActorKey key, long token, int claimView) implements DataMessage {}
 
   /**
    * The activation with {@code token} does not own the name; {@code claimView} is 0 unless this
    * answers a claim.
    */
-  public record Deny(ActorKey key, long token, int claimView, int ownerSlot, long ownerToken)
-      implements DataMessage {
-    public static Deny read(WireReader reader) {
-      return new Deny(
-          ActorKey.read(reader),
-          reader.readVarLong(),
-          reader.readVarInt(),
-          reader.readVarInt() - 1,
-          reader.readVarLong());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.DENY;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      key.write(writer);
-      writer.writeVarLong(token);
-      writer.writeVarLong(claimView);
-      writer.writeVarLong(ownerSlot + 1L);
-      writer.writeVarLong(ownerToken);
-    }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("name", key.getName());
-      fields.put("fencing_token", token);
-    }
-  }
+  public record Deny(
+      ActorKey key,
+      long token,
+      int claimView,
+      @Encoded(OPTIONAL_SLOT) int ownerSlot,
+      long ownerToken)
+      implements DataMessage {}
 
   /** Tells a new primary of a registration. */
-  public record Publish(ActorKey key, long token) implements EntryMessage {
-    public static Publish read(WireReader reader) {
-      return new Publish(ActorKey.read(reader), reader.readVarLong());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.PUBLISH;
-    }
-  }
+  public record Publish(ActorKey key, long token) implements EntryMessage {}
 
   /** Frees a name at its primary. */
-  public record Release(ActorKey key, long token) implements EntryMessage {
-    public static Release read(WireReader reader) {
-      return new Release(ActorKey.read(reader), reader.readVarLong());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.RELEASE;
-    }
-  }
+  public record Release(ActorKey key, long token) implements EntryMessage {}
 
   /** Tells the backup where a name is. */
-  public record Hint(ActorKey key, long token) implements EntryMessage {
-    public static Hint read(WireReader reader) {
-      return new Hint(ActorKey.read(reader), reader.readVarLong());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.HINT;
-    }
-  }
+  public record Hint(ActorKey key, long token) implements EntryMessage {}
 
   /** Withdraws a {@link Hint}. */
-  public record Unhint(ActorKey key, long token) implements EntryMessage {
-    public static Unhint read(WireReader reader) {
-      return new Unhint(ActorKey.read(reader), reader.readVarLong());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.UNHINT;
-    }
-  }
+  public record Unhint(ActorKey key, long token) implements EntryMessage {}
 
   /** The complete grant history of one shard in views {@code startView} to {@code endView} - 1. */
   public record HistorySegment(int shard, int startView, int endView, Long2IntMap lastViews) {
@@ -209,11 +94,6 @@ public final class RegistryMessages {
     }
 
     @Override
-    public DataMessageType type() {
-      return DataMessageType.HAND_OFF;
-    }
-
-    @Override
     public void write(WireWriter writer) {
       for (HistorySegment segment : segments) {
         writer.writeVarLong(segment.shard()).writeVarLong(segment.startView());
@@ -223,9 +103,6 @@ public final class RegistryMessages {
         }
       }
     }
-
-    @Override
-    public void describe(Map<String, Object> fields) {}
   }
 
   /**
@@ -248,11 +125,6 @@ public final class RegistryMessages {
     }
 
     @Override
-    public DataMessageType type() {
-      return DataMessageType.TAKEN_NAMES;
-    }
-
-    @Override
     public void write(WireWriter writer) {
       writer.writeLong(viewId);
       int previousShard = 0;
@@ -263,11 +135,6 @@ public final class RegistryMessages {
         entry.getValue().forEach((int hash) -> writer.writeInt(hash));
         previousShard = entry.getIntKey();
       }
-    }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("shard_count", hashesByShard.size());
     }
   }
 }

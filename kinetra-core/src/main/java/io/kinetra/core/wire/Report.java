@@ -1,12 +1,9 @@
 package io.kinetra.core.wire;
 
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
+import static io.kinetra.core.wire.Encoded.Form.BYTE;
+
 import io.kinetra.core.event.Impairment;
-import io.kinetra.core.model.SlotLists;
 import io.kinetra.core.model.ViewCompletion;
-import io.kinetra.core.model.ViewRef;
-import java.util.List;
 
 /**
  * What a member tells the proposer with every renewal, so that a new proposer needs no hand-over.
@@ -18,15 +15,12 @@ import java.util.List;
  */
 public record Report(
     ViewCompletion completion,
-    int shardStep,
+    @Encoded(BYTE) int shardStep,
     Intent intent,
     boolean hasAccepted,
     Impairment impairment) {
   public static final Report INITIAL =
       new Report(new ViewCompletion(0), 0, Intent.STAY, false, Impairment.NONE);
-
-  private static final List<Intent> INTENTS = List.of(Intent.values());
-  private static final List<Impairment> IMPAIRMENTS = List.of(Impairment.values());
 
   /** The change of its own entry that a member asks for. */
   public enum Intent {
@@ -37,20 +31,5 @@ public record Report(
 
   public Report withAccepted(boolean isAccepted) {
     return new Report(completion, shardStep, intent, isAccepted, impairment);
-  }
-
-  static Report read(WireReader reader) {
-    return new Report(
-        new ViewCompletion(ViewRef.readNumber(reader), SlotLists.read(reader)),
-        reader.readUnsignedByte(),
-        reader.readChoice(INTENTS),
-        reader.readBoolean(),
-        reader.readChoice(IMPAIRMENTS));
-  }
-
-  void write(WireWriter writer) {
-    SlotLists.write(completion.pendingSlots(), writer.writeVarLong(completion.viewNumber()));
-    writer.writeByte(shardStep).writeByte(INTENTS.indexOf(intent));
-    writer.writeBoolean(hasAccepted).writeByte(IMPAIRMENTS.indexOf(impairment));
   }
 }

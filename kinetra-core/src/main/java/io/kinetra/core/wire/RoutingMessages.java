@@ -4,17 +4,11 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 
 /**
  * The answers to an {@link Envelope}, and the messages that keep its order while a route changes.
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
 public final class RoutingMessages {
-  /** The index of a refusal is its code, so constants are only appended. */
-  private static final List<Refusal> REFUSALS = List.of(Refusal.values());
 
   private RoutingMessages() {}
 
@@ -36,62 +30,13 @@ public final class RoutingMessages {
       writer.writeVarLong(token);
       writer.writeRawBytes(payload, 0, payload.length);
     }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("id", id);
-      fields.put("fencing_token", token);
-      fields.put("payload_size", payload.length);
-    }
   }
 
   /** Request {@code id} was certainly not handled. */
-  public record Refused(long id, Refusal reason, String detail) implements DataMessage {
-    public static Refused read(WireReader reader) {
-      return new Refused(reader.readVarLong(), reader.readChoice(REFUSALS), reader.readString());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.REFUSED;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      writer.writeVarLong(id);
-      writer.writeByte(REFUSALS.indexOf(reason));
-      writer.writeString(detail);
-    }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("id", id);
-      fields.put("reason", reason.name().toLowerCase(Locale.ROOT));
-    }
-  }
+  public record Refused(long id, Refusal reason, String detail) implements DataMessage {}
 
   /** The actor got request {@code id} and failed, or its reply could not be sent. */
-  public record Failed(long id, String cause) implements DataMessage {
-    public static Failed read(WireReader reader) {
-      return new Failed(reader.readVarLong(), reader.readString());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.FAILED;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      writer.writeVarLong(id);
-      writer.writeString(cause);
-    }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("id", id);
-    }
-  }
+  public record Failed(long id, String cause) implements DataMessage {}
 
   /** Returns a message that was not handled; {@code suggestedSlot} is where to try next, or -1. */
   public record Bounce(int suggestedSlot, int suggestedGeneration, Envelope envelope)
@@ -112,13 +57,6 @@ public final class RoutingMessages {
       writer.writeVarLong(suggestedGeneration);
       envelope.write(writer.writeByte(envelope.type().getCode()));
     }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("suggested_slot", suggestedSlot);
-      fields.put("suggested_generation", suggestedGeneration);
-      envelope.describe(fields);
-    }
   }
 
   /** Stop bouncing {@code key}, unless a message above {@code id} has bounced. */
@@ -138,12 +76,6 @@ public final class RoutingMessages {
       key.write(writer);
       writer.writeBoolean(expectsAnswer);
     }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("id", id);
-      fields.put("name", key.getName());
-    }
   }
 
   /** Every bounce of a message before the flush precedes this one. */
@@ -162,56 +94,11 @@ public final class RoutingMessages {
       writer.writeVarLong(id);
       key.write(writer);
     }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("id", id);
-      fields.put("name", key.getName());
-    }
   }
 
   /** Asks for a {@link Synced}; a sender that is leaving must get no further message. */
-  public record Sync(long id, boolean isLeaving) implements DataMessage {
-    public static Sync read(WireReader reader) {
-      return new Sync(reader.readVarLong(), reader.readBoolean());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.SYNC;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      writer.writeVarLong(id);
-      writer.writeBoolean(isLeaving);
-    }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("id", id);
-    }
-  }
+  public record Sync(long id, boolean isLeaving) implements DataMessage {}
 
   /** Every bounce of a message before the {@link Sync} precedes this one. */
-  public record Synced(long id) implements DataMessage {
-    public static Synced read(WireReader reader) {
-      return new Synced(reader.readVarLong());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.SYNCED;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      writer.writeVarLong(id);
-    }
-
-    @Override
-    public void describe(Map<String, Object> fields) {
-      fields.put("id", id);
-    }
-  }
+  public record Synced(long id) implements DataMessage {}
 }

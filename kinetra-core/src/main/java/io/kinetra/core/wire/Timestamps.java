@@ -24,6 +24,10 @@ public final class Timestamps {
     writer.writeVarLong(Math.max(0, nanos) >> SHIFT);
   }
 
+  static void writeRoundedUp(long nanos, WireWriter writer) {
+    write(nanos + UNIT_NANOS - 1, writer);
+  }
+
   static long read(WireReader reader) {
     long units = reader.readVarLong();
     if (units >>> (Long.SIZE - 2 - SHIFT) != 0) {

@@ -1,6 +1,5 @@
 package io.kinetra.replay.verify;
 
-import io.kinetra.core.DatagramDescriber;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.transport.Channel;
@@ -9,6 +8,7 @@ import io.kinetra.node.recording.Entry;
 import io.kinetra.node.recording.EntryType;
 import io.kinetra.node.recording.RecordedAddresses;
 import io.kinetra.node.recording.RecordedDatagram;
+import io.kinetra.trace.datagram.DatagramDescriber;
 import java.util.HexFormat;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +64,8 @@ final class EntryText {
     return (entry.getType() == EntryType.SEND ? " to " : " from ")
         + datagram.peer()
         + " "
-        + DatagramDescriber.describe(
-                channel, datagram.buffer(), datagram.offset(), datagram.length())
-            .messages();
+        + DatagramDescriber.describeMessages(
+            channel,
+            new WireReader().wrap(datagram.buffer(), datagram.offset(), datagram.length()));
   }
 }

@@ -78,8 +78,8 @@ public record StoredState(
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     writer.writeLong(clusterId).writeVarLong(highestViewNumber).writeLong(memberId);
     writer.writeLong(lockId).writeInt(joinId).writeVarLong(viewNumber).writeByte(wireVersion);
-    MemberRecord.writeList(members, writer);
-    MemberRecord.writeList(candidates, writer);
+    writer.writeList(members, MemberRecord::write);
+    writer.writeList(candidates, MemberRecord::write);
     writer.writeBytes(lastSteps);
     return writer.writeLong(computeHash(writer.getBuffer(), writer.getLength())).toByteArray();
   }
@@ -93,8 +93,8 @@ public record StoredState(
         reader.readInt(),
         ViewRef.readNumber(reader),
         reader.readUnsignedByte(),
-        MemberRecord.readList(reader),
-        MemberRecord.readList(reader),
+        reader.readList(MemberRecord::read),
+        reader.readList(MemberRecord::read),
         reader.readBytes());
   }
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.wire.link.StreamHeader;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,6 +2,9 @@ package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.link.AckMode;
+import io.kinetra.core.wire.link.Records;
+import io.kinetra.core.wire.link.StreamHeader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**

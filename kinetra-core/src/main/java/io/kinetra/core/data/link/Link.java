@@ -1,6 +1,8 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.timer.DeadlineHeap;
+import io.kinetra.core.wire.link.Records;
+import io.kinetra.core.wire.link.StreamHeader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 

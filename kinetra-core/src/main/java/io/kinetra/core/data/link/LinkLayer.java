@@ -10,6 +10,7 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.link.Records;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
@@ -20,8 +21,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
  * layer acts as if paused: it accepts, sends and delivers nothing, and its queues stay intact.
  */
 public final class LinkLayer implements Loop {
-  /** The limit on the length of one message. */
-  public static final int MAX_MESSAGE_LENGTH = (16 << 20) + 1_024;
 
   private static final long RANDOM_STREAM_LABEL = 0x6C696E6BL;
 
@@ -110,8 +109,9 @@ public final class LinkLayer implements Loop {
    * slot is delivered during a poll. One to a vacant slot, or from a non-member, is discarded.
    */
   public void send(int slot, byte[] buffer, int offset, int length) {
-    if (length > MAX_MESSAGE_LENGTH) {
-      throw new IllegalArgumentException("length=" + length + " must be <= " + MAX_MESSAGE_LENGTH);
+    if (length > Records.MAX_MESSAGE_LENGTH) {
+      throw new IllegalArgumentException(
+          "length=" + length + " must be <= " + Records.MAX_MESSAGE_LENGTH);
     }
     ClusterState state = table.getState();
     if (!state.isMember() || !state.view().isOccupied(slot)) {

@@ -4,6 +4,7 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.wire.link.Frames;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.link.Frames;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;

@@ -1,6 +1,9 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.wire.link.AckMode;
+import io.kinetra.core.wire.link.Records;
+import io.kinetra.core.wire.link.StreamHeader;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Objects;

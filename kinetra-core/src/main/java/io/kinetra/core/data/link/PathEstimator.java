@@ -1,5 +1,8 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.wire.link.Records;
+import io.kinetra.core.wire.link.StreamHeader;
+
 /**
  * The round-trip time and congestion window of one link.
  *

@@ -9,6 +9,9 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.link.AckMode;
+import io.kinetra.core.wire.link.DatagramKind;
+import io.kinetra.core.wire.link.StreamHeader;
 
 /**
  * Writes envelopes and chooses between the direct path and a path through a third member.
@@ -217,7 +220,7 @@ final class PathRouter {
         state.clusterId(),
         state.generation(),
         state.refutation());
-    return writer.writeVarLong(state.view().getGeneration(slot)).writeByte(kind.code);
+    return writer.writeVarLong(state.view().getGeneration(slot)).writeByte(kind.ordinal());
   }
 
   private void transmitInBaseLength(int slot, WireWriter writer) {

@@ -2,6 +2,7 @@ package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.wire.link.Frames;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.wire.link.Frames;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package io.kinetra.core.data.link;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.wire.link.Frames;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;

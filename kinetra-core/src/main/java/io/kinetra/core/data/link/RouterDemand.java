@@ -1,5 +1,7 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.wire.link.Frames;
+
 /**
  * Decides whether this node sends through routers. They add two hops, so they pay only on a machine
  * whose nodes together send many messages, each too few to any one peer to fill a datagram.

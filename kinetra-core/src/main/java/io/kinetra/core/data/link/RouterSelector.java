@@ -3,6 +3,7 @@ package io.kinetra.core.data.link;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.link.Frames;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.Consumer;

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.wire.link.Records;
 
 /**
  * The unacknowledged records of one link: first the segments in flight, then unsent records. A link

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.link;
 
+import io.kinetra.core.wire.link.Frames;
+
 /**
  * The additional state of a link between the routers of two machines. A link is reliable and
  * ordered, so both ends always agree on what each alias means.

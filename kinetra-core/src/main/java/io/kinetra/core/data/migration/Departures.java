@@ -8,7 +8,6 @@ import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.migration.Departure.Phase;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
@@ -21,6 +20,7 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.HostingMessages.Answer;
 import io.kinetra.core.wire.Predecessor;
+import io.kinetra.core.wire.link.Records;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -398,7 +398,7 @@ public final class Departures {
     MovableActor actor = departure.actor;
     int target = selectTarget(departure);
     long length = departure.getStateLength() + departure.bufferedBytes;
-    if (target < 0 || length > LinkLayer.MAX_MESSAGE_LENGTH) {
+    if (target < 0 || length > Records.MAX_MESSAGE_LENGTH) {
       if (departure.state == null
           && !(departure.needsTarget() && hosts.hasHost(actor.getKey().getKindId()))) {
         discard(

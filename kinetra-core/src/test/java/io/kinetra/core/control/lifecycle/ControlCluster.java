@@ -4,7 +4,8 @@ import static io.kinetra.core.control.Durations.MILLISECOND;
 import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.fail;
 
-import io.kinetra.core.DatagramDescriber;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.model.ClusterState;
@@ -13,10 +14,12 @@ import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.transport.Channel;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.wire.ControlMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -87,11 +90,14 @@ final class ControlCluster {
   }
 
   static String describeType(byte[] datagram) {
-    return String.valueOf(
-        DatagramDescriber.describe(Channel.CONTROL, datagram, 0, datagram.length)
-            .messages()
-            .get(0)
-            .get("type"));
+    WireReader reader = new WireReader().wrap(datagram);
+    try {
+      return new DatagramHeader().tryRead(reader)
+          ? ControlMessage.read(reader).getType().name().toLowerCase(Locale.ROOT)
+          : "malformed";
+    } catch (MalformedMessageException e) {
+      return "malformed";
+    }
   }
 
   ControlCluster withCompleteSeedList() {

@@ -3,8 +3,8 @@ package io.kinetra.core.control.lifecycle;
 import static io.kinetra.core.control.Durations.MILLISECOND;
 import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import io.kinetra.core.DatagramDescriber;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
@@ -12,7 +12,6 @@ import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.ControlMessageType;
@@ -55,7 +54,7 @@ class MalformedDatagramTest {
   }
 
   @Test
-  void reencodesEveryMessageTypeAndDescribesItsMutants() {
+  void reencodesEveryMessageTypeAndDecodesOrRejectsItsMutants() {
     ControlCluster cluster = new ControlCluster(1, 200, Config.DEFAULT).withCompleteSeedList();
     cluster.lossRate = 0.05;
     Set<ControlMessageType> seenTypes = EnumSet.noneOf(ControlMessageType.class);
@@ -71,10 +70,7 @@ class MalformedDatagramTest {
             assertThat(Arrays.equals(writer.toByteArray(), datagram)).as("%s", message).isTrue();
             seenTypes.add(message.getType());
             byte[] mutant = mutate(datagram, cluster.random);
-            assertThat(
-                    DatagramDescriber.describe(Channel.CONTROL, mutant, 0, mutant.length)
-                        .messages())
-                .hasSize(1);
+            assertThatNoException().isThrownBy(() -> ControlCluster.describeType(mutant));
           }
           return 0;
         });

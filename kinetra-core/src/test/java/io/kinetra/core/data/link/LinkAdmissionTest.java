@@ -4,11 +4,9 @@ import static io.kinetra.core.data.link.LinkNetwork.MILLISECOND;
 import static io.kinetra.core.data.link.LinkNetwork.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.core.DatagramDescriber;
 import io.kinetra.core.data.link.LinkNetwork.Node;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.transport.Channel;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -127,8 +125,6 @@ class LinkAdmissionTest {
         fuzzed.runFor(5 * MILLISECOND);
         byte[] datagram = mutate(random, source.lastDatagram);
         fuzzed.getNode(random.nextInt(3)).receive(source.slot, datagram);
-        assertThat(DatagramDescriber.describe(Channel.DATA, datagram, 0, datagram.length))
-            .isNotNull();
       }
       rejectedCount += fuzzed.getNode(0).rejections.size();
       deliveredCount += fuzzed.getNode(0).messages.size();

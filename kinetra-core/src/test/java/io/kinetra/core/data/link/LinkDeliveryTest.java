@@ -9,6 +9,7 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.data.link.LinkNetwork.Node;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.link.Records;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,13 +70,13 @@ class LinkDeliveryTest {
     for (int length = 0; length <= 3 * Records.MAX_SEGMENT_LENGTH; length++) {
       expectedByPair.get(1).add(createMessage(network.random, length));
     }
-    expectedByPair.get(1).add(createMessage(network.random, LinkLayer.MAX_MESSAGE_LENGTH));
+    expectedByPair.get(1).add(createMessage(network.random, Records.MAX_MESSAGE_LENGTH));
     expectedByPair.get(1).forEach(message -> network.getNode(0).sendMessage(1, message));
 
     network.runFor(2 * SECOND);
 
     assertThat(expectedByPair.get(1).size()).isZero();
-    byte[] oversized = new byte[LinkLayer.MAX_MESSAGE_LENGTH + 1];
+    byte[] oversized = new byte[Records.MAX_MESSAGE_LENGTH + 1];
     assertThatIllegalArgumentException()
         .isThrownBy(() -> network.getNode(0).sendMessage(1, oversized));
   }
@@ -112,7 +113,7 @@ class LinkDeliveryTest {
         new LinkNetwork(1, 3, Config.DEFAULT.with(LinkConfig.PEER_QUEUE, "64KiB"));
     network.dropRule = (from, to, length) -> to == 1;
     Node sender = network.getNode(0);
-    assertThat(sender.links.hasCapacity(1, LinkLayer.MAX_MESSAGE_LENGTH)).isTrue();
+    assertThat(sender.links.hasCapacity(1, Records.MAX_MESSAGE_LENGTH)).isTrue();
 
     while (sender.links.hasCapacity(1, 1_000)) {
       sender.sendMessage(1, new byte[1_000]);

@@ -1,32 +1,33 @@
-package io.kinetra.core.data.link;
+package io.kinetra.trace.datagram;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.wire.link.DatagramKind;
+import io.kinetra.core.wire.link.Frames;
+import io.kinetra.core.wire.link.Records;
+import io.kinetra.core.wire.link.StreamHeader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.BiConsumer;
 
 /** Decodes a data datagram for traces: first the link's own fields, then each record. */
-public final class LinkDescriber {
-  private final BiConsumer<WireReader, Map<String, Object>> messageDescriber;
+final class LinkDescriber {
+
   private final List<Map<String, Object>> messages;
 
   /** Creates a describer that appends to {@code messages}. */
-  public LinkDescriber(
-      BiConsumer<WireReader, Map<String, Object>> messageDescriber,
-      List<Map<String, Object>> messages) {
-    this.messageDescriber = messageDescriber;
+  LinkDescriber(List<Map<String, Object>> messages) {
+
     this.messages = messages;
   }
 
   /**
    * Describes what follows a {@link DatagramHeader}, or throws {@link MalformedMessageException}.
    */
-  public void describeMessages(WireReader reader) {
+  void describeMessages(WireReader reader) {
     int receiverGeneration = reader.readVarInt();
     DatagramKind kind = DatagramKind.read(reader);
     Map<String, Object> fields = addMessage();
@@ -69,7 +70,7 @@ public final class LinkDescriber {
       Map<String, Object> fields = addMessage();
       if (Records.getType(buffer, position) == Records.WHOLE) {
         fields.put("type", "unknown");
-        messageDescriber.accept(
+        DataMessageDescriber.describeMessage(
             new WireReader().wrap(buffer, position + Records.HEADER_LENGTH, payloadLength), fields);
       } else if (Records.getType(buffer, position) == Records.FRAME) {
         describeFrame(
@@ -102,7 +103,7 @@ public final class LinkDescriber {
     switch (Frames.getBodyType(prefix)) {
       case Frames.MESSAGE -> {
         fields.put("routed_sequence", frame.readVarLong());
-        messageDescriber.accept(frame, fields);
+        DataMessageDescriber.describeMessage(frame, fields);
       }
       case Frames.PROBE -> fields.put("type", "routed_probe");
       case Frames.REPEAT -> fields.put("type", "routed_repeat");

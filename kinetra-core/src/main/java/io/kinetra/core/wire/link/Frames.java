@@ -1,4 +1,4 @@
-package io.kinetra.core.data.link;
+package io.kinetra.core.wire.link;
 
 /**
  * The format of frames, the records in which routers carry other nodes' messages. The first byte
@@ -11,64 +11,64 @@ package io.kinetra.core.data.link;
  *   <li>{@link #DEFINITION}: an alias (uint8) and the endpoint that it means on this link from now
  *       on. Aliases of destinations begin at {@link #ALIAS_COUNT}.
  *   <li>{@link #NODE_SHARES}: any number of slots (varint), each with the level of its member's
- *       {@link AdmitShare} (uint8).
+ *       admit share (uint8).
  *   <li>{@link #TRUNK_SHARES}: the same, for the trunk to each slot's machine.
  * </ul>
  *
  * <p>An endpoint (int64) holds a slot, its generation and, in a source, its refutation. Routers do
  * not read a body. It begins with a varint of four times the ack plus the body's type.
  */
-final class Frames {
-  static final int ALIAS_COUNT = 64;
-  static final int ADDRESSED = 0x80;
-  static final int DEFINITION = 0x81;
-  static final int NODE_SHARES = 0x83;
-  static final int TRUNK_SHARES = 0x84;
+public final class Frames {
+  public static final int ALIAS_COUNT = 64;
+  public static final int ADDRESSED = 0x80;
+  public static final int DEFINITION = 0x81;
+  public static final int NODE_SHARES = 0x83;
+  public static final int TRUNK_SHARES = 0x84;
 
-  static final byte[] NO_BYTES = {};
+  public static final byte[] NO_BYTES = {};
 
   /** A body with a sequence number (varint) and a message. */
-  static final int MESSAGE = 0;
+  public static final int MESSAGE = 0;
 
   /** A body with nothing but the ack. */
-  static final int ACK = 1;
+  public static final int ACK = 1;
 
   /** A body with the first unsent sequence number (varint); it is answered at once. */
-  static final int PROBE = 2;
+  public static final int PROBE = 2;
 
   /** A body that asks for every message from its ack on. */
-  static final int REPEAT = 3;
+  public static final int REPEAT = 3;
 
-  static final int TYPE_BIT_COUNT = 2;
+  public static final int TYPE_BIT_COUNT = 2;
 
   /** The longest message in a frame, which then fits a record on any path. */
-  static final int MAX_MESSAGE_LENGTH = 1_024;
+  public static final int MAX_MESSAGE_LENGTH = 1_024;
 
-  static final int MAX_BODY_LENGTH = MAX_MESSAGE_LENGTH + 20;
+  public static final int MAX_BODY_LENGTH = MAX_MESSAGE_LENGTH + 20;
 
   private static final int REFUTATION_BIT_COUNT = 20;
   private static final int SLOT_SHIFT = REFUTATION_BIT_COUNT + Integer.SIZE - 1;
-  static final int MAX_REFUTATION = (1 << REFUTATION_BIT_COUNT) - 1;
+  public static final int MAX_REFUTATION = (1 << REFUTATION_BIT_COUNT) - 1;
 
   private Frames() {}
 
-  static long createEndpoint(int slot, int generation, int refutation) {
+  public static long createEndpoint(int slot, int generation, int refutation) {
     return (long) slot << SLOT_SHIFT | (long) generation << REFUTATION_BIT_COUNT | refutation;
   }
 
-  static int getBodyType(long prefix) {
+  public static int getBodyType(long prefix) {
     return (int) prefix & ((1 << TYPE_BIT_COUNT) - 1);
   }
 
-  static int getSlot(long endpoint) {
+  public static int getSlot(long endpoint) {
     return (int) (endpoint >>> SLOT_SHIFT);
   }
 
-  static int getGeneration(long endpoint) {
+  public static int getGeneration(long endpoint) {
     return (int) (endpoint >>> REFUTATION_BIT_COUNT) & Integer.MAX_VALUE;
   }
 
-  static int getRefutation(long endpoint) {
+  public static int getRefutation(long endpoint) {
     return (int) endpoint & MAX_REFUTATION;
   }
 }

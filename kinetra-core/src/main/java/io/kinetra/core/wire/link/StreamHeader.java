@@ -1,4 +1,4 @@
-package io.kinetra.core.data.link;
+package io.kinetra.core.wire.link;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
@@ -13,71 +13,71 @@ import io.kinetra.core.codec.WireWriter;
  * length-prefixed bitmap whose bit i says that segment {@code ackSequence + i} is buffered.
  * Sequence numbers and timestamps wrap around, so they are compared by subtraction.
  */
-final class StreamHeader {
-  static final int FIXED_LENGTH = 3 + 4 * Integer.BYTES;
+public final class StreamHeader {
+  public static final int FIXED_LENGTH = 3 + 4 * Integer.BYTES;
 
   /** The limit on the unacknowledged segments of one link. */
-  static final int MAX_WINDOW_SEGMENT_COUNT = 512;
+  public static final int MAX_WINDOW_SEGMENT_COUNT = 512;
 
   private static final int ACK_MODE_MASK = 3;
   private static final int GAP_FLAG = 4;
   private static final int REORDERING_FLAG = 8;
   private static final int TICK_SHIFT = 10;
 
-  AckMode ackMode = AckMode.LAZY;
+  public AckMode ackMode = AckMode.LAZY;
 
   /** Whether the sender knows of segments that it has not received. */
-  boolean isGapReport;
+  public boolean isGapReport;
 
   /** Whether the sender has received a datagram so late that it was probably taken for lost. */
-  boolean hasReordering;
+  public boolean hasReordering;
 
-  /** The levels of the sender's admit shares; see {@link BacklogMonitor}. */
-  int nodeLevel;
+  /** The levels of the sender's admit shares, for its input and for its network. */
+  public int nodeLevel;
 
-  int networkLevel;
+  public int networkLevel;
 
   /** The first segment that the sender has not delivered to its listener. */
-  int ackSequence;
+  public int ackSequence;
 
   /** The first segment that the sender has never sent. */
-  int endSequence;
+  public int endSequence;
 
   /** The sender's clock, in ticks. */
-  int timestamp;
+  public int timestamp;
 
   /** The last timestamp that the sender received, plus the ticks since it arrived. */
-  int echo;
+  public int echo;
 
-  final byte[] bitmap = new byte[MAX_WINDOW_SEGMENT_COUNT / Byte.SIZE];
-  int bitmapLength;
+  public final byte[] bitmap = new byte[MAX_WINDOW_SEGMENT_COUNT / Byte.SIZE];
+  public int bitmapLength;
 
   /** Converts a time to ticks of 1,024 ns. */
-  static int toTicks(long nanos) {
+  public static int toTicks(long nanos) {
     return (int) (nanos >> TICK_SHIFT);
   }
 
-  static long toNanos(int ticks) {
+  public static long toNanos(int ticks) {
     return (long) ticks << TICK_SHIFT;
   }
 
-  int getLength() {
+  public int getLength() {
     return FIXED_LENGTH + (isGapReport ? 1 + bitmapLength : 0);
   }
 
-  boolean isBuffered(int index) {
+  public boolean isBuffered(int index) {
     return index >> 3 < bitmapLength && (bitmap[index >> 3] >> (index & 7) & 1) != 0;
   }
 
   /** Sets bit {@code index}, which must not be below any bit that is already set. */
-  void markBuffered(int index) {
+  public void markBuffered(int index) {
     while (bitmapLength <= index >> 3) {
       bitmap[bitmapLength++] = 0;
     }
     bitmap[index >> 3] |= (byte) (1 << (index & 7));
   }
 
-  void write(WireWriter writer) {
+  public void write(WireWriter writer) {
     writer.writeByte(
         AckMode.ALL.indexOf(ackMode)
             | (isGapReport ? GAP_FLAG : 0)
@@ -89,7 +89,7 @@ final class StreamHeader {
     }
   }
 
-  void read(WireReader reader) {
+  public void read(WireReader reader) {
     int flags = reader.readUnsignedByte();
     ackMode = AckMode.ALL.get(flags & ACK_MODE_MASK);
     isGapReport = (flags & GAP_FLAG) != 0;

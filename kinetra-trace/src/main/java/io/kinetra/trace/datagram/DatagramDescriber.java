@@ -1,8 +1,7 @@
-package io.kinetra.core;
+package io.kinetra.trace.datagram;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.link.LinkDescriber;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.DatagramHeader;
 import java.util.ArrayList;
@@ -14,20 +13,20 @@ import java.util.Map;
 public final class DatagramDescriber {
   private DatagramDescriber() {}
 
-  /** Describes any bytes; an undecodable remainder becomes a message of type {@code malformed}. */
-  public static DatagramDescription describe(
-      Channel channel, byte[] buffer, int offset, int length) {
-    WireReader reader = new WireReader().wrap(buffer, offset, length);
-    DatagramHeader header = new DatagramHeader();
+  /**
+   * Returns the fields of each message. An undecodable remainder becomes a message of type {@code
+   * malformed}.
+   */
+  public static List<Map<String, Object>> describeMessages(Channel channel, WireReader reader) {
     List<Map<String, Object>> messages = new ArrayList<>();
     try {
-      if (!header.tryRead(reader)) {
+      if (!new DatagramHeader().tryRead(reader)) {
         throw new MalformedMessageException("unknown wire version");
       }
       if (channel == Channel.CONTROL) {
         ControlMessageDescriber.describeMessages(reader, messages);
       } else {
-        new LinkDescriber(DataLoop::describeMessage, messages).describeMessages(reader);
+        new LinkDescriber(messages).describeMessages(reader);
       }
     } catch (MalformedMessageException e) {
       Map<String, Object> fields = new LinkedHashMap<>();
@@ -35,6 +34,6 @@ public final class DatagramDescriber {
       fields.put("reason", String.valueOf(e.getMessage()));
       messages.add(fields);
     }
-    return new DatagramDescription(header.getGeneration(), header.getRefutation(), messages);
+    return messages;
   }
 }

@@ -1,4 +1,4 @@
-package io.kinetra.core.data.link;
+package io.kinetra.core.wire.link;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
@@ -12,54 +12,57 @@ import io.kinetra.core.transport.Transport;
  * four plus its type, then the payload. A message that exceeds one record starts with a {@link
  * #START} record, which is the first of its segment.
  */
-final class Records {
+public final class Records {
+  /** The limit on the length of one message. */
+  public static final int MAX_MESSAGE_LENGTH = (16 << 20) + 1_024;
+
   /** A complete message. */
-  static final int WHOLE = 0;
+  public static final int WHOLE = 0;
 
   /** The length of a fragmented message (uint32), then its first bytes. */
-  static final int START = 1;
+  public static final int START = 1;
 
   /** The next bytes of a fragmented message. */
-  static final int FRAGMENT = 2;
+  public static final int FRAGMENT = 2;
 
   /** Routers' traffic; see {@link Frames}. */
-  static final int FRAME = 3;
+  public static final int FRAME = 3;
 
-  static final int HEADER_LENGTH = 2;
-  static final int START_HEADER_LENGTH = HEADER_LENGTH + Integer.BYTES;
-  static final int SEGMENT_HEADER_LENGTH = Integer.BYTES + 2;
+  public static final int HEADER_LENGTH = 2;
+  public static final int START_HEADER_LENGTH = HEADER_LENGTH + Integer.BYTES;
+  public static final int SEGMENT_HEADER_LENGTH = Integer.BYTES + 2;
 
   /** The room for a stream header and segments in the longest datagram. */
-  static final int MAX_BODY_LENGTH =
+  public static final int MAX_BODY_LENGTH =
       Transport.MAX_DATAGRAM_LENGTH - DatagramKind.MAX_ENVELOPE_LENGTH;
 
   /** The same in a datagram that every path carries, also after a relay has wrapped it. */
-  static final int BASE_BODY_LENGTH =
+  public static final int BASE_BODY_LENGTH =
       Transport.BASE_DATAGRAM_LENGTH
           - DatagramKind.MAX_RELAY_OVERHEAD
           - DatagramKind.MAX_ENVELOPE_LENGTH;
 
-  static final int MAX_SEGMENT_LENGTH = getMaxPayloadLength(MAX_BODY_LENGTH) + HEADER_LENGTH;
+  public static final int MAX_SEGMENT_LENGTH = getMaxPayloadLength(MAX_BODY_LENGTH) + HEADER_LENGTH;
 
   private Records() {}
 
   /**
    * Reads the length of the next segment; returns 0 at the end of the datagram or at its padding.
    */
-  static int readSegmentLength(WireReader reader) {
+  public static int readSegmentLength(WireReader reader) {
     return reader.getRemaining() == 0 ? 0 : reader.readVarInt();
   }
 
-  static int getType(byte[] buffer, int offset) {
+  public static int getType(byte[] buffer, int offset) {
     return buffer[offset] & 3;
   }
 
-  static int getPayloadLength(byte[] buffer, int offset) {
+  public static int getPayloadLength(byte[] buffer, int offset) {
     return (buffer[offset] & 0xFF) >>> 2 | (buffer[offset + 1] & 0xFF) << 6;
   }
 
   /** Returns the message length in the {@link #START} record at {@code offset}. */
-  static int getAnnouncedLength(byte[] buffer, int offset) {
+  public static int getAnnouncedLength(byte[] buffer, int offset) {
     int length = 0;
     for (int i = START_HEADER_LENGTH - 1; i >= HEADER_LENGTH; i--) {
       length = length << 8 | (buffer[offset + i] & 0xFF);
@@ -68,12 +71,12 @@ final class Records {
   }
 
   /** Returns the longest payload of a record that fits a datagram's {@code bodyLength}. */
-  static int getMaxPayloadLength(int bodyLength) {
+  public static int getMaxPayloadLength(int bodyLength) {
     return bodyLength - StreamHeader.FIXED_LENGTH - SEGMENT_HEADER_LENGTH - HEADER_LENGTH;
   }
 
   /** Returns the length of the records that {@link #write} produces for a message. */
-  static int getEncodedLength(int messageLength, int maxPayloadLength) {
+  public static int getEncodedLength(int messageLength, int maxPayloadLength) {
     if (messageLength <= maxPayloadLength) {
       return HEADER_LENGTH + messageLength;
     }
@@ -82,7 +85,7 @@ final class Records {
   }
 
   /** Encodes a message at {@code targetOffset}. */
-  static void write(
+  public static void write(
       byte[] source,
       int offset,
       int length,
@@ -111,7 +114,7 @@ final class Records {
   }
 
   /** Throws unless the given bytes are the records of one segment. */
-  static void validate(byte[] buffer, int offset, int length) {
+  public static void validate(byte[] buffer, int offset, int length) {
     int end = offset + length;
     int position = offset;
     while (end - position >= HEADER_LENGTH && isValidHeader(buffer, position, offset, end)) {
@@ -133,11 +136,11 @@ final class Records {
       return false;
     }
     int messageLength = getAnnouncedLength(buffer, position);
-    return messageLength > payloadLength && messageLength <= LinkLayer.MAX_MESSAGE_LENGTH;
+    return messageLength > payloadLength && messageLength <= MAX_MESSAGE_LENGTH;
   }
 
   /** Writes a record's header and returns the offset of its payload. */
-  static int writeHeader(int type, int payloadLength, byte[] target, int offset) {
+  public static int writeHeader(int type, int payloadLength, byte[] target, int offset) {
     target[offset] = (byte) (payloadLength << 2 | type);
     target[offset + 1] = (byte) (payloadLength >>> 6);
     return offset + HEADER_LENGTH;

@@ -1,9 +1,9 @@
-package io.kinetra.core.data.link;
+package io.kinetra.core.wire.link;
 
 import java.util.List;
 
 /** How soon the sender of a datagram expects its acknowledgement. */
-enum AckMode {
+public enum AckMode {
   /**
    * Within {@code link.lazy_ack_delay}. The datagram is the first to acknowledge urgent data, so if
    * it is lost, the peer's probe reveals that.

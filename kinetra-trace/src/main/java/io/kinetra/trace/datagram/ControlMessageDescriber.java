@@ -1,16 +1,15 @@
-package io.kinetra.core;
+package io.kinetra.trace.datagram;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.ControlMessage;
-import java.lang.reflect.RecordComponent;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
 /** Decodes control datagrams for traces. A message's fields are its record's components. */
-public final class ControlMessageDescriber {
+final class ControlMessageDescriber {
   private ControlMessageDescriber() {}
 
   /**
@@ -18,7 +17,7 @@ public final class ControlMessageDescriber {
    *
    * @throws io.kinetra.core.codec.MalformedMessageException if the message is malformed
    */
-  public static void describeMessages(WireReader reader, List<Map<String, Object>> messages) {
+  static void describeMessages(WireReader reader, List<Map<String, Object>> messages) {
     ControlMessage message = ControlMessage.read(reader);
     Map<String, Object> fields = new LinkedHashMap<>();
 
@@ -28,18 +27,8 @@ public final class ControlMessageDescriber {
   }
 
   private static Map<String, Object> describeRecord(Object record) {
-    Map<String, Object> fields = new LinkedHashMap<>();
-    for (RecordComponent component : record.getClass().getRecordComponents()) {
-      String name = component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT);
-      try {
-        Object value = component.getAccessor().invoke(record);
-        if (value != null) {
-          fields.put(name, describeValue(name, value));
-        }
-      } catch (ReflectiveOperationException e) {
-        throw new LinkageError("component=" + component + " is not accessible", e);
-      }
-    }
+    Map<String, Object> fields = RecordComponents.getValues(record);
+    fields.replaceAll(ControlMessageDescriber::describeValue);
     return fields;
   }
 

@@ -1,0 +1,52 @@
+package io.kinetra.core.wire;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Both directions of the encoding of one value. */
+record Layout<T extends @Nullable Object>(
+    Function<WireReader, T> decoder, BiConsumer<T, WireWriter> encoder) {
+  T read(WireReader reader) {
+    return decoder.apply(reader);
+  }
+
+  @SuppressWarnings("unchecked") // A layout is chosen by the declared type of its values.
+  void write(Object value, WireWriter writer) {
+    encoder.accept((T) value, writer);
+  }
+
+  Layout<@Nullable T> toOptional() {
+    return new Layout<@Nullable T>(
+        reader -> reader.readBoolean() ? read(reader) : null,
+        (value, writer) -> {
+          writer.writeBoolean(value != null);
+          if (value != null) {
+            write(value, writer);
+          }
+        });
+  }
+
+  Layout<List<T>> toList() {
+    return new Layout<>(
+        reader -> reader.readList(decoder),
+        (elements, writer) -> writer.writeList(elements, encoder));
+  }
+
+  /** Returns the layout of a list that ends with the message, so that no count can overflow. */
+  Layout<List<T>> toTrailingList() {
+    return new Layout<>(
+        reader -> {
+          List<T> elements = new ArrayList<>();
+          while (reader.getRemaining() > 0) {
+            elements.add(read(reader));
+          }
+          return elements;
+        },
+        (elements, writer) -> elements.forEach(element -> encoder.accept(element, writer)));
+  }
+}
