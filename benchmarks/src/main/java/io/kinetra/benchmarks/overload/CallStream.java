@@ -4,11 +4,13 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
 import io.kinetra.node.KinetraNode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Requests from several callers to uniformly random actors of one set. */
 public final class CallStream {
@@ -139,10 +141,15 @@ public final class CallStream {
     return measure(seconds).getReplyRate();
   }
 
-  /** Blocks for {@code seconds}, and returns their counts. */
+  /** Blocks for {@code seconds}, and returns their counts. It logs the replies of each second. */
   public Interval measure(int seconds) throws InterruptedException {
     endInterval();
-    TimeUnit.SECONDS.sleep(seconds);
+    long[] replyCounts = new long[seconds];
+    for (int second = 0; second < seconds; second++) {
+      TimeUnit.SECONDS.sleep(1);
+      replyCounts[second] = interval.initialHostReplyCount.sum() - LongStream.of(replyCounts).sum();
+    }
+    System.err.println("Replies in each second: " + Arrays.toString(replyCounts));
     return endInterval();
   }
 
