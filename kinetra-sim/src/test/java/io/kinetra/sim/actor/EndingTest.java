@@ -280,4 +280,17 @@ class EndingTest {
       }
     }
   }
+
+  @Test
+  void movesTheMessagesThatAnActorStillHolds() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 3).start()) {
+      ActorRef<Command, Long> ref = ledger.createOn(cluster, 1, "actor-", 1).get(0);
+      getValue(cluster.ask(0, ref, ledger.createScript(ActorContext::holdMessages)));
+      startSender(cluster, List.of(ref), 100, false);
+
+      cluster.leave(1).runUntil("the drain", TIMEOUT, () -> !cluster.isRunning(1));
+
+      assertAllHandledInOrder(cluster, List.of(ref));
+    }
+  }
 }

@@ -1,145 +1,67 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.model.View;
 import io.kinetra.core.wire.Envelope;
-import io.kinetra.core.wire.RoutingMessages;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
-import java.util.List;
-import java.util.function.LongSupplier;
 
 /**
  * The members that this node has stopped waiting for, with messages perhaps still on the way.
  *
  * <p>Such a message is refused if it bounces. It can also reach its actor late, because the actor
- * moves there. So until the member has answered a {@code SYNC}, or all have removed it, later
+ * moves there. So until the member has answered a {@code SYNC} or lost its last lease, later
  * messages of the same shards are flagged {@link Envelope#OVERTAKING}, and their actors refuse
  * older ones.
  */
 final class AbandonedRoutes {
-  private static final long CHECK_INTERVAL_NANOS = 100_000_000;
+  private final OutputLog outputs;
 
-  /** The shards whose messages one generation may still hold. */
-  private static final class Unresolved {
-    final int slot;
-    final int generation;
+  /** For each slot and shard, the id below which a bounce must not be sent again. */
+  private final Int2ObjectOpenHashMap<Int2LongOpenHashMap> endIdsBySlot =
+      new Int2ObjectOpenHashMap<>(0);
 
-    /** For each shard, the id below which a bounce must not be sent again. */
-    final Int2LongOpenHashMap abandonedBeforeIds = new Int2LongOpenHashMap(1);
-
-    /** The {@code SYNC} that follows all those messages, or 0. */
-    long syncId;
-
-    /** The first view in which this node found the generation removed, or 0. */
-    int removalViewNumber;
-
-    Unresolved(int slot, int generation) {
-      this.slot = slot;
-      this.generation = generation;
-    }
-  }
-
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
-  private final LongSupplier idAllocator;
-
-  private final List<Unresolved> unresolved = new ArrayList<>();
   private final BitSet flaggedShards = new BitSet(0);
-  private boolean isCheckScheduled;
 
-  AbandonedRoutes(
-      ClusterContext cluster, LoopTime time, DataSender sender, LongSupplier idAllocator) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
-    this.idAllocator = idAllocator;
+  AbandonedRoutes(OutputLog outputs) {
+    this.outputs = outputs;
   }
 
   /**
    * Stops waiting for the messages of {@code shard} to {@code slot} with ids below {@code nextId}.
    */
   void add(int slot, int shard, long nextId) {
-    Unresolved member = findOrAdd(slot, cluster.getView().getGeneration(slot));
-    member.abandonedBeforeIds.put(shard, nextId);
-    member.syncId = 0;
+    if (!endIdsBySlot.containsKey(slot)) {
+      endIdsBySlot.put(slot, new Int2LongOpenHashMap(1));
+      outputs.awaitMarkers(slot, () -> remove(slot));
+    }
+    outputs.addMarker(slot);
+    endIdsBySlot.get(slot).put(shard, nextId);
     flaggedShards.set(shard);
-    scheduleCheck();
   }
 
   boolean containsShardOf(ActorKey key) {
-    return !unresolved.isEmpty() && flaggedShards.get(ShardTable.getShard(key));
+    return !endIdsBySlot.isEmpty() && flaggedShards.get(ShardTable.getShard(key));
   }
 
   /** Returns whether message {@code id} of {@code shard} was abandoned at {@code slot}. */
   boolean contains(int slot, int shard, long id) {
-    return unresolved.stream()
-        .anyMatch(member -> member.slot == slot && id < member.abandonedBeforeIds.get(shard));
-  }
-
-  void handleSynced(int slot, long id) {
-    if (unresolved.removeIf(member -> member.slot == slot && member.syncId == id)) {
-      updateFlaggedShards();
-    }
+    Int2LongOpenHashMap endIds = endIdsBySlot.get(slot);
+    return endIds != null && id < endIds.get(shard);
   }
 
   /** Hosts tell callers apart by generation, so the next one starts afresh. */
   void handleGenerationEnd() {
-    unresolved.clear();
+    endIdsBySlot.clear();
     flaggedShards.clear();
   }
 
-  private Unresolved findOrAdd(int slot, int generation) {
-    for (Unresolved member : unresolved) {
-      if (member.slot == slot && member.generation == generation) {
-        return member;
-      }
-    }
-    Unresolved member = new Unresolved(slot, generation);
-    unresolved.add(member);
-    return member;
-  }
-
-  private void scheduleCheck() {
-    if (!isCheckScheduled && !unresolved.isEmpty()) {
-      isCheckScheduled = true;
-      time.scheduleAfter(
-          CHECK_INTERVAL_NANOS,
-          () -> {
-            isCheckScheduled = false;
-            if (unresolved.removeIf(this::tryResolve)) {
-              updateFlaggedShards();
-            }
-            scheduleCheck();
-          });
-    }
-  }
-
-  /** Returns whether no member accepts what this generation sends any more, or else asks it. */
-  private boolean tryResolve(Unresolved member) {
-    View view = cluster.getView();
-    if (member.generation == 0 || view.getGeneration(member.slot) != member.generation) {
-      member.removalViewNumber =
-          member.removalViewNumber == 0 ? view.getNumber() : member.removalViewNumber;
-      return cluster.getState().settledViewNumber() >= member.removalViewNumber;
-    }
-    if (member.syncId == 0 && !cluster.isUnresponsive(member.slot)) {
-      member.syncId = idAllocator.getAsLong();
-      sender.send(member.slot, new RoutingMessages.Sync(member.syncId, false));
-    }
-    return false;
-  }
-
-  private void updateFlaggedShards() {
+  private void remove(int slot) {
+    endIdsBySlot.remove(slot);
     flaggedShards.clear();
-    unresolved.forEach(
-        member ->
-            member.abandonedBeforeIds.keySet().forEach((int shard) -> flaggedShards.set(shard)));
+    for (Int2LongOpenHashMap endIds : endIdsBySlot.values()) {
+      endIds.keySet().forEach((int shard) -> flaggedShards.set(shard));
+    }
   }
 }

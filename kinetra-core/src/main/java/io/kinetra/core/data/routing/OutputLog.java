@@ -158,6 +158,16 @@ public final class OutputLog {
     awaitAllOutput(null, callback);
   }
 
+  /** Adds an entry that {@code slot} has accepted once it has everything sent to it so far. */
+  void addMarker(int slot) {
+    add(routes.allocateId(), getMarkerSourceId(slot), ONE_WAY | slot);
+    scheduleScan();
+  }
+
+  void awaitMarkers(int slot, Runnable callback) {
+    waiters.add(new Waiter(getMarkerSourceId(slot), Long.MAX_VALUE, callback));
+  }
+
   boolean isLeaving() {
     return isLeaving;
   }
@@ -198,8 +208,9 @@ public final class OutputLog {
   /** Returns whether {@code slot} may yet return a one-way message for the shard of {@code key}. */
   boolean hasOneWayMessage(int slot, ActorKey key) {
     for (; indexedCount < entries.size(); indexedCount++) {
-      if ((entries.getLong(indexedCount) & TYPE_MASK) == ONE_WAY) {
-        oneWayTargets.add((int) entries.getLong(indexedCount));
+      long entry = entries.getLong(indexedCount);
+      if ((entry & TYPE_MASK) == ONE_WAY && getSource(entry) != getMarkerSourceId(getSlot(entry))) {
+        oneWayTargets.add((int) entry);
       }
     }
     return oneWayTargets.contains(getOneWayTarget(slot, key));
@@ -354,6 +365,11 @@ public final class OutputLog {
 
   private Peer getPeer(int slot) {
     return peers.computeIfAbsent(slot, unused -> new Peer());
+  }
+
+  /** The source ids of actors are odd. */
+  private static int getMarkerSourceId(int slot) {
+    return 2 * (slot + 1);
   }
 
   private static int getOneWayTarget(int slot, ActorKey key) {

@@ -193,6 +193,7 @@ final class RouteChanges {
   private boolean canAbandon(RouteChange change) {
     return time.getNowNanos() - change.startNanos >= ONE_WAY_FLUSH_TIMEOUT_NANOS
         || cluster.isMarkedDead(change.oldSlot)
+        || routes.getAbandoned().contains(change.oldSlot, ShardTable.getShard(change.key), 0)
         || !outputs.hasOneWayMessage(change.oldSlot, change.key);
   }
 

@@ -29,6 +29,7 @@ final class RouteTable {
   /** For each shard with a negative target, the id of the first flush. */
   private final Int2LongOpenHashMap shardFlushIds = new Int2LongOpenHashMap();
 
+  private final OutputLog outputs;
   private final AbandonedRoutes abandoned;
 
   private final IntOpenHashSet leavingSlots = new IntOpenHashSet();
@@ -44,13 +45,15 @@ final class RouteTable {
       LoopTime time,
       DataSender sender,
       EventSink events,
+      PendingRequests requests,
       int cacheCapacity) {
     this.cluster = cluster;
     this.time = time;
     this.events = events;
     cache = new RouteCache(cluster, time, sender.getLinks(), cacheCapacity);
     defaults = new DefaultRoutes(cluster, time);
-    abandoned = new AbandonedRoutes(cluster, time, sender, this::allocateId);
+    outputs = new OutputLog(cluster, time, sender, this, requests);
+    abandoned = new AbandonedRoutes(outputs);
   }
 
   /**
@@ -58,6 +61,10 @@ final class RouteTable {
    */
   int getFlags(ActorKey key) {
     return abandoned.containsShardOf(key) || cache.hasEvictedMessages() ? Envelope.OVERTAKING : 0;
+  }
+
+  OutputLog getOutputs() {
+    return outputs;
   }
 
   AbandonedRoutes getAbandoned() {
@@ -96,7 +103,7 @@ final class RouteTable {
   /**
    * Returns the slot for the next message, or {@code ~slot} of a node that must be flushed first.
    */
-  int selectSlot(ActorKey key, long id, OutputLog outputs) {
+  int selectSlot(ActorKey key, long id) {
     int cached = cache.findSlot(key, id);
     if (cached >= 0) {
       return isLeaving(cached) ? ~cached : cached;

@@ -43,9 +43,11 @@ public final class Router {
     this.time = time;
     this.sender = sender;
     maxPendingCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
-    routes = new RouteTable(cluster, time, sender, events, config.get(DataConfig.ROUTE_CACHE_SIZE));
     requests = new PendingRequests(time);
-    outputs = new OutputLog(cluster, time, sender, routes, requests);
+    routes =
+        new RouteTable(
+            cluster, time, sender, events, requests, config.get(DataConfig.ROUTE_CACHE_SIZE));
+    outputs = routes.getOutputs();
     deadLetters = new DeadLetters(cluster, time, events);
     responder = new Responder(cluster, sender, requests, outputs, deadLetters);
     routeChanges =
@@ -142,9 +144,7 @@ public final class Router {
       }
       sender.send(slot, new RoutingMessages.Synced(sync.id()));
     } else {
-      long id = ((RoutingMessages.Synced) message).id();
-      outputs.handleSynced(slot, id);
-      routes.getAbandoned().handleSynced(slot, id);
+      outputs.handleSynced(slot, ((RoutingMessages.Synced) message).id());
     }
   }
 
@@ -303,7 +303,7 @@ public final class Router {
     if (routeChanges.contains(key)) {
       return Request.NOT_IN_FLIGHT;
     }
-    int slot = routes.selectSlot(key, routes.peekId(), outputs);
+    int slot = routes.selectSlot(key, routes.peekId());
     if (slot < 0) {
       routeChanges.begin(key, ~slot);
       return Request.NOT_IN_FLIGHT;
