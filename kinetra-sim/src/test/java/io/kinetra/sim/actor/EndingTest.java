@@ -293,4 +293,26 @@ class EndingTest {
       assertAllHandledInOrder(cluster, List.of(ref));
     }
   }
+
+  @Test
+  void stopsRestartingAnActorThatNeverTakesItsMessage() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 3).start()) {
+      ActorRef<Command, Long> ref = ledger.onDemandKind.getRef("holding");
+      ledger.startScripts.put(
+          ref.getName(),
+          context -> {
+            context.holdMessages();
+            context.schedule(Duration.ofMillis(1), context::stop);
+          });
+
+      cluster.execute(0, system -> system.tell(ref, new Append(1))).runFor(Duration.ofSeconds(1));
+      assertThat(ledger.findActors(ref)).hasSizeLessThan(60);
+      cluster.runFor(Duration.ofSeconds(20));
+
+      assertThat(ledger.deadLetters)
+          .extracting(DeadLetter::reason)
+          .containsExactly(Refusal.START_FAILED);
+      assertThat(cluster.lookup(0, ref)).isEqualTo(new Outcome.Refused<>(Refusal.NOT_FOUND));
+    }
+  }
 }

@@ -53,6 +53,11 @@ public record BufferedMessage(int slot, int generation, Envelope envelope, long 
     return envelope.type() == DataMessageType.TELL || hasCaller(view);
   }
 
+  BufferedMessage createRetry() {
+    return new BufferedMessage(
+        slot, generation, envelope.createRetry(envelope.id(), 0), receivedNanos);
+  }
+
   int getSize() {
     return envelope.payload().length + OVERHEAD_BYTES;
   }

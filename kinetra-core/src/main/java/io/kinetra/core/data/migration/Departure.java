@@ -31,6 +31,9 @@ final class Departure {
     FINISHED
   }
 
+  private static final int IMMEDIATE_START_ATTEMPT_COUNT = 8;
+  private static final long BACKOFF_NANOS_PER_ATTEMPT = 1_000_000;
+
   final MovableActor actor;
   final MoveCause cause;
   final HandOverRequest request;
@@ -79,6 +82,12 @@ final class Departure {
   /** Returns whether no other member has a copy of {@link #messages}. */
   boolean isBufferOpen() {
     return phase == Phase.STOPPING || phase == Phase.STOPPED || phase == Phase.FLUSHED;
+  }
+
+  /** Returns when a successor may start, which is later if others have left the same message. */
+  long getRestartNanos() {
+    int attempt = state != null || messages.isEmpty() ? 0 : messages.element().envelope().attempt();
+    return stopNanos + BACKOFF_NANOS_PER_ATTEMPT * (attempt - IMMEDIATE_START_ATTEMPT_COUNT);
   }
 
   boolean needsTarget() {

@@ -49,11 +49,18 @@ public final class Departures {
   /** A move is postponed if a member that it needs does not answer within this time. */
   private static final long PREPARATION_TIMEOUT_NANOS = 500_000_000;
 
+  /** The same outside a drain. Requests wait for several round trips, and must not be refused. */
+  private static final long OPTIONAL_PREPARATION_TIMEOUT_NANOS = 150_000_000;
+
   private static final HandOverRequest STOP_REQUEST =
       new HandOverRequest(
           HandOverRequest.Mode.MOVE_OR_SHUT_DOWN, HandOverRequest.Urgency.FORCED, 0, false);
 
   private static final int MAX_TARGET_COUNT = 8;
+
+  /** The limit on a message's bounces and on the successors that it starts, together. */
+  private static final int MAX_START_ATTEMPT_COUNT = 200;
+
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
   private final ClusterContext cluster;
@@ -148,9 +155,10 @@ public final class Departures {
       outputs.addAnswer(actor.getKey(), getPrimary(actor));
     }
     if (request.urgency() != HandOverRequest.Urgency.FORCED) {
+      long timeoutNanos =
+          cause == MoveCause.DRAIN ? PREPARATION_TIMEOUT_NANOS : OPTIONAL_PREPARATION_TIMEOUT_NANOS;
       departure.timer =
-          time.scheduleAfter(
-              PREPARATION_TIMEOUT_NANOS, () -> finish(departure, MoveResult.POSTPONED));
+          time.scheduleAfter(timeoutNanos, () -> finish(departure, MoveResult.POSTPONED));
     }
     outputs.awaitEarlierOutput(
         actor.getKey(),
@@ -358,7 +366,8 @@ public final class Departures {
   private boolean advance(Departure departure) {
     if (departure.phase == Phase.ORPHANED && time.getNowNanos() >= departure.fenceNanos) {
       restartLocally(departure, departure.offerViewNumber);
-    } else if (departure.phase == Phase.FLUSHED) {
+    } else if (departure.phase == Phase.FLUSHED
+        && time.getNowNanos() >= departure.getRestartNanos()) {
       Outcome.Refused<?> refusal = checkSuccessor(departure);
       if (refusal == null) {
         startSuccessor(departure);
@@ -387,6 +396,11 @@ public final class Departures {
     }
     if (messages.isEmpty()) {
       return notFound;
+    }
+    messages.addFirst(messages.remove().createRetry());
+    if (messages.element().envelope().attempt() > MAX_START_ATTEMPT_COUNT) {
+      return new Outcome.Refused<>(
+          Refusal.START_FAILED, "the actor keeps stopping before its first message");
     }
     return host.isQuarantined(departure.actor.getKey())
         ? new Outcome.Refused<>(Refusal.QUARANTINED)
