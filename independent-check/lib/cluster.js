@@ -4,6 +4,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
 import { DEADLINE_MS, EVICTING_FAULTS } from "./history.js";
+import { overloadNode } from "./overload.js";
 import { Postgres } from "./postgres.js";
 import { APPLICATION_JAR, KEY_FILE, Processes, waitUntilOk } from "./processes.js";
 import { getNowMs } from "./record.js";
@@ -97,7 +98,7 @@ export class Cluster {
     console.error(`fault: ${kind} of nodes ${nodes}`);
     const startMs = getNowMs();
     this.activeStep = step;
-    const exitStatus = await this.#applyFault({ ...step, nodes });
+    const result = await this.#applyFault({ ...step, nodes });
     this.activeStep = undefined;
     /** @type {Fault} */
     const fault = {
@@ -106,7 +107,7 @@ export class Cluster {
       actor,
       startMs,
       endMs: getNowMs(),
-      exitStatus,
+      ...result,
       forwardedCount: router?.forwardedCount,
     };
     this.faults.push(fault);
@@ -124,10 +125,10 @@ export class Cluster {
   }
 
   /**
-   * Returns when the fault has ended, with the exit status of a node that it stopped.
+   * Returns when the fault has ended, with what it has observed.
    *
    * @param {Step} step
-   * @returns {Promise<number | null | undefined>}
+   * @returns {Promise<Partial<Fault>>}
    */
   async #applyFault({ kind, nodes, durationMs, disk, omitsRecover }) {
     const nodeNames = nodes.map((node) => `node-${node}`);
@@ -136,6 +137,14 @@ export class Cluster {
       case "long-pause":
         await this.#processes.pause(nodeNames, durationMs);
         break;
+      case "overload":
+        return {
+          overload: await overloadNode(
+            this.gateways.at(-1),
+            this.addresses[nodes[0] ?? 0],
+            durationMs,
+          ),
+        };
       case "store-stall":
         await this.#postgres?.pause(durationMs);
         break;
@@ -160,14 +169,14 @@ export class Cluster {
           await this.#waitUntilLive();
           await this.#runClusterCommand("recover");
         }
-        return exitStatus;
+        return { exitStatus };
       }
       default:
         this.network.postMessage({ kind, nodes });
         await sleep(durationMs);
         this.network.postMessage(undefined);
     }
-    return undefined;
+    return {};
   }
 
   /** @param {string} subcommand */

@@ -4,7 +4,7 @@
 
 /** A handler can keep the data loop's thread for 250 ms, and a full collection takes some more. */
 const MAX_DELAY_MS = 1_000;
-const QUARANTINED_ACTORS = ["harmful/stuck", "harmful/leaking"];
+const QUARANTINED_ACTORS = ["harmful/stuck", "harmful/leaking", "harmful/allocating"];
 
 /** @type {Record<string, Check>} */
 export const ISOLATION_CHECKS = {

@@ -108,6 +108,9 @@ function checkDirectory(directory) {
       ),
     );
   }
+  for (const { overload } of record.faults.filter(({ kind }) => kind === "overload")) {
+    console.log(`overload: ${JSON.stringify(overload)}`);
+  }
   const transitions = record.events.filter(({ type }) => type !== "handle");
   printCounts(
     "actors",

@@ -86,13 +86,14 @@ export class Postgres {
   }
 
   /**
-   * Runs `sql` as another client of the database.
+   * Runs `sql` as another client of the database, and returns its rows.
    *
    * @param {string} sql
    */
   async runSql(sql) {
     const address = ["-h", "127.0.0.1", "-p", `${this.#port}`, "-U", "kinetra", "postgres"];
-    await promisify(execFile)(...buildCommand("psql", ...address, "-c", sql), this.#options);
+    const command = buildCommand("psql", ...address, "--tuples-only", "-c", sql);
+    return (await promisify(execFile)(...command, this.#options)).stdout;
   }
 
   /**

@@ -63,7 +63,7 @@ export class Processes {
    */
   async run(...commandArguments) {
     const options = { cwd: this.#directory, env: { JAVA_OPTS, ...process.env } };
-    await promisify(execFile)(LAUNCHER, commandArguments, options);
+    return promisify(execFile)(LAUNCHER, commandArguments, options);
   }
 
   /**
@@ -72,6 +72,11 @@ export class Processes {
    */
   sendSignal(names, signal) {
     names.forEach((name) => this.#processes.get(name)?.child.kill(signal));
+  }
+
+  /** @param {string} name */
+  readLog(name) {
+    return readFileSync(join(this.#directory, `${name}.log`), "utf8");
   }
 
   /** @param {string} name */
@@ -117,13 +122,20 @@ export class Processes {
  * @param {string | undefined} gateway
  * @param {string} path
  */
+export function isOk(gateway, path, signal = AbortSignal.timeout(READY_TIMEOUT_MS)) {
+  return fetch(`http://${gateway}${path}`, { signal })
+    .then((response) => response.text().then(() => response.ok))
+    .catch(() => false);
+}
+
+/**
+ * @param {string | undefined} gateway
+ * @param {string} path
+ */
 export async function waitUntilOk(gateway, path) {
   const signal = AbortSignal.timeout(READY_TIMEOUT_MS);
   while (!signal.aborted) {
-    const isOk = await fetch(`http://${gateway}${path}`, { signal })
-      .then((response) => response.text().then(() => response.ok))
-      .catch(() => false);
-    if (isOk) {
+    if (await isOk(gateway, path, signal)) {
       return;
     }
     await sleep(100);

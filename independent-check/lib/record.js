@@ -38,7 +38,7 @@ import { readSegments } from "./streams/record.js";
  * @typedef {object} Fault
  * @property {"kill" | "short-pause" | "long-pause" | "split" | "one-way-split" | "drain"
  *   | "majority-loss" | "loss" | "broken-link" | "garbage" | "key-rotation" | "harmful-actor"
- *   | "store-stall" | "store-crash"} kind
+ *   | "store-stall" | "store-crash" | "overload"} kind
  * @property {number[]} nodes
  * @property {number} startMs
  * @property {number} endMs when the nodes were resumed, reconnected or started again
@@ -47,6 +47,7 @@ import { readSegments } from "./streams/record.js";
  * @property {number} [readyMs] when all nodes were ready again
  * @property {number} [agreedMs] when they also had one view, if the schedule waits for that
  * @property {number | null} [exitStatus] of a drained process
+ * @property {import("./overload.js").Overload} [overload]
  * @property {number} [forwardedCount] the frames that a router forwarded in the second before
  *
  * @typedef {object} Status one answer to `GET /v1/admin/status`

@@ -150,14 +150,26 @@ export const SCHEDULES = {
     hosts: ONE_HOST,
     steps: [
       createStep("garbage", NODES, 2_000, 1_000),
-      ...Object.entries({ throwing: 5_000, slow: 10_000, stuck: 10_000, leaking: 20_000 }).map(
-        ([name, durationMs]) => ({
-          ...createStep("harmful-actor", NODES, durationMs, 3_000),
-          actor: `harmful/${name}`,
-        }),
-      ),
+      ...Object.entries({
+        throwing: 5_000,
+        slow: 10_000,
+        stuck: 10_000,
+        leaking: 20_000,
+        allocating: 5_000,
+      }).map(([name, durationMs]) => ({
+        ...createStep("harmful-actor", NODES, durationMs, 3_000),
+        actor: `harmful/${name}`,
+      })),
       createStep("drain", [0], 0, 3_000),
       createStep("kill", [1], 0, 8_000),
+    ],
+  },
+  overload: {
+    hosts: ONE_HOST,
+    steps: [
+      createStep("overload", [0], 20_000, 2_000),
+      createStep("kill", [1], 6_000, 10_000),
+      createStep("overload", [1], 20_000, 2_000),
     ],
   },
   delivery: createDeliverySchedule("direct"),

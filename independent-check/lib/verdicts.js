@@ -4,7 +4,8 @@ import { History } from "./history.js";
 import { ISOLATION_CHECKS } from "./isolation.js";
 import { MEMBERSHIP_CHECKS } from "./membership.js";
 import { ACTOR_CHECKS } from "./actors.js";
-import { ROUTER_CHECKS, STREAM_CHECKS } from "./streams/checks.js";
+import { OVERLOAD_CHECKS } from "./overload.js";
+import { BYSTANDER_CHECKS, ROUTER_CHECKS, STREAM_CHECKS } from "./streams/checks.js";
 import { TOLERANCE_CHECKS } from "./tolerance.js";
 
 /**
@@ -51,7 +52,8 @@ function selectChecks({ faults, policy, hasStreams, delivery }) {
     ...(kinds.has("garbage") && TOLERANCE_CHECKS),
     ...(faults.some(({ forwardedCount }) => forwardedCount !== undefined) && ROUTER_CHECKS),
     ...(kinds.has("harmful-actor") && ISOLATION_CHECKS),
-    ...(hasStreams && STREAM_CHECKS),
+    ...(kinds.has("overload") && { ...OVERLOAD_CHECKS, ...BYSTANDER_CHECKS }),
+    ...(hasStreams && { ...STREAM_CHECKS, ...BYSTANDER_CHECKS }),
     ...deliveryChecks,
   };
 }

@@ -19,6 +19,7 @@ function createFixture() {
     silentActors: [],
     drainStatuses: [0],
     stoppedActors: [],
+    observations: [[true]],
   };
   const state = { ids: [1, 2], newFieldCount: 2 };
   const alarm = { firedCount: 1, firedMs: 10 };
@@ -48,6 +49,7 @@ const CASES = [
     ["deploys-lose-nothing"],
     ({ refused }) => (refused.outcome = "unknown"),
   ],
+  ["a wrong exit status", ["operations-work"], ({ phase }) => phase.observations?.push([false])],
   ["a lost reminder", ["reminders-fire-once"], ({ alarm }) => (alarm.firedCount = 0)],
   ["a repeated reminder", ["reminders-fire-once"], ({ alarm }) => (alarm.firedCount = 2)],
   ["an early reminder", ["reminders-fire-once"], ({ alarm }) => (alarm.firedMs = 9)],

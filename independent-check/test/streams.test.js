@@ -1,4 +1,4 @@
-import { ROUTER_CHECKS, STREAM_CHECKS } from "../lib/streams/checks.js";
+import { BYSTANDER_CHECKS, ROUTER_CHECKS, STREAM_CHECKS } from "../lib/streams/checks.js";
 import { testChecks } from "./support.js";
 
 /**
@@ -70,4 +70,4 @@ const CORRUPTIONS = [
   ["routers-forward", "an idle router", (f) => (f.kill.forwardedCount = 0)],
 ];
 
-testChecks({ ...STREAM_CHECKS, ...ROUTER_CHECKS }, createRecord, CORRUPTIONS);
+testChecks({ ...STREAM_CHECKS, ...BYSTANDER_CHECKS, ...ROUTER_CHECKS }, createRecord, CORRUPTIONS);

@@ -11,6 +11,8 @@ const MAX_DELAY_MS = 15_000;
 /** The time for a poll of the store, a start and a write. */
 const FIRING_MS = 10_000;
 const READER_COUNT = 8;
+/** One in this many actors also has an earlier reminder that always throws. */
+const FAILING_ALARM_INTERVAL = 200;
 const RESTARTING_ACTORS = Array.from({ length: 9 }, (_, index) => `restarting/${index}`);
 
 export class Alarms {
@@ -56,7 +58,8 @@ export class Alarms {
   }
 
   async #setReminder() {
-    const actor = `alarm/${this.reminders.length}`;
+    const index = this.reminders.length;
+    const actor = `alarm/${index % FAILING_ALARM_INTERVAL === 0 ? "failing-" : ""}${index}`;
     const dueMs = Date.now() + Math.floor(Math.random() * MAX_DELAY_MS);
     const reminder = { actor, dueMs, outcome: "disconnected" };
     this.reminders.push(reminder);

@@ -19,6 +19,7 @@ import { groupBy } from "../history.js";
  * @property {string[]} silentActors those that confirmed no save in time after it
  * @property {string[]} [stoppedActors] those that did not restart by themselves in time after it
  * @property {(number | null | undefined)[]} drainStatuses
+ * @property {[boolean, ...unknown[]][]} [observations] of the promises in `operations.js`
  *
  * @typedef {object} Reminder in the wall clock's time
  * @property {string} actor
@@ -100,6 +101,14 @@ export const DURABILITY_CHECKS = {
           ? outcome !== "refused" && finalState.firedMs >= dueMs && finalState.firedMs < readMs
           : finalState?.firedCount === 0 && outcome !== "ok";
       yield [isHeld, reminder];
+    }
+  },
+
+  *"operations-work"({ phases }) {
+    for (const { name, observations = [] } of phases) {
+      for (const [isHeld, ...evidence] of observations) {
+        yield [isHeld, name, ...evidence];
+      }
     }
   },
 

@@ -8,7 +8,7 @@ import { DEADLINE_MS, EVICTING_FAULTS, groupBy, listPairs } from "../history.js"
  */
 
 /** @type {Fault["kind"][]} */
-const PROCESS_FAULTS = ["kill", "short-pause", "long-pause"];
+const PROCESS_FAULTS = ["kill", "short-pause", "long-pause", "overload"];
 
 /**
  * Returns each pair of neighbouring segments, among those with equal keys.
@@ -55,7 +55,7 @@ function isRouteIntact(history, answered, { node, sentMs, endedMs = Infinity }) 
     (last.type !== "stop" || last.timeMs > endedMs) &&
     ![node, last.node].some((endpoint) =>
       history.hasFault(
-        [...EVICTING_FAULTS, "short-pause", "drain"],
+        [...EVICTING_FAULTS, "short-pause", "drain", "overload"],
         endpoint,
         answered.sentMs - DEADLINE_MS,
         endedMs,
@@ -89,7 +89,10 @@ export const STREAM_CHECKS = {
       }
     }
   },
+};
 
+/** @type {Record<string, Check>} */
+export const BYSTANDER_CHECKS = {
   *"bystanders-serve"(history) {
     const faults = history.faults.filter(({ kind }) => PROCESS_FAULTS.includes(kind));
     /** @type {Map<string, Request>} for each gateway and name, the last call that was answered */

@@ -13,11 +13,17 @@ final class Alarm implements DurableActor<Alarm.State, Alarm.Request, Alarm.Stat
   /** {@code firedMs} is the wall time of the last {@code onReminder}. */
   public record State(int firedCount, long firedMs) {}
 
+  /** The name of a reminder that always throws, and the prefix of the actors that set it. */
+  private static final String FAILING = "failing";
+
   @Override
   public void onMessage(
       DurableContext<State, Request, State> context, Request request, Reply<State> reply) {
     if (request.dueMs() != 0) {
       context.setReminder("alarm", Instant.ofEpochMilli(request.dueMs()));
+      if (context.getSelf().getName().startsWith(FAILING)) {
+        context.setReminder(FAILING, Instant.EPOCH);
+      }
     }
     reply.send(context.getState());
   }
@@ -25,6 +31,9 @@ final class Alarm implements DurableActor<Alarm.State, Alarm.Request, Alarm.Stat
   @Override
   public void onReminder(
       DurableContext<State, Request, State> context, String name, Instant dueTime) {
+    if (name.equals(FAILING)) {
+      throw new IllegalStateException("reminder=" + name + " always throws");
+    }
     context.persist(
         new State(context.getState().firedCount() + 1, context.getWallTime().toEpochMilli()));
   }

@@ -21,8 +21,9 @@ import java.util.List;
 
 /**
  * Exposes {@link Counter} on demand (counter), by creation (room) and with checkpoints (ledger),
- * {@link HarmfulActor}, {@link Alarm}, {@link Courier}, and {@link Journal} in the version that
- * {@code CHECK_VERSION} selects. {@code CHECK_STREAMS} adds the traffic of {@link StreamSender}.
+ * {@link HarmfulActor}, {@link Alarm}, {@link Courier}, {@link Flooder}, and {@link Journal} in the
+ * version that {@code CHECK_VERSION} selects. {@code CHECK_STREAMS} adds the traffic of {@link
+ * StreamSender}.
  */
 public final class CheckApplication implements GatewayApplication {
   private final ActorLog log = new ActorLog("actors");
@@ -47,11 +48,12 @@ public final class CheckApplication implements GatewayApplication {
           createAlarmKind("alarm").withIdleTimeout(Duration.ofSeconds(1)).toKind(),
           createAlarmKind("restarting").withRestartAfterHostLoss().toKind());
 
-  private final boolean isSecondVersion = "2".equals(System.getenv("CHECK_VERSION"));
   private final List<ActorKind<Request, Receipt>> journalKinds =
-      isSecondVersion
-          ? createJournalKinds(new Versions.Second(), "", "new-")
-          : createJournalKinds(new Versions.First(), "");
+      switch (System.getenv().getOrDefault("CHECK_VERSION", "1")) {
+        case "3" -> createJournalKinds(new Versions.Third(), "", "new-");
+        case "2" -> createJournalKinds(new Versions.Second(), "", "new-");
+        default -> createJournalKinds(new Versions.First(), "");
+      };
 
   private static DurableKind<Alarm.State, Alarm.Request, Alarm.State> createAlarmKind(String name) {
     Codec<Alarm.State> states = Codecs.forType(Alarm.State.class);
@@ -101,6 +103,7 @@ public final class CheckApplication implements GatewayApplication {
     kinds.forEach(builder::addKind);
     journalKinds.forEach(builder::addKind);
     alarmKinds.forEach(builder::addKind);
+    builder.addKind(Flooder.KIND).addKind(Flooder.WORKER_KIND);
     if (System.getenv("CHECK_COURIERS") != null) {
       courierKinds.forEach(builder::addKind);
       builder.addDeadLetterHandler(this::logDeadLetter);
@@ -144,6 +147,7 @@ public final class CheckApplication implements GatewayApplication {
             routes
                 .expose(kind)
                 .addMethod("increment", Courier.Letter.class, (caller, body) -> body));
+    routes.expose(Flooder.KIND).addMethod("flood", Flooder.Request.class, (caller, body) -> body);
     alarmKinds.forEach(
         kind -> routes.expose(kind).addMethod("set", Alarm.Request.class, (caller, body) -> body));
     journalKinds.forEach(

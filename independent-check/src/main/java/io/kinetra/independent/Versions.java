@@ -70,4 +70,34 @@ final class Versions {
       return state.newFieldCount();
     }
   }
+
+  /** Reorders the components of {@link Second}, so it must neither join it nor read its states. */
+  static final class Third implements Journal.Schema<Third.State> {
+    public record State(long newFieldCount, List<Long> ids) {}
+
+    @Override
+    public Class<State> getType() {
+      return State.class;
+    }
+
+    @Override
+    public State createEmpty() {
+      return new State(0, List.of());
+    }
+
+    @Override
+    public State append(State state, long id) {
+      return new State(state.newFieldCount() + 1, appendId(state.ids(), id));
+    }
+
+    @Override
+    public List<Long> getIds(State state) {
+      return state.ids();
+    }
+
+    @Override
+    public long getNewFieldCount(State state) {
+      return state.newFieldCount();
+    }
+  }
 }

@@ -1,0 +1,72 @@
+// Offers one node more than it can handle, and judges S9.
+import { setTimeout as sleep } from "node:timers/promises";
+
+/**
+ * @import { Check } from "./history.js"
+ *
+ * @typedef {Record<string, number>} Counts of `OK`, `UNKNOWN` and each reason of a refusal
+ * @typedef {{durationMs: number, during: Counts, afterwards: Counts}} Overload
+ */
+
+/** The calls per second that `Flooder.java` lets a node answer, if it does nothing else. */
+const CAPACITY = 5_000;
+const FLOODER_COUNT = 10;
+const RECOVERY_MS = 5_000;
+
+/**
+ * Offers `share` of the capacity for `durationMs`, and returns the outcomes of the period before.
+ *
+ * @param {string | undefined} gateway
+ * @param {string | undefined} host
+ * @param {number} share
+ * @param {number} durationMs
+ */
+async function offerLoad(gateway, host, share, durationMs) {
+  const body = JSON.stringify({ host, rate: (share * CAPACITY) / FLOODER_COUNT, durationMs });
+  /** @type {Counts} */
+  const counts = {};
+  const calls = Array.from({ length: FLOODER_COUNT }, async (_, index) => {
+    let result;
+    do {
+      const response = await fetch(`http://${gateway}/v1/actors/flooder/${index}/flood`, {
+        method: "POST",
+        body,
+      });
+      result = await response.json();
+    } while (result.reason === "overloaded");
+    for (const [outcome, count] of Object.entries(result.value?.byOutcome ?? { LOST_COUNTS: 1 })) {
+      counts[outcome] = (counts[outcome] ?? 0) + Number(count);
+    }
+  });
+  await Promise.all([...calls, sleep(durationMs)]);
+  return counts;
+}
+
+/**
+ * @param {string | undefined} gateway of another node
+ * @param {string | undefined} host
+ * @param {number} durationMs
+ * @returns {Promise<Overload>}
+ */
+export async function overloadNode(gateway, host, durationMs) {
+  await offerLoad(gateway, host, 0, 1_000);
+  await offerLoad(gateway, host, 3, durationMs);
+  const during = await offerLoad(gateway, host, 0.4, RECOVERY_MS);
+  await offerLoad(gateway, host, 0.4, RECOVERY_MS);
+  return { durationMs, during, afterwards: await offerLoad(gateway, host, 0, 0) };
+}
+
+/** @type {Record<string, Check>} */
+export const OVERLOAD_CHECKS = {
+  *"overload-answers"({ faults }) {
+    for (const overload of faults.flatMap((fault) => fault.overload ?? [])) {
+      yield [(overload.during.OK ?? 0) >= (0.7 * CAPACITY * overload.durationMs) / 1_000, overload];
+    }
+  },
+
+  *"overload-ends"({ faults }) {
+    for (const overload of faults.flatMap((fault) => fault.overload ?? [])) {
+      yield [Object.keys(overload.afterwards).join() === "OK", overload];
+    }
+  },
+};
