@@ -31,6 +31,7 @@ final class Activation {
   long startNanos;
   long stateNanos;
   long supersededNanos = Limits.NEVER;
+  boolean hasEndedBeforeSuccessor;
 
   /** The next older activation of the name that is still remembered. */
   @Nullable Activation previous;

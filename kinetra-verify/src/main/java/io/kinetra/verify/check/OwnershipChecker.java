@@ -73,13 +73,9 @@ final class OwnershipChecker {
         other != null;
         other = other.previous) {
       // One node can resume an actor, stop it and start its successor on one clock reading.
-      boolean isLocalSuccessor =
-          other.previous == activation
-              && other.process == activation.process
-              && activation.hasEnded()
-              && activation.stateNanos <= other.startNanos;
+      boolean isLaterSuccessor = other.previous == activation && activation.hasEndedBeforeSuccessor;
       if (other != activation
-          && !isLocalSuccessor
+          && !isLaterSuccessor
           && !other.hasEnded()
           && other.stateNanos <= transition.timeNanos()) {
         checkPair(transition, other, nowNanos);
@@ -136,6 +132,7 @@ final class OwnershipChecker {
     for (Activation other = successor.previous; other != null; other = other.previous) {
       if (other.supersededNanos == Limits.NEVER) {
         other.supersededNanos = nowNanos;
+        other.hasEndedBeforeSuccessor = other.hasEnded();
         if (isExclusive) {
           newlySuperseded.add(other);
           if (successor.fencingToken <= other.fencingToken) {

@@ -131,6 +131,16 @@ class OwnershipCheckerTest {
   }
 
   @Test
+  void rejectsAStartBetweenAResumptionAndItsStopWithinAnInstant() {
+    history
+        .actor(4, 4, 1, ActorEvent.SUSPENDED)
+        .actor(5, 4, 1, ActorEvent.RESUMED)
+        .actor(5, 4, 2, ActorEvent.STARTED)
+        .actor(5, 4, 1, ActorEvent.STOPPED)
+        .assertRejected(10, "S1", "resumed while");
+  }
+
+  @Test
   void rejectsAResumptionThatFollowsItsSuccessorsStartWithinAnInstant() {
     history
         .actor(4, 4, 1, ActorEvent.SUSPENDED)
