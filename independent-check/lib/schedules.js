@@ -170,6 +170,7 @@ export const SCHEDULES = {
       createStep("overload", [0], 20_000, 2_000),
       createStep("kill", [1], 6_000, 10_000),
       createStep("overload", [1], 20_000, 2_000),
+      createStep("drain", [2], 0, 3_000),
     ],
   },
   delivery: createDeliverySchedule("direct"),

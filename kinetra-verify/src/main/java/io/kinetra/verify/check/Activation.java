@@ -36,6 +36,9 @@ final class Activation {
   /** The next older activation of the name that is still remembered. */
   @Nullable Activation previous;
 
+  /** An older activation, such that all between it and this one have ended. */
+  @Nullable Activation previousUnended;
+
   Activation(Records.Name name, long fencingToken, ProcessLife process) {
     nameId = name.id();
     nameText = name.text();
@@ -54,6 +57,14 @@ final class Activation {
   /** Returns whether it has been stopped or told that it lost, at {@link #stateNanos}. */
   boolean hasEnded() {
     return state == ActorEvent.STOPPED || state == ActorEvent.LOST;
+  }
+
+  /** Returns the next older activation that has not ended. */
+  @Nullable Activation findPreviousUnended() {
+    while (previousUnended != null && previousUnended.hasEnded()) {
+      previousUnended = previousUnended.previousUnended;
+    }
+    return previousUnended;
   }
 
   /** Returns whether it runs: neither its next event, a crash nor a lease expiry has come. */

@@ -35,7 +35,12 @@ final class NameTable {
     if (transition.event() == ActorEvent.STARTED) {
       activation.startNanos = transition.timeNanos();
       activation.previous = newestByName.put(activation.nameId, activation);
-      removeExpiredPredecessors(activation, transition.timeNanos() - RETENTION_NANOS);
+      activation.previousUnended = activation.previous;
+      activation.findPreviousUnended();
+      // A name may start thousands of times a second, and this walks all that are remembered.
+      if (activation.previous != null && isInLaterSecond(activation, activation.previous)) {
+        removeExpiredPredecessors(activation, transition.timeNanos() - RETENTION_NANOS);
+      }
     } else if (activation.hasEnded()) {
       endedActivations.add(activation);
     }
@@ -46,9 +51,9 @@ final class NameTable {
     long limitNanos = nowNanos - RETENTION_NANOS;
     while (!endedActivations.isEmpty() && endedActivations.getFirst().stateNanos < limitNanos) {
       Activation newest = findNewest(endedActivations.removeFirst().nameId);
-      if (newest != null) {
+      if (newest != null && isExpired(newest, limitNanos)) {
         removeExpiredPredecessors(newest, limitNanos);
-        if (newest.previous == null && isExpired(newest, limitNanos)) {
+        if (newest.previous == null) {
           newestByName.remove(newest.nameId);
         }
       }
@@ -64,6 +69,10 @@ final class NameTable {
         activation = activation.previous;
       }
     }
+  }
+
+  private static boolean isInLaterSecond(Activation activation, Activation previous) {
+    return activation.startNanos / Limits.SECOND > previous.startNanos / Limits.SECOND;
   }
 
   private static boolean isExpired(Activation activation, long limitNanos) {

@@ -71,7 +71,7 @@ final class OwnershipChecker {
     }
     for (Activation other = names.findNewest(activation.nameId);
         other != null;
-        other = other.previous) {
+        other = other.findPreviousUnended()) {
       // One node can resume an actor, stop it and start its successor on one clock reading.
       boolean isLaterSuccessor = other.previous == activation && activation.hasEndedBeforeSuccessor;
       if (other != activation
@@ -129,19 +129,19 @@ final class OwnershipChecker {
   }
 
   private void supersedePredecessors(long nowNanos, Activation successor) {
-    for (Activation other = successor.previous; other != null; other = other.previous) {
-      if (other.supersededNanos == Limits.NEVER) {
-        other.supersededNanos = nowNanos;
-        other.hasEndedBeforeSuccessor = other.hasEnded();
-        if (isExclusive) {
-          newlySuperseded.add(other);
-          if (successor.fencingToken <= other.fencingToken) {
-            report(
-                "S1",
-                nowNanos,
-                successor,
-                "has a fencing token that is not above that of its predecessor=" + other);
-          }
+    for (Activation other = successor.previous;
+        other != null && other.supersededNanos == Limits.NEVER;
+        other = other.previous) {
+      other.supersededNanos = nowNanos;
+      other.hasEndedBeforeSuccessor = other.hasEnded();
+      if (isExclusive) {
+        newlySuperseded.add(other);
+        if (successor.fencingToken <= other.fencingToken) {
+          report(
+              "S1",
+              nowNanos,
+              successor,
+              "has a fencing token that is not above that of its predecessor=" + other);
         }
       }
     }
