@@ -152,6 +152,7 @@ export class Cluster {
         this.#postgres?.crash();
         await sleep(durationMs);
         await this.#postgres?.start();
+        await this.#postgres?.waitUntilReachable();
         break;
       case "key-rotation":
         for (const subcommand of ["add", "promote", "retire"]) {

@@ -33,18 +33,16 @@ function signalIfRunning(pid, signal) {
   }
 }
 
-/** @param {number} port */
-const formatUrl = (port) => `jdbc:postgresql://127.0.0.1:${port}/postgres?user=kinetra`;
-
 export class Postgres {
   #options = { cwd: mkdtempSync(join(tmpdir(), "kinetra-postgres-")) };
   #port;
+  #clientPort;
   #isRunning = false;
 
   /** @param {number} port */
   constructor(port) {
     this.#port = port;
-    this.url = formatUrl(port);
+    this.#clientPort = port;
     chmodSync(this.#options.cwd, 0o1777);
     const initdb = buildCommand(
       "initdb",
@@ -79,10 +77,21 @@ export class Postgres {
     this.#isRunning = true;
   }
 
+  get url() {
+    return `jdbc:postgresql://127.0.0.1:${this.#clientPort}/postgres?user=kinetra`;
+  }
+
+  /** After a crash, PgBouncer refuses its clients for up to 15 s although the server runs. */
+  async waitUntilReachable() {
+    while (!(await this.runSql("SELECT 1").catch(() => false))) {
+      await sleep(100);
+    }
+  }
+
   /** Makes `url` lead through a PgBouncer on the next port. */
   async startPooler() {
     await startPgBouncer(this.#options.cwd, this.#port + 1, this.#port);
-    this.url = formatUrl(this.#port + 1);
+    this.#clientPort = this.#port + 1;
   }
 
   /**
@@ -91,7 +100,7 @@ export class Postgres {
    * @param {string} sql
    */
   async runSql(sql) {
-    const address = ["-h", "127.0.0.1", "-p", `${this.#port}`, "-U", "kinetra", "postgres"];
+    const address = ["-h", "127.0.0.1", "-p", `${this.#clientPort}`, "-U", "kinetra", "postgres"];
     const command = buildCommand("psql", ...address, "--tuples-only", "-c", sql);
     return (await promisify(execFile)(...command, this.#options)).stdout;
   }

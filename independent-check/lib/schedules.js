@@ -162,6 +162,7 @@ export const SCHEDULES = {
       })),
       createStep("drain", [0], 0, 3_000),
       createStep("kill", [1], 0, 8_000),
+      createStep("kill", [2], 6_000, 8_000),
     ],
   },
   overload: {
@@ -181,10 +182,10 @@ export const SCHEDULES = {
     hosts: ONE_HOST.slice(0, 3),
     store: "pooled",
     steps: [
-      createStep("store-stall", [], 1_500, 1_500),
-      createStep("short-pause", [0], 500, 1_000),
+      createStep("short-pause", [0], 500, 3_000),
       ...ROLLING_RESTART.slice(0, 3),
-      createStep("short-pause", [1], 500, 1_000),
+      // It comes last, because no durable actor moves for a while afterwards.
+      createStep("store-stall", [], 1_500, 1_000),
     ],
   },
   available: {
