@@ -139,11 +139,7 @@ export class Cluster {
         break;
       case "overload":
         return {
-          overload: await overloadNode(
-            this.gateways.at(-1),
-            this.addresses[nodes[0] ?? 0],
-            durationMs,
-          ),
+          overload: await overloadNode(this, nodes[0] ?? 0, durationMs),
         };
       case "store-stall":
         await this.#postgres?.pause(durationMs);

@@ -1,11 +1,12 @@
 // Offers one node more than it can handle, and judges S9.
 import { setTimeout as sleep } from "node:timers/promises";
+import { fetchMetricSum } from "./metrics.js";
 
 /**
  * @import { Check } from "./history.js"
  *
  * @typedef {Record<string, number>} Counts of `OK`, `UNKNOWN` and each reason of a refusal
- * @typedef {{durationMs: number, during: Counts, afterwards: Counts}} Overload
+ * @typedef {{durationMs: number, during: Counts, afterwards: Counts, admitShares?: number[]}} Overload
  */
 
 /** The calls per second that `Flooder.java` lets a node answer, if it does nothing else. */
@@ -43,17 +44,36 @@ async function offerLoad(gateway, host, share, durationMs) {
 }
 
 /**
- * @param {string | undefined} gateway of another node
- * @param {string | undefined} host
+ * Returns a node's admit share in each second, which helps to explain a violation.
+ *
+ * @param {string | undefined} gateway
+ * @param {number} durationMs
+ */
+function sampleAdmitShares(gateway, durationMs) {
+  return Promise.all(
+    Array.from({ length: durationMs / 1_000 }, async (_, second) => {
+      await sleep(1_000 * second);
+      return Number((await fetchMetricSum(gateway, "kinetra_admit_share")).toFixed(2));
+    }),
+  );
+}
+
+/**
+ * @param {import("./cluster.js").Cluster} cluster
+ * @param {number} node any but the last, whose gateway controls the load
  * @param {number} durationMs
  * @returns {Promise<Overload>}
  */
-export async function overloadNode(gateway, host, durationMs) {
+export async function overloadNode({ gateways, addresses }, node, durationMs) {
+  const [gateway, host] = [gateways.at(-1), addresses[node]];
   await offerLoad(gateway, host, 0, 1_000);
-  await offerLoad(gateway, host, 3, durationMs);
+  const [admitShares] = await Promise.all([
+    sampleAdmitShares(gateways[node], durationMs),
+    offerLoad(gateway, host, 3, durationMs),
+  ]);
   const during = await offerLoad(gateway, host, 0.4, RECOVERY_MS);
   await offerLoad(gateway, host, 0.4, RECOVERY_MS);
-  return { durationMs, during, afterwards: await offerLoad(gateway, host, 0, 0) };
+  return { durationMs, during, afterwards: await offerLoad(gateway, host, 0, 0), admitShares };
 }
 
 /** @type {Record<string, Check>} */
