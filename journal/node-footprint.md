@@ -45,7 +45,7 @@ One node with a gateway, from start to ready, three runs each, alternating:
 | JDK's default archive | 4.19 / 4.33 / 4.05 s | 142 / 140 / 142 MB |
 | Application archive (26 MB) | 2.67 / 2.56 / 2.39 s | 129 / 130 / 127 MB |
 
-It saves 40% of the start. It is documented but not the default: the archive needs a training run for each JDK and
+It saves 40% of the start, and [later became the default](cold-start.md). At first it was not the default: the archive needs a training run for each JDK and
 build, which a first `demo` or `cluster up` would pay for and never use.
 
 ## Warm-up

@@ -1,11 +1,13 @@
 package io.kinetra.node.socket;
 
 /**
- * Lets the optimizing compiler use only the CPU time that other threads leave. Thirty cold JVMs
+ * Lets the optimizing compiler yield to the other threads. Thirty cold JVMs
  * otherwise compile on three of eight cores for a minute; see journal/cold-start.md.
  */
 public final class CompilerPriority {
-  private static final int NICE_OFFSET = Integer.getInteger("kinetra.compiler_nice", 19);
+  /** A safepoint can wait for the compiler's next time slice, which at 19 took over 2 s. */
+  private static final int NICE_OFFSET = 8;
+
   private static final boolean IS_RESTORABLE = ThreadPriorities.canRestore();
 
   private static boolean isLowered;

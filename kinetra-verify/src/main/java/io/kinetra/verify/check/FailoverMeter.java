@@ -15,6 +15,9 @@ final class FailoverMeter {
   /** An answer later than this after the last failure measures the callers' rate. */
   private static final long RETRY_NANOS = Limits.SECOND / 2;
 
+  /** For this long after an eviction, a call waits for the failover instead of being refused. */
+  private static final long HOLD_NANOS = Limits.SECOND;
+
   /** From this long after an eviction, a later fault is the cause of new failures. */
   private static final long AFTERMATH_NANOS = 5 * Limits.SECOND;
 
@@ -99,10 +102,12 @@ final class FailoverMeter {
    */
   private boolean isCausedBy(Loss loss, long removalNanos, NameEvent.Call call) {
     long startNanos = call.startNanos();
-    if (hosts.isFromReplies() || call.result() == RequestResult.OK) {
-      long gapNanos = call.result() == RequestResult.OK ? 0 : DEMAND_NANOS;
-      return startNanos - DEMAND_NANOS < removalNanos
-          || startNanos - gapNanos < loss.timeNanos + getFailoverNanos(loss);
+    long lastFailureNanos = loss.timeNanos + getFailoverNanos(loss);
+    if (call.result() == RequestResult.OK) {
+      return startNanos - HOLD_NANOS < removalNanos || startNanos < lastFailureNanos;
+    }
+    if (hosts.isFromReplies()) {
+      return startNanos - DEMAND_NANOS < Math.max(removalNanos, lastFailureNanos);
     }
     return startNanos - AFTERMATH_NANOS < removalNanos
         || (truth.findLastDisturbance(call.timeNanos()) <= removalNanos

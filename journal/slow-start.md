@@ -1,0 +1,37 @@
+# Slow start, and calls that go around a shedding primary
+
+## Problem
+
+A restarted process got all its shards while its JVM was cold. Their actors ran elsewhere, but every uncached call went through it.
+
+## Choices
+
+- **Who starts slowly.** A new process does. One that rejoins is warm, and reclaims its suspended actors locally only if it has its shards. In a cluster that is still forming,
+  everybody is cold, and the founder would get all the first actors.
+- **A limit.** A rolling restart of three nodes would leave all shards to one. Slow starts therefore end when they are no minority. Ending them at every drain was rejected, because a fleet's deploy needs them most.
+- **Few views.** The leader collects the requests for a step for a whole second.
+- **The route.** A moved shard keeps its former primary as the route until the view settles. That replaced the callers' timed take-over.
+- **The detour has a price.** A name on the shedding primary costs five messages instead of two. A caller therefore detours only if it has seen that primary's names run elsewhere within a minute, and
+  does not shed itself.
+- **Leaving a route needs a flush**, which costs the primary as much as a request. One answered flush now covers all its shards. Beside forwarding that reordered calls, because a flush waited only for its own shard's forward; forwarding has been removed.
+
+## Results
+
+Traced requests between the nodes that did not return, in the simulator:
+
+| Run | Build | Failed or refused |
+|---|---|---|
+| 120 nodes; 20 return and are 100 times slower for 45 s | Slow start, without the admit share | 4,369 of 138,633 |
+| | With the admit share | 0 of 138,657 |
+| 16 nodes; 4 return, and become slow once they have their shards | Detour while the primary counts as shedding | 347 of 58,651 |
+| | Also after each refusal by the gate | 0 of 58,648 |
+
+The gate refuses a few percent before a node counts as shedding. Detouring at the lowest level would have made a busy fleet detour all the time, so the refused call itself takes the other route.
+
+A shedding primary also lets new on-demand actors start elsewhere. With four of 16 nodes 300 times slower, that and other changes of the same hour took a crash's failover from 16.0 to 7.0 s in one run.
+Four later seeds gave 3.7 to 28 s, because calls to the slow primaries still timed out.
+
+## A fault on the way
+
+The view history undid only the slots in a delta's lists of changes, and so missed the steps. A joiner whose view was no longer current got a wrong shard table and rejected the next delta. The search
+showed it as about one false eviction in 300 seeds. The history now compares the slots.
