@@ -42,4 +42,5 @@ Among 16 nodes, four of them 300 times slower, the view after a crash settled in
 
 `failover_max_s` counted any failed call since the last fault: 48.8 s for the second row's run on the previous release, and 59.7 s for a return with cold JVMs in which the failover took 4.2 s. It now
 counts the names of lost hosts, for each loss. One machine's report cannot see other machines' activations, so it takes a name's host from its last reply. A first version counted slow
-replies for 3 s after the eviction, and reported 6.1 s where the last refusal came at 3.6 s.
+replies for 3 s after the eviction, and reported 6.1 s where the last refusal came at 3.6 s. It also counted the calls of machines that had been away themselves, and so
+reported 45 s in a run on ten machines, where those that had stayed saw 4.8 to 5.4 s.

@@ -71,6 +71,7 @@ class MachineReportTest {
         .usingRecursiveComparison()
         .withEqualsForType((left, right) -> Math.abs(left - right) < toleranceSeconds, Double.class)
         .isEqualTo(whole.faults().failovers());
+    assertThat(merged.faults().returns()).allMatch(figures -> figures.failedCount() == 0);
     assertThat(merged.warnings()).anyMatch(warning -> warning.contains("a sample of 500 names"));
     assertThat(merged.coverage().settledCallCount())
         .isEqualTo(whole.coverage().settledCallCount())
@@ -111,6 +112,27 @@ class MachineReportTest {
     assertThat(ReportMerger.merge(parts).violations())
         .extracting(Violation::invariant)
         .containsExactlyInAnyOrder("S6", "S10");
+  }
+
+  @Test
+  void ignoresWhatAMachineMissedWhileItWasAway() throws IOException {
+    Scenario scenario =
+        ScenarioReader.readText(
+            """
+            duration: 40s
+            cluster: {nodes: 10, machines: 5}
+            workload: {actors: 500, rate: 200}
+            faults:
+              - {at: 3s, for: 24900ms, type: partition, groups: [["0-7"], ["8-9"]]}
+              - {at: 10s, type: crash, nodes: {machines: [1]}, restart_after: 10s}
+              - {at: 29s, type: pause, nodes: ["0-1"], length: 1s}
+            """);
+    Report whole = run(scenario);
+
+    Report merged = ReportMerger.merge(checkEachMachine(scenario));
+
+    assertThat(merged.failoverMaxSeconds()).isBetween(3.0, whole.failoverMaxSeconds());
+    assertThat(merged.faults().returns().get(0).failedCount()).isZero();
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.kinetra.node.socket;
 
 /**
- * Lets the optimizing compiler yield to the other threads. Thirty cold JVMs
- * otherwise compile on three of eight cores for a minute; see journal/cold-start.md.
+ * Lets the optimizing compiler yield to the other threads. Thirty cold JVMs otherwise compile on
+ * three of eight cores for a minute; see journal/cold-start.md.
  */
 public final class CompilerPriority {
   /** A safepoint can wait for the compiler's next time slice, which at 19 took over 2 s. */

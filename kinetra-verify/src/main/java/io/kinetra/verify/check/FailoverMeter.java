@@ -45,6 +45,8 @@ final class FailoverMeter {
     Loss loss = changes.findLoss(hostKey);
     if (loss == null
         || !call.isLeased()
+        // A machine that was away has missed the failover, and its last replies are out of date.
+        || (hosts.isFromReplies() && changes.hasReturnedSince(call.node(), loss.timeNanos))
         || call.refusal() == Refusal.OVERLOADED
         || !measurement.contains(call.startNanos())
         || !truth.holdsThroughout(

@@ -104,9 +104,9 @@ final class HostChanges {
     return lossesByHost.get(hostKey);
   }
 
-  boolean isReturning(int node, long nowNanos) {
+  boolean hasReturnedSince(int node, long timeNanos) {
     Return latest = latestReturns[node];
-    return latest != null && nowNanos - latest.timeNanos < RETURN_NANOS;
+    return latest != null && latest.timeNanos > timeNanos;
   }
 
   List<Loss> getLosses() {

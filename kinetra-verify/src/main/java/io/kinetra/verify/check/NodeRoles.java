@@ -55,7 +55,9 @@ final class NodeRoles {
     BitSet excluded = findSlowNodes(timeNanos - RECOVERY_NANOS, timeNanos);
     for (int node = 0; node < nodeCount; node++) {
       // Under the available policy, the hosts include the nodes that are between two memberships.
-      boolean isReturning = processes.hasDeparted(node) || changes.isReturning(node, timeNanos);
+      boolean isReturning =
+          processes.hasDeparted(node)
+              || changes.hasReturnedSince(node, timeNanos - HostChanges.RETURN_NANOS);
       excluded.set(node, excluded.get(node) || isReturning);
     }
     if (excluded.isEmpty()

@@ -29,7 +29,8 @@ final class OverloadMeter {
   }
 
   void onFailure(NameEvent.Call call) {
-    if (call.isLookup()) {
+    // A machine that was cut off takes itself for a member until it learns of its eviction.
+    if (call.isLookup() || (hosts.isFromReplies() && !call.isLeased())) {
       return;
     }
     int host = hosts.findMemberHost(call);
