@@ -18,8 +18,9 @@ That needed no new message, because every renewal already has its own answer.
 | List the late primaries (chosen) | At most a machine's 30 in the usual case. A slow *host* delays the primaries that it has entries for |
 | Let the backup stand in for all reports | Not built. It adds a hop to every remote grant, and when a third is lost, a third of those shards lose their backup too and need the barrier anyway |
 
-`registry.pml` lets a node report at any time, with the primaries to which a `PUBLISH` is still in flight. Claims, releases and moves no longer count. The four cases hold, with 1.7, 12, 12
-and 20 million states, and ignoring the list (`MUTATE_IGNORE_PENDING`) breaks an assertion.
+`registry.pml` lets a node report at any time, with the primaries to which a `PUBLISH` is still in flight. Releases, ordinary claims and moves no longer count.
+The first version passed the four quick cases and failed the full one: a host that takes back a refused move replaces its entry by a claim, and the new primary could grant the name before that claim
+arrived. Such a claim now counts like an entry. All five cases hold, and ignoring the list or those claims breaks an assertion.
 
 The governor of the transfer rate is gone. It slowed the transfers when messages to any peer timed out, which was one more way for a bystander to delay them.
 

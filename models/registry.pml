@@ -6,7 +6,8 @@
  * remains. Every other node is taken to be leased, which is the worst case. Each view evicts, admits
  * or restarts one node, or only moves the shard, and may give the shard to any member. Nodes install
  * views at their own pace. Links are FIFO, and end with either generation. A node reports a view at
- * any time, with the primaries that have yet to acknowledge its PUBLISH; no other message counts.
+ * any time, with the primaries that have yet to acknowledge its PUBLISH, or the TRANSFER that it has
+ * repeated for that view; no other message counts.
  *
  * Checked: two activations never run at once; fencing tokens rise; and an activation resumes, or its
  * state starts a successor, only if no other has started since.
@@ -34,7 +35,12 @@
 #define ORIGIN_VIEW(origin) ((origin) / 32)
 
 /* A completed view, and a bit for each pending primary, in one byte. */
-#define IS_PENDING(to) ((to) < NODE_COUNT && links[LINK(node, (to) % NODE_COUNT)]??[PUBLISH, _, _, _])
+#define IS_IN_FLIGHT(to, type) ((to) < NODE_COUNT && links[LINK(node, (to) % NODE_COUNT)]??[type, _, _, _])
+#ifdef MUTATE_IGNORE_TRANSFER
+#define IS_PENDING(to) IS_IN_FLIGHT(to, PUBLISH)
+#else
+#define IS_PENDING(to) (IS_IN_FLIGHT(to, PUBLISH) || IS_IN_FLIGHT(to, REPEATED_TRANSFER))
+#endif
 #define REPORT (SELF.view + 8 * (IS_PENDING(0) + 2 * IS_PENDING(1) + 4 * IS_PENDING(2)))
 #ifdef MUTATE_IGNORE_PENDING
 #define COVERS_SELF(report) ((report) % 8 >= SELF.acquiredView)
@@ -44,7 +50,7 @@
 
 mtype = {
   NONE, CLAIMING, ACTIVE, OFFERED,
-  PUBLISH, CLAIM, RELEASE, GRANT, DENY, HAND_OFF, WAS_FREE, MIGRATE, MIGRATED, TRANSFER
+  PUBLISH, CLAIM, RELEASE, GRANT, DENY, HAND_OFF, WAS_FREE, MIGRATE, MIGRATED, TRANSFER, REPEATED_TRANSFER
 };
 
 /* The agreed views. A generation of 0 is a vacant slot. */
@@ -159,11 +165,11 @@ inline clearRecord() {
   SELF.predecessorToken = 0; SELF.origin = 0
 }
 
-inline sendClaim() {
+inline sendClaim(transferType) {
   SELF.claimView = SELF.view;
   if
   :: SELF.predecessorToken == 0 -> send(primary[SELF.view], CLAIM, SELF.token, SELF.evictionView)
-  :: else -> send(primary[SELF.view], TRANSFER, SELF.predecessorToken, SELF.origin)
+  :: else -> send(primary[SELF.view], transferType, SELF.predecessorToken, SELF.origin)
   fi
 }
 
@@ -171,7 +177,7 @@ inline claimAsSuccessor(previousToken, previousOrigin) {
   number = previousToken; extra = previousOrigin;
   clearRecord();
   SELF.state = CLAIMING; SELF.predecessorToken = number; SELF.origin = extra;
-  sendClaim()
+  sendClaim(TRANSFER)
 }
 
 /* Tells the source of a move its outcome; a source that was its own target frees its old entry. */
@@ -243,7 +249,7 @@ inline enterView(entered, hasNewPrimary) {
   :: hasNewPrimary && (SELF.state == ACTIVE || SELF.state == OFFERED) ->
      send(primary[entered], PUBLISH, SELF.token, 0)
 #ifndef MUTATE_GRANT_FROM_FORMER_PRIMARY
-  :: hasNewPrimary && SELF.state == CLAIMING -> sendClaim()
+  :: hasNewPrimary && SELF.state == CLAIMING -> sendClaim(REPEATED_TRANSFER)
 #endif
   :: else
   fi;
@@ -346,7 +352,7 @@ end:
      }
   :: d_step {
        IS_LEASED(node) && SELF.state == NONE && claimCount < MAX_CLAIM_COUNT ->
-       claimCount++; SELF.state = CLAIMING; sendClaim()
+       claimCount++; SELF.state = CLAIMING; sendClaim(TRANSFER)
      }
   :: d_step {
        IS_LEASED(node) && SELF.state == ACTIVE ->
@@ -454,7 +460,8 @@ inline handleMessage() {
      SELF.lastOwnerView = (extra > SELF.lastOwnerView -> extra : SELF.lastOwnerView);
      SELF.historyStartView = (number < SELF.historyStartView -> number : SELF.historyStartView)
   :: messageType == WAS_FREE && SELF.acquiredView == stamp -> SELF.wasFree = true
-  :: messageType == TRANSFER && IS_OWNER_SINCE(stamp) -> decideTransfer()
+  :: (messageType == TRANSFER || messageType == REPEATED_TRANSFER) && IS_OWNER_SINCE(stamp) ->
+     decideTransfer()
   :: messageType == MIGRATE && SELF.state == NONE ->
      claimAsSuccessor(number, ORIGIN(peer, generation[AT(SELF.view, peer)], 0))
   :: messageType == MIGRATE && SELF.state != NONE -> send(peer, MIGRATED, false, 0)

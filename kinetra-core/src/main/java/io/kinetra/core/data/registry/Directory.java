@@ -68,7 +68,7 @@ public final class Directory {
     this.sender = sender;
     tokens = new FencingTokens(cluster, new TokenFloor(output));
     shards = new OwnedShards(cluster, time);
-    history = new GrantHistory(config, cluster, time, shards, transfers);
+    history = new GrantHistory(config, cluster, time, sender, shards, transfers);
     hints = new HintStore(cluster, time, shards);
     takenNames = new TakenNames(cluster, time, sender, shards, transfers);
   }

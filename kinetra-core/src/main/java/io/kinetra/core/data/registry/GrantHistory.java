@@ -5,6 +5,7 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
@@ -32,6 +33,7 @@ final class GrantHistory {
 
   private final ClusterContext cluster;
   private final LoopTime time;
+  private final DataSender sender;
   private final OwnedShards shards;
   private final TransferQueue transfers;
   private final long windowNanos;
@@ -47,10 +49,12 @@ final class GrantHistory {
       Config config,
       ClusterContext cluster,
       LoopTime time,
+      DataSender sender,
       OwnedShards shards,
       TransferQueue transfers) {
     this.cluster = cluster;
     this.time = time;
+    this.sender = sender;
     this.shards = shards;
     this.transfers = transfers;
     windowNanos = config.get(DataConfig.RECLAIM_WINDOW);
@@ -204,6 +208,7 @@ final class GrantHistory {
     if (!batch.isEmpty()) {
       transfers.add(() -> sendHandOff(batch), true);
     }
-    return transfers.sendRequired(primary, new RegistryMessages.HandOff(segments));
+    transfers.awaitPrimary(primary);
+    return sender.send(primary, new RegistryMessages.HandOff(segments));
   }
 }

@@ -70,11 +70,15 @@ public final class Registrar<T extends Registration> {
    * node, its record is replaced without freeing the name.
    */
   public void claim(T registration, @Nullable Predecessor predecessor) {
-    T replaced = registrations.put(registration);
+    T replaced = registrations.get(registration.key);
     if (replaced != null) {
+      if (replaced.isRegistered && replaced.isPrimaryOutdated) {
+        updatePrimary(replaced);
+      }
       replaced.isRegistered = false;
       sendUnhint(replaced);
     }
+    registrations.put(registration);
     registration.predecessor = predecessor;
     hasRemoteState = true;
     sendClaim(registration);
@@ -216,10 +220,13 @@ public final class Registrar<T extends Registration> {
       return 0;
     }
     int primary = cluster.getShards().getPrimary(ShardTable.getShard(registration.key));
+    // The claim of a host's own successor is the only sign that the name is taken.
+    if (registration.isRegistered || registration.predecessor != null) {
+      transfers.awaitPrimary(primary);
+    }
     int length =
         registration.isRegistered
-            ? transfers.sendRequired(
-                primary, new RegistryMessages.Publish(registration.key, registration.token))
+            ? send(primary, new RegistryMessages.Publish(registration.key, registration.token))
             : MESSAGES_PER_CLAIM * sendClaim(registration);
     return primary == cluster.getSelfSlot() ? 0 : length;
   }

@@ -8,7 +8,6 @@ import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.wire.DataMessage;
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
 
@@ -75,10 +74,9 @@ public final class TransferQueue {
     required.addFirst(transfer);
   }
 
-  /** Sends a message without which the view does not settle for {@code primary}. */
-  int sendRequired(int primary, DataMessage message) {
+  /** Keeps the view from settling for {@code primary} until it has acknowledged the transfers. */
+  void awaitPrimary(int primary) {
     completions.addPrimary(primary);
-    return sender.send(primary, message);
   }
 
   /** Sets the rate for the transfers of a new view; call it before they are added. */
