@@ -76,7 +76,7 @@ class HttpApiTest {
         "POST /v1/actors/room/a/post     | {'text':'x','repeatCount':1} {}     | 400 | text follows",
         "POST /v1/actors/room/a/post     | null                                | 400 | requires a JSON body",
         "POST /v1/actors/room/a/post     | {                                   | 400 | invalid JSON",
-        "POST /v1/actors/room/a/refresh  | {}                                  | 404 | [count, delay, ignore, name, post, refuse, say, throw]",
+        "POST /v1/actors/room/a/refresh  | {}                                  | 404 | [count, delay, ignore, name, post, refuse, say, throw, unsaved]",
         "POST /v1/actors/room/b/name     | {}                                  | 404 | not_found",
         "POST /v1/actors/room//name      | {}                                  | 400 | name length=0",
         "POST /v1/actors/room/%FF/name   | {}                                  | 400 | UTF-8",

@@ -2,6 +2,7 @@ package io.kinetra.node;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.kinetra.core.data.DurationHistogram;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -9,6 +10,10 @@ import java.io.UncheckedIOException;
 final class StatusJson {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  static {
+    MAPPER.configOverride(DurationHistogram.class).setIsIgnoredType(true);
+  }
 
   private StatusJson() {}
 

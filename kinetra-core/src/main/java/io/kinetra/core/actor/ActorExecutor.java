@@ -49,7 +49,7 @@ public final class ActorExecutor {
     Activation<?, ?> activation = next.getActivation();
     boolean wasHoldingMessages = activation.isHoldingMessages();
     turn = next;
-    next.startNanos = startNanos;
+    next.inputNanos[0] = startNanos;
     nowNanos = startNanos;
     if (activation.executor != this) {
       activation.executor = this;
@@ -64,6 +64,7 @@ public final class ActorExecutor {
       activation.handleInput(input);
       next.handledCount++;
       nowNanos = environment.clock().readNanos();
+      next.inputNanos[next.handledCount] = nowNanos;
     } while (next.handledCount < next.inputCount
         && nowNanos - startNanos + next.extraNanos < next.quantumNanos
         && !activation.isEnded()

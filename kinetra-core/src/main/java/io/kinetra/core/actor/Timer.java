@@ -13,6 +13,7 @@ public final class Timer extends Subscription {
   private final Object callback;
 
   private long dueNanos;
+  private long latenessNanos;
 
   Timer(Scope scope, long periodNanos, Object callback) {
     super(scope);
@@ -43,7 +44,13 @@ public final class Timer extends Subscription {
     return this;
   }
 
+  /** Returns by how much the latest expiry was late. */
+  public long getLatenessNanos() {
+    return latenessNanos;
+  }
+
   void handleExpiry() {
+    latenessNanos = scope.getNanoTime() - dueNanos;
     if (isCancelled) {
       return;
     }
@@ -52,7 +59,6 @@ public final class Timer extends Subscription {
       ((Runnable) callback).run();
       return;
     }
-    long latenessNanos = scope.getNanoTime() - dueNanos;
     long skippedCount = latenessNanos < periodNanos ? 0 : latenessNanos / periodNanos;
     startAt(dueNanos + (skippedCount + 1) * periodNanos);
     ((Tick) callback).run(skippedCount, latenessNanos);

@@ -14,6 +14,10 @@ public final class Turn {
 
   final @Nullable Input[] inputs = new Input[MAX_INPUT_COUNT];
   final ObjectArrayList<Output> outputs = new ObjectArrayList<>();
+
+  /** When each handled input began; the next element is its end. */
+  final long[] inputNanos = new long[MAX_INPUT_COUNT + 1];
+
   int inputCount;
   int handledCount;
   long outputBytes;
@@ -22,7 +26,6 @@ public final class Turn {
   long wallOffsetNanos;
   long quantumNanos;
   boolean isDraining;
-  long startNanos;
   long endNanos;
   long extraNanos;
   private @Nullable Activation<?, ?> activation;
@@ -94,8 +97,8 @@ public final class Turn {
     outputBytes = 0;
   }
 
-  public long getStartNanos() {
-    return startNanos;
+  public long getStartNanos(int index) {
+    return inputNanos[index];
   }
 
   /** Returns the clock reading that followed the last handler. */
@@ -104,7 +107,7 @@ public final class Turn {
   }
 
   public long getHandlerNanos() {
-    return endNanos - startNanos + extraNanos;
+    return endNanos - inputNanos[0] + extraNanos;
   }
 
   /** Adds handler time that the clock does not show, as in the simulator. */

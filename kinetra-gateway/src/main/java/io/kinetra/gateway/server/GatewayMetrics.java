@@ -58,6 +58,9 @@ final class GatewayMetrics {
     MetricSamples samples = exporter.samples;
     samples.beginScrape();
     NodeMetrics.collect(status, samples);
+    if (status.data() != null) {
+      exporter.histograms.update(status.data().executors());
+    }
     services.forEach(service -> service.collectMetrics(samples));
     samples.addGauge(
         "kinetra_gateway_connections", "Open client connections.", connectionCount.doubleValue());
@@ -92,7 +95,10 @@ final class GatewayMetrics {
     final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final MetricSamples samples = new MetricSamples(registry);
 
+    final NodeHistograms histograms = new NodeHistograms();
+
     Exporter() {
+      registry.getPrometheusRegistry().register(histograms);
       new JvmMemoryMetrics().bindTo(registry);
       new ProcessorMetrics().bindTo(registry);
       new FileDescriptorMetrics().bindTo(registry);

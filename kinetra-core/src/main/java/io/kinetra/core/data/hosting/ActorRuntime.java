@@ -338,7 +338,9 @@ public final class ActorRuntime {
         mailboxes.getByteCount(),
         quarantine.getCount(),
         kinds.getStatuses(),
-        effects.getStatuses());
+        effects.getStatuses(),
+        outputs.requestLatencies.copy(),
+        moves.departures.copyPauses());
   }
 
   public PlacementPolicy getPlacement() {

@@ -11,6 +11,7 @@ import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataOutput;
+import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.LoopTime;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
@@ -50,6 +51,7 @@ final class Effects {
     long startedCount;
     long failedCount;
     long totalNanos;
+    final DurationHistogram latencies = new DurationHistogram();
 
     EffectQueue(String name, boolean isAsync, boolean isBatched, int maxRunningCount) {
       this.name = name;
@@ -160,7 +162,8 @@ final class Effects {
                     queue.waiting.size() + queue.unfinishedCount,
                     queue.startedCount,
                     queue.failedCount,
-                    queue.totalNanos))
+                    queue.totalNanos,
+                    queue.latencies.copy()))
         .toList();
   }
 
@@ -233,6 +236,8 @@ final class Effects {
     for (Invocation invocation : batch) {
       queue.byteCount -= invocation.size;
       queue.totalNanos += time.getNowNanos() - invocation.startNanos;
+      queue.latencies.add(
+          time.getNowNanos() - invocation.deadlineNanos + invocation.call.getTimeoutNanos());
     }
     startWaiting(queue);
   }

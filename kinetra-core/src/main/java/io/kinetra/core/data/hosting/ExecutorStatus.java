@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.core.data.DurationHistogram;
 import java.util.List;
 
 /**
@@ -9,7 +10,12 @@ import java.util.List;
  * @param quarantinedCount the names that this node refuses to start
  */
 public record ExecutorStatus(
-    long mailboxBytes, int quarantinedCount, List<KindStatus> kinds, List<EffectStatus> effects) {
+    long mailboxBytes,
+    int quarantinedCount,
+    List<KindStatus> kinds,
+    List<EffectStatus> effects,
+    DurationHistogram requestLatencies,
+    DurationHistogram movePauses) {
   /** Returns the invocations of message handlers since the process started. */
   public long sumHandledCounts() {
     return kinds.stream().mapToLong(KindStatus::handledCount).sum();

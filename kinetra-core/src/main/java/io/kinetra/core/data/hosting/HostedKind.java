@@ -1,7 +1,9 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.core.actor.Input;
 import io.kinetra.core.codec.Schema;
+import io.kinetra.core.data.DurationHistogram;
 import org.jspecify.annotations.Nullable;
 
 /** One kind's run queues and counters on this node. */
@@ -23,15 +25,26 @@ final class HostedKind {
   /** The handler time beyond that of a cheap handler, without spikes. */
   long slowHandlerNanos;
 
-  long mailboxDelayNanos;
   long failureCount;
   long overloadedCount;
+  private final DurationHistogram handlerTimes = new DurationHistogram();
+  private final DurationHistogram mailboxDelays = new DurationHistogram();
+  private final DurationHistogram tickLateness = new DurationHistogram();
 
   HostedKind(ActorKind<?, ?> kind, @Nullable Schema stateSchema, HostedActor.Listener listener) {
     movedStates = new MovedStates(stateSchema);
     this.kind = kind;
     this.listener = listener;
     isParallel = kind.isParallel();
+  }
+
+  void addInput(Input input, long startNanos, long endNanos) {
+    if (input instanceof Delivery) {
+      mailboxDelays.add(startNanos - input.getQueuedNanos());
+      handlerTimes.add(endNanos - startNanos);
+    } else if (input instanceof Input.Expiry expiry && expiry.timer.getPeriodNanos() != 0) {
+      tickLateness.add(expiry.timer.getLatenessNanos());
+    }
   }
 
   KindStatus getStatus() {
@@ -41,8 +54,11 @@ final class HostedKind {
         queuedCount,
         handledCount,
         handlerNanos,
-        mailboxDelayNanos,
+        mailboxDelays.getSumNanos(),
         failureCount,
-        overloadedCount);
+        overloadedCount,
+        handlerTimes.copy(),
+        mailboxDelays.copy(),
+        tickLateness.copy());
   }
 }

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.core.data.DurationHistogram;
+
 /**
  * The actors of one kind on one node: two current values, then totals since the process started.
  *
@@ -18,4 +20,7 @@ public record KindStatus(
     long handlerNanos,
     long mailboxDelayNanos,
     long failureCount,
-    long overloadedCount) {}
+    long overloadedCount,
+    DurationHistogram handlerTimes,
+    DurationHistogram mailboxDelays,
+    DurationHistogram tickLateness) {}

@@ -11,6 +11,7 @@ import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.TokenFloor;
@@ -41,6 +42,7 @@ final class OutputDispatcher {
 
     @Override
     protected void onReply(int hostSlot, int hostRefutation, long token, byte[] payload) {
+      requestLatencies.add(time.getNowNanos() - getStartNanos());
       Object value =
           call.getType() == Call.Type.ASK
               ? payload
@@ -59,6 +61,7 @@ final class OutputDispatcher {
     }
   }
 
+  final DurationHistogram requestLatencies = new DurationHistogram();
   private final ClusterContext cluster;
   private final LoopTime time;
   private final EventSink events;

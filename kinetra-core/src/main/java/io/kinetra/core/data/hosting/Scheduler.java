@@ -470,10 +470,8 @@ final class Scheduler implements DirectPort {
         mailbox.addFirst(input, input.getQueuedNanos());
       } else {
         mailboxes.release(actor, input);
-        if (input instanceof Delivery) {
-          messageCount++;
-          actor.hostedKind.mailboxDelayNanos += turn.getStartNanos() - input.getQueuedNanos();
-        }
+        messageCount += input instanceof Delivery ? 1 : 0;
+        actor.hostedKind.addInput(input, turn.getStartNanos(index), turn.getStartNanos(index + 1));
       }
     }
     time.advanceTo(turn.getEndNanos());

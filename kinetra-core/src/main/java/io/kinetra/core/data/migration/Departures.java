@@ -6,6 +6,7 @@ import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Departure.Phase;
@@ -93,6 +94,7 @@ public final class Departures {
 
   private int drainingNeighborCount;
 
+  private final DurationHistogram pauses = new DurationHistogram();
   private long moveCount;
 
   public Departures(
@@ -122,6 +124,10 @@ public final class Departures {
   }
 
   /** Returns the number of moves and stops that are not complete. */
+  public DurationHistogram copyPauses() {
+    return pauses.copy();
+  }
+
   public int getPendingCount() {
     return pending.size();
   }
@@ -474,6 +480,7 @@ public final class Departures {
     boolean hasMoved = departure.state != null && answer == Answer.STARTED;
     if (hasMoved) {
       moveCount++;
+      pauses.add(time.getNowNanos() - departure.stopNanos);
       events.onMove(
           time.getNowNanos(),
           actor.getKindName(),

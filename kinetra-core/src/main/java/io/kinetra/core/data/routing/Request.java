@@ -29,6 +29,10 @@ public abstract class Request {
     this.timeoutNanos = timeoutNanos;
   }
 
+  protected long getStartNanos() {
+    return deadlineNanos - timeoutNanos;
+  }
+
   /** Receives the reply of the activation with {@code token} on the member in {@code hostSlot}. */
   protected abstract void onReply(int hostSlot, int hostRefutation, long token, byte[] payload);
 
