@@ -45,9 +45,11 @@ Share of the capacity that a machine of four nodes, 300 times slower, answers in
 | 100 ms intervals, a rise that accelerates without bound | 0.91, 0.77, 0.66 | 0.95, 0.91, 0.79 |
 | The rise is bounded at 6 levels | 0.91, 0.80, 0.66 | 0.96, 0.93, 0.82 |
 | And a higher gain, which fades sooner as the queue grows | 0.98, 0.90, 0.68 | 0.98, 0.97, 0.83 |
-| 50 ms intervals, a rise of at most 4 levels (chosen) | 1.04, 1.03, 0.90 | 0.99, 0.96, 0.89 |
+| 50 ms intervals, a rise of at most 4 levels | 1.04, 1.03, 0.90 | 0.99, 0.96, 0.89 |
 | The first row with the exact inverse of the trend, `-ln(1 - trend)` | | 0.96, 0.86, 0.73 |
+| The fourth row with that inverse, and with placement on (chosen) | 0.98, 0.94, 0.78 | 0.96, 0.91, 0.88 |
 
+The last row gives up a little here for a shorter first burst: in `slow-machine.yaml` a third as many requests time out.
 The capacity is that of a closed loop, which an open one exceeds slightly by batching. What is lost at 10x is the first burst: about 2 s of work arrives before any signal can, and part of it times out.
 
 ## Slow is not broken
@@ -56,7 +58,7 @@ With the share alone, routed traffic still fell to nothing for 5 to 10 s. Each c
 
 | Reaction | Now |
 |---|---|
-| A router that shed was replaced at once, and its whole backlog was repeated through the next | Only after 5 s, when its queue is short, and only if another member answers three tests |
+| A router that shed was replaced at once, and its whole backlog was repeated through the next | Only if another member answers three tests as fast as the router once did. Waiting 5 s instead gave a slow machine a second first burst |
 | Streams found that their direct links worked, and left the routers with all that they retained | A recovery runs eight times slower while anything on its path sheds |
 | A timeout stopped the stream and searched the whole log for its messages | Only the overdue messages move, in the pass that finds them, and the stream keeps sending |
 | Each answer to a probe repeated everything | Once for each gap, or after a further timeout |
@@ -69,6 +71,7 @@ With the share alone, routed traffic still fell to nothing for 5 to 10 s. Each c
 - Duplicate segments looked like the sign of a spurious loss. Real congestion produces them too, and undoing the window on them raised a bottleneck's overflow from 0.7% to 8.8%. The sign is now a datagram that fills a gap at least 5 ms late.
 - A link's wait estimated from its window and round trip missed the timeouts of a lossy bottleneck: 723 ms in place of under 150. It is measured with a marker.
 - A router's network share rose when its only peer was a hot node, and closed that node's machine. Round trips to a peer that sheds no longer count.
+- A router limited others' frames only if they were most of its work. At ten times its capacity a minority overloads it too, and its delay stood at 2.8 s. It now asks whether the frames alone would fill half its time.
 
 ## One-way messages
 

@@ -1,6 +1,7 @@
 package io.kinetra.sim;
 
 import io.kinetra.api.Actor;
+import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
@@ -8,6 +9,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.Placement;
+import io.kinetra.api.Reply;
 import io.kinetra.core.random.SeededRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,13 +21,7 @@ import java.util.stream.IntStream;
  */
 final class SlowMachineLoad {
   static final int NODE_COUNT = 16;
-  static final ActorKind<byte[], Long> KIND =
-      ActorKind.of(
-          "echo",
-          Codecs.BYTES,
-          Codecs.LONG,
-          () ->
-              (Actor<byte[], Long>) (context, message, reply) -> reply.send((long) message.length));
+  private static final ActorKind<byte[], Long> KIND = createKind(false);
 
   private static final int CALLER_COUNT = 8;
   private static final int ACTORS_PER_NODE = 50;
@@ -62,6 +58,26 @@ final class SlowMachineLoad {
               system.scheduleAtFixedRate(
                   Duration.ofMillis(1), (index, lateness) -> sendDue(system)));
     }
+  }
+
+  static ActorKind<byte[], Long> createKind(boolean isMovable) {
+    return ActorKind.of(
+        "echo",
+        Codecs.BYTES,
+        Codecs.LONG,
+        () ->
+            new Actor<>() {
+              @Override
+              public void onMessage(
+                  ActorContext<byte[], Long> context, byte[] message, Reply<Long> reply) {
+                reply.send((long) message.length);
+              }
+
+              @Override
+              public byte[] saveState() {
+                return isMovable ? new byte[0] : null;
+              }
+            });
   }
 
   void setRate(double callsPerSecond) {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.verify.report.Report;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,13 +17,14 @@ class SlowMachineTest {
   private static final int[] SLOW_NODES = {12, 13, 14, 15};
 
   private SimulatedCluster cluster;
+  private boolean isMovable;
 
   private void startCluster(boolean isRouted) {
     cluster =
         SimulatedCluster.builder(1, SlowMachineLoad.NODE_COUNT)
             .setMachineCount(4)
             .setConfig("link.router_threshold", isRouted ? "0" : "1000000000")
-            .addApplication(builder -> builder.addKind(SlowMachineLoad.KIND))
+            .addApplication(builder -> builder.addKind(SlowMachineLoad.createKind(isMovable)))
             .start();
   }
 
@@ -79,6 +83,45 @@ class SlowMachineTest {
 
     assertThat(large.measure(Duration.ofSeconds(3)).answeredShare()).isBetween(0.2, 0.5);
     assertThat(small.getAnsweredShare()).isGreaterThan(0.999);
+  }
+
+  @Test
+  void replacesARouterThatIsSlowOnAHealthyMachine() {
+    startCluster(true);
+    int router = IntStream.of(SLOW_NODES).boxed().min(Comparator.comparing(this::getSlot)).get();
+    SlowMachineLoad neighbours =
+        new SlowMachineLoad(
+            cluster, 900, IntStream.of(SLOW_NODES).filter(node -> node != router).toArray());
+    neighbours.setRate(1_000);
+
+    slowDown(router);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(neighbours.measure(Duration.ofSeconds(10)).answeredShare()).isGreaterThan(0.999);
+  }
+
+  @Test
+  void anOverloadedNodeTakesNoActorsAndGivesSomeAway() {
+    isMovable = true;
+    startCluster(false);
+    SlowMachineLoad load = new SlowMachineLoad(cluster, 100, IntStream.range(0, 16).toArray());
+    slowDown(12);
+    load.setRate(24_000);
+    int initialCount = countActors(12);
+
+    for (int second = 0; second < 20; second++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      assertThat(countActors(12)).isLessThanOrEqualTo(initialCount);
+    }
+    assertThat(countActors(12)).isLessThan(initialCount);
+  }
+
+  private int getSlot(int node) {
+    return cluster.getProcess(node).getClusterState().selfSlot();
+  }
+
+  private int countActors(int node) {
+    return cluster.getProcess(node).getDataLoop().getStatus().actorCount();
   }
 
   private void slowDown(int... nodes) {

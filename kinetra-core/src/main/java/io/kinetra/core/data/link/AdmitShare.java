@@ -22,7 +22,6 @@ final class AdmitShare {
 
   private double level;
   private long expiryNanos;
-  private long sheddingStartNanos;
   private long sheddingEndNanos;
 
   static double toShare(int level) {
@@ -33,7 +32,6 @@ final class AdmitShare {
     level = Math.max(0, Math.min(newLevel, MAX_LEVEL));
     expiryNanos = level == 0 ? 0 : nowNanos + EXPIRY_NANOS;
     if (level >= SHEDDING_LEVEL) {
-      sheddingStartNanos = isShedding(nowNanos) ? sheddingStartNanos : nowNanos;
       sheddingEndNanos = nowNanos + SHEDDING_NANOS;
     }
   }
@@ -46,11 +44,6 @@ final class AdmitShare {
 
   int getLevel(long nowNanos) {
     return (int) getExactLevel(nowNanos);
-  }
-
-  /** Returns for how long {@link #isShedding} has been true, or 0. */
-  long getSheddingNanos(long nowNanos) {
-    return isShedding(nowNanos) ? nowNanos - sheddingStartNanos : 0;
   }
 
   /** Returns whether a considerable share was refused within the last second. */

@@ -37,7 +37,8 @@ final class BacklogMonitor {
   private long localRttNanos;
 
   private long remoteRttNanos;
-  private long forwardingLead;
+  private long emptyForwardedCount;
+  private long emptyReceivedCount;
   private long baseRttNanos = UNKNOWN;
   private long promptNanos;
   private long sampleStartNanos;
@@ -70,13 +71,14 @@ final class BacklogMonitor {
       emptyNanos = nowNanos;
       localRttNanos = 0;
       remoteRttNanos = 0;
-      forwardingLead = computeForwardingLead();
+      emptyForwardedCount = counters.forwardedFrameCount;
+      emptyReceivedCount = counters.receivedMessageCount;
     }
     delayNanos = Math.min(nowNanos - emptyNanos, Math.max(localRttNanos, remoteRttNanos));
     node.addDelay(nowNanos, delayNanos);
     if (isBehind) {
       // A hot node must not close its machine, so it limits others only if they are its load.
-      network.addDelay(nowNanos, computeForwardingLead() > forwardingLead ? delayNanos : 0);
+      network.addDelay(nowNanos, isForwardingTheLoad(nowNanos - emptyNanos) ? delayNanos : 0);
     } else if (sampleCount >= NETWORK_SAMPLE_COUNT) {
       network.addDelay(nowNanos, computeNetworkDelayNanos(nowNanos));
     } else {
@@ -94,8 +96,14 @@ final class BacklogMonitor {
     return delayNanos > ShareController.TARGET_NANOS || node.share.isShedding(nowNanos);
   }
 
-  private long computeForwardingLead() {
-    return counters.forwardedFrameCount - FRAMES_PER_MESSAGE * counters.receivedMessageCount;
+  /**
+   * Returns whether the frames in the backlog arrived at over half the rate that fills the loop.
+   */
+  private boolean isForwardingTheLoad(long busyNanos) {
+    double frameCount = (double) (counters.forwardedFrameCount - emptyForwardedCount);
+    double totalCount =
+        frameCount + FRAMES_PER_MESSAGE * (counters.receivedMessageCount - emptyReceivedCount);
+    return 2 * frameCount * busyNanos > totalCount * (busyNanos - delayNanos);
   }
 
   private long computeNetworkDelayNanos(long nowNanos) {

@@ -41,6 +41,8 @@ final class Link {
   /** Until then the peer is this node's router only as a last resort. */
   long avoidanceEndNanos;
 
+  long nextTrialNanos;
+
   /** Present while the peer fails as a router. */
   RouterSelector.@Nullable Trial trial;
 

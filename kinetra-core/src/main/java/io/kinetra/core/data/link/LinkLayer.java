@@ -148,11 +148,6 @@ public final class LinkLayer implements Loop {
     return table.isShedding(slot) || selector.isMachineBehind(slot);
   }
 
-  /** Returns whether this node has been shedding for several seconds. */
-  public boolean isOverloaded() {
-    return table.isOverloaded(table.getState().selfSlot());
-  }
-
   /** Returns how long all of this node's recent input has waited to be read. */
   public long getInputDelayNanos() {
     return table.backlog.node.getDelayNanos();

@@ -14,8 +14,6 @@ final class LinkTable {
   /** Separates retransmission timers and prompt acks from lazy acks and backed-off probes. */
   private static final long NEAR_HORIZON_NANOS = 64_000_000;
 
-  private static final long LASTING_NANOS = 5_000_000_000L;
-
   final LinkCounters counters = new LinkCounters();
 
   final BufferPool pool = new BufferPool();
@@ -180,26 +178,14 @@ final class LinkTable {
   }
 
   boolean isShedding(int slot) {
-    AdmitShare share = findShare(slot);
-    return share != null && share.isShedding(nowNanos);
-  }
-
-  /** Returns whether the member in {@code slot} has shed for longer than a burst explains. */
-  boolean isOverloaded(int slot) {
-    AdmitShare share = findShare(slot);
-    return share != null && share.getSheddingNanos(nowNanos) > LASTING_NANOS;
+    return slot == state.selfSlot()
+        ? backlog.node.share.isShedding(nowNanos)
+        : slot >= 0 && sheddingSlots.get(slot) && getGate(slot).share.isShedding(nowNanos);
   }
 
   /** Returns whether a late ack from {@code slot} has probably waited in a queue of either end. */
   boolean isEitherEndSlow(int slot) {
     return backlog.isSlow(nowNanos) || isShedding(slot);
-  }
-
-  private @Nullable AdmitShare findShare(int slot) {
-    if (slot == state.selfSlot()) {
-      return backlog.node.share;
-    }
-    return slot >= 0 && sheddingSlots.get(slot) ? getGate(slot).share : null;
   }
 
   /** Returns whether the link to {@code slot} has delivered its first {@code position} bytes. */

@@ -59,6 +59,10 @@ final class PathEstimator {
     return smoothedRttTicks;
   }
 
+  int getMinRttTicks() {
+    return minRttTicks;
+  }
+
   /** Returns by how much a datagram may be overtaken without counting as lost. */
   int getReorderTicks() {
     return MIN_REORDER_TICKS + rttDeviationTicks;

@@ -4,6 +4,7 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.link.Frames;
+import io.kinetra.core.wire.link.StreamHeader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -22,6 +23,8 @@ final class RouterSelector {
   private static final int UNRESOLVED = -2;
   private static final int NO_ROUTER = -1;
   private static final int REQUIRED_TEST_COUNT = 3;
+  private static final long SLACK_NANOS = 1_000_000;
+  private static final long TRIAL_INTERVAL_NANOS = 1_000_000_000;
   private static final long AVOIDANCE_NANOS = 30_000_000_000L;
   private static final long BEHIND_NANOS = 2_000_000_000;
   private static final long REVIEW_INTERVAL_NANOS = 100_000_000;
@@ -29,10 +32,12 @@ final class RouterSelector {
   /** The tests of one member as the replacement of a failing router. */
   static final class Trial {
     final Link candidate;
+    final long startNanos;
     int testCount;
     long testEndPosition;
 
-    Trial(Link candidate) {
+    Trial(Link candidate, long startNanos) {
+      this.startNanos = startNanos;
       this.candidate = candidate;
     }
   }
@@ -40,7 +45,7 @@ final class RouterSelector {
   private final LinkTable table;
   private final OutgoingStreams outgoing;
   private final Transport transport;
-  private final int nodesPerRouter;
+  private final LinkConfig config;
   private final WireWriter testFrame = new WireWriter(1).writeByte(Frames.NODE_SHARES);
   private View view = View.EMPTY;
   private @Nullable MachineTable machines;
@@ -57,7 +62,7 @@ final class RouterSelector {
     this.table = table;
     this.outgoing = outgoing;
     this.transport = transport;
-    nodesPerRouter = config.nodesPerRouter();
+    this.config = config;
   }
 
   /**
@@ -183,18 +188,18 @@ final class RouterSelector {
     if (machine == ownMachine && router.isLocalHopSlow(table.nowNanos)) {
       ownMachineBehindEndNanos = table.nowNanos + BEHIND_NANOS;
     }
-    // If a replacement sheds too, the forwarding itself is the load.
     boolean needsReplacement =
         router.isStalled
-            || (table.isOverloaded(router.slot)
-                && router.slot == getCandidate(machine, otherMachine, 0));
+            || (table.isShedding(router.slot) && table.nowNanos >= router.nextTrialNanos);
     int slot =
         needsReplacement
             ? chooseRouter(machine, otherMachine, /* skipsFailing= */ true)
             : NO_ROUTER;
     if (slot == NO_ROUTER) {
       router.trial = null;
-    } else if (slot == table.getState().selfSlot() || advanceTrial(router, slot)) {
+    } else if (slot == table.getState().selfSlot()
+        ? router.isStalled
+        : advanceTrial(router, slot)) {
       router.trial = null;
       preferRouter(slot, machine, otherMachine);
     } else {
@@ -208,13 +213,21 @@ final class RouterSelector {
     Trial trial =
         router.trial != null && router.trial.candidate == candidate
             ? router.trial
-            : new Trial(candidate);
+            : new Trial(candidate, table.nowNanos);
     router.trial = trial;
     if (candidate.ackedBytes < trial.testEndPosition) {
       return false;
     }
     if (trial.testCount++ == REQUIRED_TEST_COUNT) {
-      return true;
+      // An idle member of a slow machine answers too, but not as fast as the router once did.
+      long promptNanos =
+          StreamHeader.toNanos(router.path.getMinRttTicks()) * 3 / 2
+              + SLACK_NANOS
+              + (candidate.trunk == null ? 0 : config.routerFlushDelayNanos());
+      router.trial = null;
+      router.nextTrialNanos = table.nowNanos + TRIAL_INTERVAL_NANOS;
+      return router.isStalled
+          || table.nowNanos - trial.startNanos <= REQUIRED_TEST_COUNT * promptNanos;
     }
     candidate.isHop = true;
     outgoing.enqueueFrame(candidate, testFrame, Frames.NO_BYTES, 0, 0, /* canWait= */ false);
@@ -246,11 +259,14 @@ final class RouterSelector {
     int bestPenalty = Integer.MAX_VALUE;
     for (int attempt = 0; attempt <= memberCount && bestPenalty > 0; attempt++) {
       int slot = getCandidate(machine, otherMachine, attempt);
+      // A node cannot test itself.
+      int penalty =
+          getPenalty(slot) + (skipsFailing && slot == table.getState().selfSlot() ? 1 : 0);
       if (!table.getState().deadSlots().contains(slot)
           && (machine != ownMachine || isLocal(slot))
           && !(skipsFailing && isFailing(slot))
-          && getPenalty(slot) < bestPenalty) {
-        bestPenalty = getPenalty(slot);
+          && penalty < bestPenalty) {
+        bestPenalty = penalty;
         bestSlot = slot;
       }
     }
@@ -260,7 +276,7 @@ final class RouterSelector {
   /** Returns the router that is dealt to {@code otherMachine}, and then the other members. */
   private int getCandidate(int machine, int otherMachine, int attempt) {
     IntArrayList slots = getMachines().getSlots(machine);
-    int routerCount = (slots.size() - 1) / nodesPerRouter + 1;
+    int routerCount = (slots.size() - 1) / config.nodesPerRouter() + 1;
     int firstIndex = (machine + otherMachine) % routerCount;
     return slots.getInt(
         attempt == 0 ? firstIndex : (routerCount + firstIndex + attempt - 1) % slots.size());

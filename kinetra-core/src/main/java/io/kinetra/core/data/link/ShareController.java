@@ -21,6 +21,8 @@ final class ShareController {
   /** The levels added for a prediction that exceeds the target by one horizon. */
   private static final double GAIN = 8;
 
+  private static final double MAX_TREND = 0.85;
+
   /** After this many intervals without a queue, the share rises by ever larger steps. */
   private static final int CAUTIOUS_INTERVAL_COUNT = 3;
 
@@ -60,9 +62,12 @@ final class ShareController {
     }
     emptyIntervalCount = 0;
     double trend = (double) (minDelayNanos - referenceDelayNanos) / elapsedNanos;
-    double predictedNanos =
-        Math.min(minDelayNanos, MAX_COUNTED_NANOS)
-            + Math.max(-1, Math.min(trend, 1)) * HORIZON_NANOS;
+    // A queue that is offered r times its capacity has the trend 1 - 1/r.
+    double excess =
+        trend > 0 && minDelayNanos > TARGET_NANOS
+            ? -StrictMath.log(1 - Math.min(trend, MAX_TREND))
+            : Math.max(-1, Math.min(trend, 1));
+    double predictedNanos = Math.min(minDelayNanos, MAX_COUNTED_NANOS) + excess * HORIZON_NANOS;
     // The head of a long queue was admitted before the latest steps, and says little about them.
     double weight = Math.min(1, (double) REACTION_NANOS / minDelayNanos);
     return weight * GAIN * (predictedNanos - TARGET_NANOS) / HORIZON_NANOS;

@@ -70,7 +70,7 @@ final class LoadExchange implements LoadBalancer.Peers {
       slot = all.set(index, all.getInt(drawnCount));
       all.set(drawnCount++, slot);
     }
-    return isPeer(slot) && !cluster.isUnresponsive(slot) ? slot : -1;
+    return isPeer(slot) && !cluster.isUnresponsive(slot) && !cluster.isShedding(slot) ? slot : -1;
   }
 
   @Override

@@ -45,6 +45,8 @@ public final class PlacementPolicy implements Drain.Planner {
   /** A node whose overload lasts gives this part of its load away in each round. */
   private static final int RELIEF_DIVISOR = 100;
 
+  private static final long LASTING_OVERLOAD_NANOS = 10_000_000_000L;
+
   /** Both sides of a pair may propose, and the first proposal may only start a measurement. */
   private static final int PROPOSALS_PER_MOVE = 4;
 
@@ -67,6 +69,7 @@ public final class PlacementPolicy implements Drain.Planner {
   private final Colocation colocation;
   private final Donor donor;
   private long lastRoundNanos;
+  private long keptUpNanos;
   private long lastMoveCount;
 
   public PlacementPolicy(
@@ -89,6 +92,7 @@ public final class PlacementPolicy implements Drain.Planner {
     this.hosts = hosts;
     this.counters = counters;
     lastRoundNanos = time.getNowNanos();
+    keptUpNanos = lastRoundNanos;
     isEnabled = config.get(PlacementConfig.IS_ENABLED);
     int maxPairCount = config.get(PlacementConfig.MAX_PAIR_COUNT);
     int moveRate = config.get(PlacementConfig.MOVE_RATE);
@@ -187,8 +191,11 @@ public final class PlacementPolicy implements Drain.Planner {
         || (nowNanos - lastRoundNanos < IDLE_ROUND_NANOS && !isBusy())) {
       return;
     }
-    if (cluster.isShedding(cluster.getSelfSlot())) {
+    boolean isShedding = cluster.isShedding(cluster.getSelfSlot());
+    if (isShedding) {
       balancer.noteShedding(nowNanos);
+    } else {
+      keptUpNanos = nowNanos;
     }
     lastRoundNanos = nowNanos;
     int actorCount = registrar.getCount();
@@ -207,18 +214,24 @@ public final class PlacementPolicy implements Drain.Planner {
       lastMoveCount = counters.getMoveCount();
       balancer.noteMoves(nowNanos);
     }
-    if (mover.isClusterStable()) {
-      balancer.runRound(nowNanos);
-      colocation.checkAnchors();
-      relieveOverload(nowNanos);
+    if (!mover.isClusterStable()) {
+      return;
     }
+    if (isShedding) {
+      relieveOverload(nowNanos);
+    } else {
+      balancer.runRound(nowNanos);
+    }
+    colocation.checkAnchors();
   }
 
   /** A node that sheds is full however few messages it handles, so no peer would ask for any. */
   private void relieveOverload(long nowNanos) {
-    int slot = sender.getLinks().isOverloaded() ? exchange.drawSlot(false) : -1;
+    int slot = nowNanos - keptUpNanos > LASTING_OVERLOAD_NANOS ? exchange.drawSlot(false) : -1;
     if (slot >= 0) {
-      Load moved = donor.donate(slot, meter.getLoad().cost() / RELIEF_DIVISOR, 0);
+      Load load = meter.getLoad();
+      int divisor = Math.max(1, Math.min(RELIEF_DIVISOR, load.actorCount() / 2));
+      Load moved = donor.donate(slot, load.cost() / divisor, 0);
       balancer.handleDonation(nowNanos, slot, moved);
     }
   }

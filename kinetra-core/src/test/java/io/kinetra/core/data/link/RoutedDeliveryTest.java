@@ -176,6 +176,26 @@ class RoutedDeliveryTest {
     assertThat(traffic.wasStalled).isFalse();
   }
 
+  @ParameterizedTest(name = "firstPausedIndex={0}")
+  @ValueSource(ints = {0, 10})
+  void repeatsNothingAndKeepsItsPathsWhileAMachineOrItsNodesPause(int firstPausedIndex) {
+    Traffic traffic = new Traffic(1, ALWAYS_ROUTED);
+    traffic.sendUniformly(50, 300);
+    for (int index = firstPausedIndex; index < NODES_PER_MACHINE; index++) {
+      traffic.network.getNode(index).pause(1_500 * MILLISECOND);
+    }
+
+    traffic.sendUniformly(50, 2_500);
+    traffic.network.runFor(SECOND);
+
+    traffic.assertAllDelivered();
+    long routedCount = traffic.sumCounter(LinkStatus::routedMessageCount);
+    assertThat(routedCount).as("of about 93,300 remote messages").isGreaterThan(92_500);
+    assertThat(traffic.sumCounter(LinkStatus::droppedFrameCount)).isZero();
+    // Two routers forward each message, and at most one ack or probe for it.
+    assertThat(traffic.sumCounter(LinkStatus::forwardedFrameCount)).isLessThan(4 * routedCount);
+  }
+
   @Test
   void returnsToTheRoutersAlthoughTheDirectLinkIsNeverEmpty() {
     Traffic traffic = new Traffic(1, ALWAYS_ROUTED);
