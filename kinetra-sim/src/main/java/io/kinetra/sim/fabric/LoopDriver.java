@@ -26,11 +26,6 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     void deliver(L loop, long localNanos);
   }
 
-  private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
-
-  /** What the kernel charges a buffer for each datagram beyond its payload. */
-  private static final int BUFFER_OVERHEAD_BYTES = 768;
-
   /** The time for which a data loop reads datagrams between two polls, as on a real node. */
   private static final long MAX_DATA_RECEIVE_NANOS = 3_000_000;
 
@@ -42,11 +37,10 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   private final ProcessClock clock;
   private final ArrayDeque<Input<L>> priorityInputs = new ArrayDeque<>(4);
   private final ArrayDeque<Input<L>> inputs = new ArrayDeque<>(4);
-  private final ArrayDeque<Datagram> receiveBuffer = new ArrayDeque<>(4);
+  private final ReceiveQueue receiveBuffer = new ReceiveQueue();
   private @Nullable L loop;
   private EventSink events = EventSink.NONE;
   private LoopObserver observer = LoopObserver.NONE;
-  private int bufferedBytes;
   private long busyUntilNanos;
   private long totalCpuNanos;
   private boolean isRunnable = true;
@@ -112,11 +106,9 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
       runPass(nowNanos, datagram);
       return true;
     }
-    if (bufferedBytes + getBufferSize(datagram) > RECEIVE_BUFFER_BYTES) {
+    if (!receiveBuffer.tryAdd(datagram, socket.isSharingMemory(datagram.sourceNode))) {
       return false;
     }
-    bufferedBytes += getBufferSize(datagram);
-    receiveBuffer.add(datagram);
     wakeAt(nowNanos);
     return true;
   }
@@ -134,10 +126,9 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   void stop() {
     pause();
     socket.bind(null);
-    for (Datagram datagram : receiveBuffer) {
-      socket.recordDrop(partition.getNowNanos(), datagram, DropReason.NO_PROCESS);
+    while (!receiveBuffer.isEmpty()) {
+      socket.recordDrop(partition.getNowNanos(), receiveBuffer.removeNext(), DropReason.NO_PROCESS);
     }
-    receiveBuffer.clear();
   }
 
   /** Makes the loop run a pass at {@code timeNanos}, or when it is next idle. */
@@ -228,9 +219,7 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     long endNanos =
         channel == Channel.DATA ? busyUntilNanos + MAX_DATA_RECEIVE_NANOS : Long.MAX_VALUE;
     while (!receiveBuffer.isEmpty() && busyUntilNanos <= endNanos) {
-      Datagram datagram = receiveBuffer.remove();
-      bufferedBytes -= getBufferSize(datagram);
-      deliver(target, nowNanos, localNanos, datagram);
+      deliver(target, nowNanos, localNanos, receiveBuffer.removeNext());
     }
   }
 
@@ -259,9 +248,5 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
     } else if (wakeNanos != getScheduledNanos()) {
       partition.schedule(this, wakeNanos);
     }
-  }
-
-  private static int getBufferSize(Datagram datagram) {
-    return datagram.bytes.length + BUFFER_OVERHEAD_BYTES;
   }
 }

@@ -78,7 +78,11 @@ final class BacklogMonitor {
     node.addDelay(nowNanos, delayNanos);
     if (isBehind) {
       // A hot node must not close its machine, so it limits others only if they are its load.
-      network.addDelay(nowNanos, isForwardingTheLoad(nowNanos - emptyNanos) ? delayNanos : 0);
+      network.addDelay(
+          nowNanos,
+          isForwardingTheLoad(nowNanos - emptyNanos)
+              ? delayNanos
+              : Math.min(delayNanos, ShareController.TARGET_NANOS / 4));
     } else if (sampleCount >= NETWORK_SAMPLE_COUNT) {
       network.addDelay(nowNanos, computeNetworkDelayNanos(nowNanos));
     } else {

@@ -35,6 +35,10 @@ final class ShareController {
   private long minDelayNanos;
   private long lastDelayNanos;
   private long referenceDelayNanos;
+
+  /** For how long the delay has been above the target. */
+  private long excessNanos;
+
   private int emptyIntervalCount;
 
   /** Returns the least delay of the last complete interval. */
@@ -56,6 +60,7 @@ final class ShareController {
   }
 
   private double computeStep(long elapsedNanos) {
+    excessNanos = minDelayNanos > TARGET_NANOS ? excessNanos + elapsedNanos : 0;
     if (minDelayNanos == 0) {
       emptyIntervalCount = Math.min(emptyIntervalCount + 1, CAUTIOUS_INTERVAL_COUNT + MAX_RISE);
       return -Math.max(1, emptyIntervalCount - CAUTIOUS_INTERVAL_COUNT);
@@ -69,7 +74,8 @@ final class ShareController {
             : Math.max(-1, Math.min(trend, 1));
     double predictedNanos = Math.min(minDelayNanos, MAX_COUNTED_NANOS) + excess * HORIZON_NANOS;
     // The head of a long queue was admitted before the latest steps, and says little about them.
-    double weight = Math.min(1, (double) REACTION_NANOS / minDelayNanos);
+    double weight =
+        Math.min(1, (double) REACTION_NANOS / Math.max(1, Math.min(minDelayNanos, excessNanos)));
     return weight * GAIN * (predictedNanos - TARGET_NANOS) / HORIZON_NANOS;
   }
 }
