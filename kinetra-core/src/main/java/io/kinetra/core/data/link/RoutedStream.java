@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * around.
  */
 final class RoutedStream {
+  private static final int MAX_LATE_TICK_COUNT = 40;
+
   /** The peer's slot and generation; see {@link Frames}. */
   final long endpoint;
 
@@ -27,6 +29,9 @@ final class RoutedStream {
   boolean isRepeatRequested;
 
   boolean isDropped;
+
+  /** By how much the last ack was overdue. On a long path, so is the next. */
+  int lateTickCount;
 
   /** Present while an ack is overdue. */
   @Nullable Recovery recovery;
@@ -73,10 +78,17 @@ final class RoutedStream {
   /** Applies an ack of further messages; the wait for the next overdue one starts anew. */
   void advanceAck(long ackSequence, int probeTickCount) {
     ackedSequence = ackSequence;
+    lateTickCount =
+        recovery == null
+            ? 0
+            : Math.min(lateTickCount + Math.max(0, recovery.tickCount), MAX_LATE_TICK_COUNT);
     if (oldMessages != null) {
       oldMessages.removeIf(message -> message.sequence() < ackSequence);
       oldMessages = oldMessages.isEmpty() ? null : oldMessages;
-      recovery = oldMessages == null || recovery == null ? null : new Recovery(probeTickCount);
+      recovery =
+          oldMessages == null || recovery == null
+              ? null
+              : new Recovery(lateTickCount, probeTickCount);
     }
   }
 
@@ -94,7 +106,8 @@ final class RoutedStream {
     /** The ticks for which the link has been known to work. */
     int workingLinkTickCount;
 
-    Recovery(int firstProbeTick) {
+    Recovery(int lateTickCount, int firstProbeTick) {
+      tickCount = -lateTickCount;
       nextProbeTick = firstProbeTick;
     }
   }

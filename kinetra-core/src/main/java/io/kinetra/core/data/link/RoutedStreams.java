@@ -255,6 +255,7 @@ final class RoutedStreams implements MachineRouter.Listener {
       table.counters.routedTimeoutCount++;
       stream.recovery =
           new RoutedStream.Recovery(
+              stream.lateTickCount,
               selector.isPathSlow(stream.getSlot()) ? MIN_PROBE_TICK_COUNT : 0);
       recoveringSlots.set(stream.getSlot());
     }

@@ -20,6 +20,8 @@ final class Donor {
   /** A donation looks at about this many actors, which takes under a millisecond. */
   private static final int SAMPLE_SIZE = 1_024;
 
+  private static final long COLLECTION_NANOS = 25_000_000_000L;
+
   /** One answer to a request for load. */
   private final class Donation {
     final int slot;
@@ -74,6 +76,7 @@ final class Donor {
   private final LoadMeter meter;
   private final Mover mover;
   private final Predicate<PlacedActor> isHeldByMachine;
+  private long collectionEndNanos;
 
   Donor(
       ClusterContext cluster,
@@ -92,6 +95,18 @@ final class Donor {
     this.isHeldByMachine = isHeldByMachine;
   }
 
+  void handleView(ShardTable previous) {
+    ShardTable shards = cluster.getShards();
+    for (int slot = 0;
+        slot < cluster.getView().getSlotCount() && registrar.getCount() > 0;
+        slot++) {
+      if (cluster.getView().isOccupied(slot)
+          && (!shards.hasSameMember(slot, previous) || previous.getView().isStarting(slot))) {
+        collectionEndNanos = time.getNowNanos() + COLLECTION_NANOS;
+      }
+    }
+  }
+
   /**
    * Starts to move groups that cost at most {@code maxCost} together; returns their load. Actors
    * whose primary is the target go first, because callers then reach them in one hop, and those
@@ -104,7 +119,12 @@ final class Donor {
     List<? extends PlacedActor> sample = registrar.listSample(random.nextInt(), SAMPLE_SIZE);
     Donation donation = new Donation(slot, maxCost, maxIdleCount);
     donation.addGroups(sample, primary -> primary == slot);
-    if (donation.actorCount == 0) { // Otherwise the target first asks other donors for the same.
+    // A target that has gained shards first collects their actors from all donors.
+    boolean isCollecting =
+        cluster.getView().isStarting(slot)
+            || (time.getNowNanos() < collectionEndNanos
+                && !cluster.isShedding(cluster.getSelfSlot()));
+    if (donation.actorCount == 0 && !isCollecting) {
       donation.addGroups(sample, primary -> primary != cluster.getSelfSlot());
       donation.addGroups(sample, primary -> true);
     }

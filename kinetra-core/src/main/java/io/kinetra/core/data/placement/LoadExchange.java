@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * application version.
  */
 final class LoadExchange implements LoadBalancer.Peers {
+  /** The first backup of a shard may have been away too. */
+  private static final int BACKUP_COUNT = 3;
+
   private final ClusterContext cluster;
 
   private final DataSender sender;
@@ -62,7 +65,7 @@ final class LoadExchange implements LoadBalancer.Peers {
    */
   @Override
   public int drawSlot(boolean isUnderloaded) {
-    int slot = isUnderloaded && random.nextInt(4) == 0 ? drawBackup() : -1;
+    int slot = isUnderloaded && random.nextInt(2) == 0 ? drawBackup() : -1;
     IntArrayList all = getSlots();
     if (!isPeer(slot) && !all.isEmpty()) {
       drawnCount %= all.size();
@@ -89,7 +92,7 @@ final class LoadExchange implements LoadBalancer.Peers {
     for (int i = 0; i < ShardTable.SHARD_COUNT; i++) {
       int shard = (first + i) % ShardTable.SHARD_COUNT;
       if (shards.getPrimary(shard) == cluster.getSelfSlot()) {
-        return shards.findBackup(shard);
+        return shards.findBackup(shard, random.nextInt(BACKUP_COUNT));
       }
     }
     return -1;

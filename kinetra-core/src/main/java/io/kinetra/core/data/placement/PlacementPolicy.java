@@ -174,6 +174,7 @@ public final class PlacementPolicy implements Drain.Planner {
 
   public void handleView(ShardTable previous) {
     exchange.handleView();
+    donor.handleView(previous);
     balancer.retainPeers(
         slot -> cluster.getShards().hasSameMember(slot, previous) && exchange.isPeer(slot));
     if (previous.getView().getMemberCount() == 0) {
