@@ -63,6 +63,7 @@ final class Admission {
             && (message.isRequest() ? canAnswerInTime(actor, message) : !hasStandingQueue(actor));
     if (!isAdmitted) {
       actor.hostedKind.overloadedCount++;
+      links.noteRefusal(message.callerSlot);
     }
     return isAdmitted;
   }

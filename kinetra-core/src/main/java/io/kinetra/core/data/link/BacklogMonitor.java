@@ -29,6 +29,7 @@ final class BacklogMonitor {
   final ShareController network = new ShareController();
 
   private final LinkCounters counters;
+  private final RefusalCost refusals = new RefusalCost();
   private boolean hadUnreadInput;
   private long emptyNanos;
   private long delayNanos;
@@ -50,6 +51,7 @@ final class BacklogMonitor {
   }
 
   void addRoundTrip(long nowNanos, long rttNanos, boolean isRemote, boolean isPeerShedding) {
+    refusals.addDatagram(nowNanos);
     if (!isRemote) {
       localRttNanos = rttNanos;
       return;
@@ -75,7 +77,7 @@ final class BacklogMonitor {
       emptyReceivedCount = counters.receivedMessageCount;
     }
     delayNanos = Math.min(nowNanos - emptyNanos, Math.max(localRttNanos, remoteRttNanos));
-    node.addDelay(nowNanos, delayNanos);
+    node.addDelay(nowNanos, Math.max(delayNanos, refusals.finishTurn(nowNanos, counters)));
     if (isBehind) {
       // A hot node must not close its machine, so it limits others only if they are its load.
       network.addDelay(

@@ -148,6 +148,11 @@ public final class LinkLayer implements Loop {
     return table.isShedding(slot) || selector.isMachineBehind(slot);
   }
 
+  /** Notes that a full mailbox has refused a message from the member in {@code slot}. */
+  public void noteRefusal(int slot) {
+    table.counters.refusedMessageCount += slot == table.getState().selfSlot() ? 0 : 1;
+  }
+
   /** Returns how long all of this node's recent input has waited to be read. */
   public long getInputDelayNanos() {
     return table.backlog.node.getDelayNanos();

@@ -7,6 +7,8 @@ import io.kinetra.core.random.SeededRandom;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BacklogMonitorTest {
   private final LinkCounters counters = new LinkCounters();
@@ -48,6 +50,21 @@ class BacklogMonitorTest {
     runTurns(1_000, true, millis -> 200 + Math.min(0, counters.forwardedFrameCount++));
 
     assertThat(maxNetworkLevel).isGreaterThan(AdmitShare.LEVELS_PER_HALVING);
+  }
+
+  @ParameterizedTest(name = "readMicros={0}, isShedding={1}")
+  @CsvSource({"20, false", "800, true"})
+  void shedsOnlyIfTheMailboxesRefusalsTakeMuchOfItsTime(int readMicros, boolean isShedding) {
+    for (int millis = 0; millis < 1_000; millis++) {
+      nowNanos += MILLISECOND;
+      monitor.addRoundTrip(nowNanos - readMicros * 1_000L, MILLISECOND, true, false);
+      monitor.addRoundTrip(nowNanos, MILLISECOND, true, false);
+      counters.receivedMessageCount += 10;
+      counters.refusedMessageCount += 9;
+      monitor.addTurn(nowNanos, false);
+    }
+
+    assertThat(monitor.node.share.getLevel(nowNanos) > 0).isEqualTo(isShedding);
   }
 
   @Test
