@@ -1,6 +1,6 @@
-# S7: name=session-2 did not answer node=5 (unavailable); all 13 calls since time_ns=35918485086 had failed although a quorum had been well connected, with no new fault since time_ns=35574184134
+# Hosts that cannot serve must stay out of the view.
 version: 1
-name: small
+name: delayed-hosts-return-2
 seed: 417022166
 duration: 101s
 cluster: {nodes: 25, machines: 25}

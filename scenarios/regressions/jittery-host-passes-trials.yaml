@@ -1,6 +1,6 @@
-# S7: name=session-1 did not answer node=2 (unknown); all 92 calls since time_ns=36167798004 had failed although a quorum had been well connected, with no new fault since time_ns=36007184134
+# A host behind seconds of jitter must fail its trials.
 version: 1
-name: small
+name: jittery-host-passes-trials
 seed: 417017155
 duration: 71s
 cluster: {nodes: 4, machines: 4}

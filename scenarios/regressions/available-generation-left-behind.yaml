@@ -1,6 +1,6 @@
-# S2: node=8 generation=17395 was evicted by view number=17399 although it had been healthy for 10 s
+# A side removes a generation whose node has merged into another side, which evicts nobody.
 version: 1
-name: small
+name: available-generation-left-behind
 seed: 417009095
 duration: 86s
 cluster: {nodes: 14, machines: 7}

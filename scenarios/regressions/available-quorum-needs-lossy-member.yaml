@@ -1,6 +1,6 @@
-# S2: node=21 generation=3 was evicted by view number=5 although it had been healthy for 10 s
+# A side must not wait for a quorum that needs a member which loses most datagrams.
 version: 1
-name: small
+name: available-quorum-needs-lossy-member
 seed: 417029211
 duration: 93s
 cluster: {nodes: 41, machines: 2}

@@ -1,6 +1,6 @@
-# S7: name=session-51 did not answer node=42 (unavailable); all 16 calls since time_ns=21580545840 had failed although a quorum had been well connected, with no new fault since time_ns=20299184134
+# Slow hosts are idle after their eviction, which must not let them return at once.
 version: 1
-name: small
+name: slow-hosts-return-at-once
 seed: 417000061
 duration: 90s
 cluster: {nodes: 48, machines: 48}

@@ -1,6 +1,6 @@
-# S7: name=session-217 did not answer node=30 (unknown); all 8 calls since time_ns=20498623554 had failed although a quorum had been well connected, with no new fault since time_ns=18592184134
+# Hosts behind a long delay must stay out of the view.
 version: 1
-name: small
+name: delayed-hosts-return-1
 seed: 417002083
 duration: 87s
 cluster: {nodes: 42, machines: 4}

@@ -1,6 +1,6 @@
-# S7: name=session-5 did not answer node=22 (unavailable); all 8 calls since time_ns=41632175195 had failed although a quorum had been well connected, with no new fault since time_ns=40757184134
+# Hosts behind seconds of jitter must be evicted together, and stay out.
 version: 1
-name: small
+name: jittery-hosts-return
 seed: 417039190
 duration: 75s
 cluster: {nodes: 34, machines: 17}

@@ -1,6 +1,6 @@
-# S7: name=session-32 did not answer node=2 (unknown); all 82 calls since time_ns=18537516503 had failed although a quorum had been well connected, with no new fault since time_ns=12776690875
+# A starved leader answers between its long turns, which must not restart its eviction.
 version: 1
-name: small
+name: slow-leader-keeps-role
 seed: 417009235
 duration: 95s
 cluster: {nodes: 3, machines: 3}

@@ -1,6 +1,6 @@
-# S2: node=4 generation=2 was evicted by view number=3427 although it had been healthy for 10 s
+# A side must not wait for a quorum that needs its impaired members.
 version: 1
-name: small
+name: available-quorum-needs-delayed-members
 seed: 417015112
 duration: 88s
 cluster: {nodes: 31, machines: 31}

@@ -1,6 +1,6 @@
-# S7: name=session-27 did not answer node=8 (unknown); all 69 calls since time_ns=25469801031 had failed although a quorum had been well connected, with no new fault since time_ns=18708948975
+# Hosts that cannot serve must stay out of the view.
 version: 1
-name: small
+name: delayed-hosts-return-3
 seed: 417032105
 duration: 55s
 cluster: {nodes: 14, machines: 14}

@@ -1,6 +1,6 @@
-# S7: name=session-0 did not answer node=0 (overloaded); all 850 calls since time_ns=10967007366 had failed although a quorum had been well connected, with no new fault since time_ns=10862184134
+# A delayed path without loss must not close its link's window.
 version: 1
-name: small
+name: delayed-host-refuses-as-overloaded
 seed: 417001134
 duration: 81s
 cluster: {nodes: 3, machines: 3}

@@ -1,6 +1,6 @@
-# S7: name=session-4 did not answer node=3 (overloaded); all 250 calls since time_ns=22897123698 had failed although a quorum had been well connected, with no new fault since time_ns=22384184134
+# Slow hosts make progress in a few seconds, which must not clear their impairment.
 version: 1
-name: small
+name: slow-hosts-with-good-seconds
 seed: 417017091
 duration: 106s
 cluster: {nodes: 7, machines: 7}
