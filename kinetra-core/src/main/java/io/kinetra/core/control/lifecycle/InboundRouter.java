@@ -13,20 +13,16 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.transport.DatagramHeader;
-import io.kinetra.core.wire.ConsensusMessages.CatchUpRequest;
-import io.kinetra.core.wire.ConsensusMessages.Decision;
 import io.kinetra.core.wire.ContractMessages;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.ControlMessageType;
 import io.kinetra.core.wire.Fragment;
 import io.kinetra.core.wire.JoinMessages.JoinRequest;
 import io.kinetra.core.wire.JoinMessages.SnapshotPage;
-import io.kinetra.core.wire.JoinMessages.SnapshotRequest;
 import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import io.kinetra.core.wire.JoinMessages.Welcome;
 import io.kinetra.core.wire.MembershipMessages.Ping;
 import io.kinetra.core.wire.ViewMessage;
-import io.kinetra.core.wire.ViewRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,7 +182,7 @@ final class InboundRouter {
     } else if (message instanceof ContractMessages.ContractPage page) {
       memory.getContracts().handlePage(nowNanos, memory.getClusterId(), source, page);
     } else if (lifecycle.getSession() != null) {
-      routeToMember(nowNanos, source, message, lifecycle.getSession());
+      lifecycle.getSession().handleAnonymousMessage(nowNanos, source, message);
     } else if (lifecycle.getJoiner() != null) {
       routeToJoiner(nowNanos, source, message, lifecycle.getJoiner());
     }
@@ -205,23 +201,6 @@ final class InboundRouter {
         && header.getClusterId() == memory.getClusterId()
         && (!(message instanceof JoinRequest request)
             || request.clusterName().equals(context.identity().clusterName()));
-  }
-
-  private static void routeToMember(
-      long nowNanos, NodeAddress source, ControlMessage message, MemberSession session) {
-    if (message instanceof Decision decision) {
-      session.handleDecision(nowNanos, source, decision);
-    } else if (message instanceof ViewNotice notice) {
-      session.handleNotice(nowNanos, source, notice);
-    } else if (message instanceof JoinRequest request) {
-      session.handleJoinRequest(nowNanos, source, request);
-    } else if (message instanceof ViewRequest request) {
-      session.handleViewRequest(nowNanos, request);
-    } else if (message instanceof CatchUpRequest request) {
-      session.getLearner().sendDecision(nowNanos, source, request.view(), /* isRequested= */ true);
-    } else if (message instanceof SnapshotRequest request) {
-      session.getAdmissions().handleSnapshotRequest(nowNanos, source, request);
-    }
   }
 
   private void routeToJoiner(

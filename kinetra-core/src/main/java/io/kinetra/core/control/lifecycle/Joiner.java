@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Joiner implements JoinAttempt {
   private static final long REQUEST_INTERVAL_NANOS = 400 * Durations.MILLISECOND;
-  private static final long SLOW_REQUEST_INTERVAL_NANOS = Durations.SECOND;
   private static final long PREFERENCE_NANOS = 2 * Durations.SECOND;
 
   /** The first requests after a contact repeat quickly, so that a loss does not miss the batch. */
@@ -47,8 +46,7 @@ final class Joiner implements JoinAttempt {
   /** The leader forgets a request after 1.6 s, and then needs a moment to decide and to welcome. */
   private static final long ADMISSION_TIMEOUT_NANOS = 2_500 * Durations.MILLISECOND;
 
-  /** After this long without a notice, the cluster may be gone. */
-  private static final long CLUSTER_TIMEOUT_NANOS = 10 * Durations.SECOND;
+  private static final long DOWNLOAD_TIMEOUT_NANOS = 5 * Durations.SECOND;
 
   private final ControlContext context;
   private final ClusterMemory memory;
@@ -103,7 +101,7 @@ final class Joiner implements JoinAttempt {
 
   @Override
   public boolean isAdmitted(long nowNanos) {
-    return nowNanos - welcomeNanos < CLUSTER_TIMEOUT_NANOS / 2;
+    return nowNanos - welcomeNanos < DOWNLOAD_TIMEOUT_NANOS;
   }
 
   /**
@@ -150,10 +148,6 @@ final class Joiner implements JoinAttempt {
     if (decision != null) {
       context.messenger().sendToCluster(memory.getClusterId(), source, decision);
     }
-  }
-
-  private boolean isClusterUnreachable(long nowNanos) {
-    return nowNanos - lastNoticeNanos > CLUSTER_TIMEOUT_NANOS;
   }
 
   @Override
@@ -299,8 +293,7 @@ final class Joiner implements JoinAttempt {
             ? contact
             : NodeAddress.NONE;
     hasContactAnswered = false;
-    long intervalNanos =
-        isClusterUnreachable(nowNanos) ? SLOW_REQUEST_INTERVAL_NANOS : REQUEST_INTERVAL_NANOS;
+    long intervalNanos = REQUEST_INTERVAL_NANOS;
     if ((seenViewNumber > 0 || nowNanos < preferenceEndNanos)
         && fastRequestCount++ < FAST_REQUEST_COUNT) {
       intervalNanos = FAST_REQUEST_INTERVAL_NANOS;

@@ -23,10 +23,13 @@ import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.model.ViewHistory.FencedView;
 import io.kinetra.core.wire.ConsensusMessages.Accept;
 import io.kinetra.core.wire.ConsensusMessages.Accepted;
+import io.kinetra.core.wire.ConsensusMessages.CatchUpRequest;
 import io.kinetra.core.wire.ConsensusMessages.Decision;
 import io.kinetra.core.wire.ConsensusMessages.Prepare;
 import io.kinetra.core.wire.ConsensusMessages.Promise;
+import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.JoinMessages.JoinRequest;
+import io.kinetra.core.wire.JoinMessages.SnapshotRequest;
 import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import io.kinetra.core.wire.Report;
 import io.kinetra.core.wire.Report.Intent;
@@ -136,14 +139,6 @@ final class MemberSession {
     return notices;
   }
 
-  Learner getLearner() {
-    return learner;
-  }
-
-  AdmissionService getAdmissions() {
-    return admissions;
-  }
-
   /** Returns whether this generation is over; it must not be used any further. */
   boolean hasEnded() {
     return hasEnded;
@@ -177,7 +172,24 @@ final class MemberSession {
     leases.handleMessage(nowNanos, slot, message, leader);
   }
 
-  void handleDecision(long nowNanos, NodeAddress source, Decision decision) {
+  /** Handles a message that is valid from any process of the cluster. */
+  void handleAnonymousMessage(long nowNanos, NodeAddress source, ControlMessage message) {
+    if (message instanceof Decision decision) {
+      handleDecision(nowNanos, source, decision);
+    } else if (message instanceof ViewNotice notice) {
+      handleNotice(nowNanos, source, notice);
+    } else if (message instanceof JoinRequest request) {
+      handleJoinRequest(nowNanos, source, request);
+    } else if (message instanceof ViewRequest request && leader != null) {
+      leader.handleViewRequest(nowNanos, request);
+    } else if (message instanceof CatchUpRequest request) {
+      learner.sendDecision(nowNanos, source, request.view(), /* isRequested= */ true);
+    } else if (message instanceof SnapshotRequest request) {
+      admissions.handleSnapshotRequest(nowNanos, source, request);
+    }
+  }
+
+  private void handleDecision(long nowNanos, NodeAddress source, Decision decision) {
     ViewDelta delta = learner.learn(nowNanos, source, decision, acceptor.getAcceptedValue());
     if (delta != null) {
       long remainingNanos =
@@ -193,7 +205,7 @@ final class MemberSession {
     }
   }
 
-  void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
+  private void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
     if (notice.containsReceiver(getGeneration())) {
       learner.noteNewerView(nowNanos, source, notice.view().number());
     }
@@ -222,7 +234,7 @@ final class MemberSession {
     }
   }
 
-  void handleJoinRequest(long nowNanos, NodeAddress source, JoinRequest request) {
+  private void handleJoinRequest(long nowNanos, NodeAddress source, JoinRequest request) {
     boolean isDirect = source.equals(request.address());
     if (isDirect) {
       admissions.answerJoinRequest(nowNanos, request);
@@ -249,12 +261,7 @@ final class MemberSession {
   void sendViewRequest(long nowNanos, ViewRequest request) {
     if (leader == null) {
       context.send(getLeaderAddress(), request);
-    }
-    handleViewRequest(nowNanos, request);
-  }
-
-  void handleViewRequest(long nowNanos, ViewRequest request) {
-    if (leader != null) {
+    } else {
       leader.handleViewRequest(nowNanos, request);
     }
   }

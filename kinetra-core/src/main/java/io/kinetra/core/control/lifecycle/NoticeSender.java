@@ -14,10 +14,9 @@ import it.unimi.dsi.fastutil.objects.ObjectList;
 final class NoticeSender {
   private static final long INVITATION_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
   private static final long SWEEP_INTERVAL_NANOS = 2 * Durations.SECOND;
-  private static final long SWEEP_RETRY_NANOS = 50 * Durations.MILLISECOND;
   private static final int SWEEP_COUNT = 3;
 
-  /** Each invitation brings a full-size request, so a slice every 8 ms draws 3 MB/s. */
+  /** Each invitation starts an entry test, whose first probes have full size. */
   private static final int SWEEP_SLICE_SIZE = 16;
 
   private static final long SWEEP_SLICE_NANOS = 8 * Durations.MILLISECOND;
@@ -30,7 +29,6 @@ final class NoticeSender {
   private long nextSweepNanos;
   private long quorumWithheldUntilNanos;
   private int remainingSliceCount;
-  private long sliceNanos;
   private int lostCursor;
   private int seedCursor;
 
@@ -62,7 +60,7 @@ final class NoticeSender {
     }
     boolean isSweep = remainingSliceCount > 0;
     remainingSliceCount -= isSweep ? 1 : 0;
-    nextInvitationNanos = nowNanos + (isSweep ? sliceNanos : INVITATION_INTERVAL_NANOS);
+    nextInvitationNanos = nowNanos + (isSweep ? SWEEP_SLICE_NANOS : INVITATION_INTERVAL_NANOS);
     inviteEvictedAddresses(nowNanos, isSweep ? SWEEP_SLICE_SIZE : 1);
     ObjectList<NodeAddress> seeds = memory.getSeeds();
     for (int i = 0; i < seeds.size(); i++) {
@@ -81,9 +79,7 @@ final class NoticeSender {
     if (nowNanos >= nextSweepNanos && slot >= 0 && view.getEvictedAddress(slot).equals(address)) {
       nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
       int vacantCount = view.getSlotCount() - view.getMemberCount();
-      int sliceCount = (vacantCount + SWEEP_SLICE_SIZE - 1) / SWEEP_SLICE_SIZE;
-      remainingSliceCount = SWEEP_COUNT * sliceCount;
-      sliceNanos = Math.max(SWEEP_SLICE_NANOS, SWEEP_RETRY_NANOS / sliceCount);
+      remainingSliceCount = SWEEP_COUNT * (vacantCount / SWEEP_SLICE_SIZE + 1);
       nextInvitationNanos = nowNanos;
     }
   }
