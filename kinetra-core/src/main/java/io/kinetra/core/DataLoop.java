@@ -9,8 +9,8 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.DataOutput;
-import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.SlowStart;
@@ -73,18 +73,15 @@ public final class DataLoop implements Loop {
     Config config = MemoryLimits.applyTo(settings, driver.getMaxHeapBytes());
     Dispatcher dispatcher = new Dispatcher();
     links = new LinkLayer(identity, config, transport, dispatcher, events);
-    time = new LoopTime(nowNanos);
-    cluster = new ClusterContext(time, links);
-    DataSender sender = new DataSender(config, cluster, links);
-    slowStart = new SlowStart(cluster, time, output);
+    DataContext context = DataContext.create(config, links, events, output, nowNanos);
+    time = context.time();
+    cluster = context.cluster();
+    slowStart = new SlowStart(context);
     viewGate = new ViewGate(cluster, dispatcher);
-    transfers = new TransferQueue(config, cluster, time, sender, output);
-    directory = new Directory(config, cluster, time, sender, transfers, output);
-    router = new Router(config, cluster, time, sender, events);
-    actors =
-        new ActorRuntime(
-            identity, config, catalog, driver, cluster, time, sender, events, router, directory,
-            transfers, output);
+    transfers = new TransferQueue(context);
+    directory = new Directory(context, transfers);
+    router = new Router(context);
+    actors = new ActorRuntime(context, identity, catalog, driver, router, directory, transfers);
     inbound = new InboundBatch(router, actors, dispatcher::rejectMalformed);
     progress = new ProgressReporter(nowNanos);
   }

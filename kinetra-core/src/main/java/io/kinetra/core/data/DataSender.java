@@ -1,7 +1,6 @@
 package io.kinetra.core.data;
 
 import io.kinetra.core.codec.WireWriter;
-import io.kinetra.core.config.Config;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
@@ -13,16 +12,10 @@ public final class DataSender {
   private final ClusterContext cluster;
   private final LinkLayer links;
   private final WireWriter writer = new WireWriter();
-  private final long maxPayloadBytes;
 
-  public DataSender(Config config, ClusterContext cluster, LinkLayer links) {
+  public DataSender(ClusterContext cluster, LinkLayer links) {
     this.cluster = cluster;
     this.links = links;
-    maxPayloadBytes = config.get(DataConfig.MAX_MESSAGE_SIZE);
-  }
-
-  public LinkLayer getLinks() {
-    return links;
   }
 
   /** Queues {@code message} for {@code slot}; returns its encoded length. */
@@ -50,10 +43,6 @@ public final class DataSender {
    */
   public boolean canDeliverDirectly(int slot) {
     return slot == cluster.getSelfSlot() && !links.hasLocalMessages();
-  }
-
-  public boolean isOversized(int payloadLength) {
-    return payloadLength > maxPayloadBytes;
   }
 
   private int encode(DataMessage message) {

@@ -4,23 +4,18 @@ import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.View;
 
 /** Asks for a starting member's next share of shards once it has kept up with the present one. */
-public final class SlowStart {
+public final class SlowStart extends DataComponent {
   private static final long SAMPLE_INTERVAL_NANOS = 100_000_000;
 
   /** The consecutive samples without shedding that each step needs. */
   private static final int REQUIRED_SAMPLE_COUNT = 15;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataOutput output;
   private boolean isScheduled;
   private int shardStep;
   private int sampleCount;
 
-  public SlowStart(ClusterContext cluster, LoopTime time, DataOutput output) {
-    this.cluster = cluster;
-    this.time = time;
-    this.output = output;
+  public SlowStart(DataContext context) {
+    super(context);
   }
 
   /** Begins to sample if the current view withholds shards from this node. */

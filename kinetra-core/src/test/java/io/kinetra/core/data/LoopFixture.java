@@ -60,9 +60,9 @@ public final class LoopFixture {
     public void onStalled(int slot) {}
   }
 
-  public final LoopTime time = new LoopTime(1_000_000_000);
+  public final DataContext context;
+  public final LoopTime time;
   public final ClusterContext cluster;
-  public final DataSender sender;
 
   /** The members that receive no datagram. */
   public final BitSet unreachableSlots = new BitSet();
@@ -89,8 +89,11 @@ public final class LoopFixture {
 
   public LoopFixture(int slotCount) {
     peers = IntStream.range(0, slotCount).mapToObj(Peer::new).toList();
-    cluster = new ClusterContext(time, peers.get(0).links);
-    sender = new DataSender(Config.DEFAULT, cluster, peers.get(0).links);
+    context =
+        DataContext.create(
+            Config.DEFAULT, peers.get(0).links, EventSink.NONE, output, 1_000_000_000);
+    time = context.time();
+    cluster = context.cluster();
   }
 
   /**

@@ -9,8 +9,8 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.migration.MoveResult;
 import io.kinetra.core.data.migration.PendingStart;
@@ -25,13 +25,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, suspends, resumes and ends the actors of this node, and tells their executors. */
-final class Activations {
+final class Activations extends DataComponent {
   /** A request to stop for a move, and the timer that ends its wait. */
   private record PendingHandOver(HandOver input, Cancellable timer) {}
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final EventSink events;
   private final Registrar<HostedActor> registrar;
   private final Moves moves;
   private final Mailboxes mailboxes;
@@ -44,16 +41,12 @@ final class Activations {
   private int lastGeneration;
 
   Activations(
-      ClusterContext cluster,
-      LoopTime time,
-      EventSink events,
+      DataContext context,
       Registrar<HostedActor> registrar,
       Moves moves,
       Mailboxes mailboxes,
       Subscriptions subscriptions) {
-    this.cluster = cluster;
-    this.time = time;
-    this.events = events;
+    super(context);
     this.registrar = registrar;
     this.moves = moves;
     this.mailboxes = mailboxes;

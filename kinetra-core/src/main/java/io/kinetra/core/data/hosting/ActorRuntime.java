@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.DeadLetter;
@@ -15,17 +16,14 @@ import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.DataOutput;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
-import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.registry.TransferQueue;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.data.routing.Responder;
@@ -48,13 +46,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the parts that host the actors of one node. It runs actors only while it is leased. */
-public final class ActorRuntime {
+public final class ActorRuntime extends DataComponent {
   private static final long RANDOM_STREAM_LABEL = 0xAC7025;
   private static final long PLACEMENT_STREAM_LABEL = 0x706C6163L;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final EventSink events;
   private final ApplicationCatalog catalog;
   private final StoreInspector storeInspector;
   private final Registrar<HostedActor> registrar;
@@ -76,59 +71,50 @@ public final class ActorRuntime {
   private boolean hasRunStartTasks;
 
   public ActorRuntime(
+      DataContext context,
       NodeIdentity identity,
-      Config config,
       ApplicationCatalog catalog,
       ExecutorDriver driver,
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
-      EventSink events,
       Router router,
       Directory directory,
-      TransferQueue transfers,
-      DataOutput output) {
-    this.cluster = cluster;
-    this.time = time;
-    this.events = events;
+      TransferQueue transfers) {
+    super(context);
     ExecutorEnvironment environment = createEnvironment(identity, config, driver);
     Callbacks callbacks = new Callbacks();
     this.catalog = catalog;
     storeInspector = new StoreInspector(output);
-    registrar = new Registrar<>(cluster, sender, transfers);
+    registrar = new Registrar<>(context, transfers);
     this.router = router;
     Responder responder = router.getResponder();
-    mailboxes = new Mailboxes(config, time);
-    quarantine = new Quarantine(config, cluster, time, sender);
-    admission = new Admission(config, time, sender.getLinks(), mailboxes, quarantine);
-    scheduler = createScheduler(config, driver, environment, callbacks);
-    effects = new Effects(config, catalog, time, output, environment.nodeAddress());
-    watches = new Watches(config, cluster, sender, router, mailboxes, admission);
-    subscriptions =
-        new Subscriptions(
-            cluster, sender.getLinks(), responder, config.get(DataConfig.MAX_PENDING_REQUESTS));
+    mailboxes = new Mailboxes(context);
+    quarantine = new Quarantine(context);
+    admission = new Admission(context, mailboxes, quarantine);
+    ActorPrefetcher prefetcher = new ActorPrefetcher(cluster, router, registrar);
+    scheduler =
+        new Scheduler(context, driver, environment, mailboxes, admission, prefetcher, callbacks);
+    effects = new Effects(context, catalog, environment.nodeAddress());
+    watches = new Watches(context, router, mailboxes, admission);
+    subscriptions = new Subscriptions(context, responder);
 
-    kinds = createKinds(catalog, callbacks);
+    kinds =
+        new HostedKinds(
+            cluster, registrar, mailboxes, admission, effects, scheduler.getSerialExecutor());
+    for (ActorKind<?, ?> kind : catalog.getKinds()) {
+      kinds.add(new HostedKind(kind, catalog.findStateSchema(kind), callbacks));
+    }
     moves =
         new Moves(
-            config,
-            cluster,
-            time,
-            sender,
-            events,
+            context,
             kinds,
             router,
             directory,
             registrar,
-            output,
             new SeededRandom(
                 SeededRandom.deriveSeed(identity.randomSeed(), PLACEMENT_STREAM_LABEL)));
-    activations =
-        new Activations(cluster, time, events, registrar, moves, mailboxes, subscriptions);
+    activations = new Activations(context, registrar, moves, mailboxes, subscriptions);
     deliveries =
         new Deliveries(
-            cluster,
-            time,
+            context,
             registrar,
             directory,
             responder,
@@ -140,11 +126,8 @@ public final class ActorRuntime {
             admission);
     outputs =
         new OutputDispatcher(
-            cluster,
-            time,
-            events,
+            context,
             router,
-            responder,
             kinds,
             activations,
             mailboxes,
@@ -152,8 +135,7 @@ public final class ActorRuntime {
             effects,
             watches,
             subscriptions,
-            moves.policy,
-            new TokenFloor(output));
+            moves.policy);
     router.setLocalReceiver(deliveries);
     addDeadLetterHandlers(catalog.getDeadLetterHandlers());
   }
@@ -167,26 +149,6 @@ public final class ActorRuntime {
                 time.defer(() -> execute(system -> handler.accept(system, letter)));
               }
             });
-  }
-
-  private HostedKinds createKinds(ApplicationCatalog catalog, Callbacks callbacks) {
-    return new HostedKinds(
-        catalog.getKinds().stream()
-            .map(kind -> new HostedKind(kind, catalog.findStateSchema(kind), callbacks))
-            .toList(),
-        cluster,
-        registrar,
-        mailboxes,
-        admission,
-        effects,
-        scheduler.getSerialExecutor());
-  }
-
-  private Scheduler createScheduler(
-      Config config, ExecutorDriver driver, ExecutorEnvironment environment, Callbacks callbacks) {
-    ActorPrefetcher prefetcher = new ActorPrefetcher(cluster, router, registrar);
-    return new Scheduler(
-        config, cluster, time, driver, environment, mailboxes, admission, prefetcher, callbacks);
   }
 
   private static ExecutorEnvironment createEnvironment(

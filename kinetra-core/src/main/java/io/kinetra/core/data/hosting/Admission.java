@@ -3,25 +3,22 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.config.Config;
+import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.LoopTime;
-import io.kinetra.core.data.link.LinkLayer;
+import io.kinetra.core.data.DataContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The one decision whether this node takes more work, by queueing delay and by bytes. It is the
  * same for callers on this node, on other nodes and behind a gateway.
  */
-final class Admission {
+final class Admission extends DataComponent {
   /** The outcomes of admitted work may fill the mailboxes this far beyond their limit. */
   private static final int OUTCOME_ALLOWANCE_FACTOR = 2;
 
   private static final int ACTOR_SHARE_DIVISOR = 4;
   private static final int SHEDDING_DIVISOR = 16;
 
-  private final LoopTime time;
-  private final LinkLayer links;
   private final Mailboxes mailboxes;
   final Quarantine quarantine;
   private final long maxDelayNanos;
@@ -29,10 +26,8 @@ final class Admission {
   private final int maxActorCount;
   private boolean isHeapLow;
 
-  Admission(
-      Config config, LoopTime time, LinkLayer links, Mailboxes mailboxes, Quarantine quarantine) {
-    this.time = time;
-    this.links = links;
+  Admission(DataContext context, Mailboxes mailboxes, Quarantine quarantine) {
+    super(context);
     this.mailboxes = mailboxes;
     this.quarantine = quarantine;
     maxDelayNanos = config.get(ExecutorConfig.MAX_MAILBOX_DELAY);

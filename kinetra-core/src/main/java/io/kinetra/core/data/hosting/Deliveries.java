@@ -4,8 +4,8 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Arrivals;
 import io.kinetra.core.data.migration.BufferedMessage;
@@ -25,7 +25,7 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Validates each incoming envelope, and queues, answers, bounces or refuses it. */
-final class Deliveries implements LocalReceiver {
+final class Deliveries extends DataComponent implements LocalReceiver {
   private static final int MAX_START_LISTENER_COUNT = 4_096;
 
   /** Answers a creation once the actor's start callback has run. */
@@ -51,8 +51,6 @@ final class Deliveries implements LocalReceiver {
     }
   }
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
   private final Registrar<HostedActor> registrar;
   private final Directory directory;
   private final Responder responder;
@@ -66,8 +64,7 @@ final class Deliveries implements LocalReceiver {
   private final Admission admission;
 
   Deliveries(
-      ClusterContext cluster,
-      LoopTime time,
+      DataContext context,
       Registrar<HostedActor> registrar,
       Directory directory,
       Responder responder,
@@ -77,8 +74,7 @@ final class Deliveries implements LocalReceiver {
       Subscriptions subscriptions,
       Mailboxes mailboxes,
       Admission admission) {
-    this.cluster = cluster;
-    this.time = time;
+    super(context);
     this.registrar = registrar;
     this.directory = directory;
     this.responder = responder;

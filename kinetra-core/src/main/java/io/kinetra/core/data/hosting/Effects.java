@@ -8,11 +8,12 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.EffectResult;
-import io.kinetra.core.config.Config;
+import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The effects that have no result yet. Each effect has its own queue, concurrency and memory, so a
  * service that hangs holds back only its own calls.
  */
-final class Effects {
+final class Effects extends DataComponent {
   /** An asynchronous handler needs no thread while it waits. */
   private static final int DEFAULT_ASYNC_CONCURRENCY = 256;
 
@@ -97,8 +98,6 @@ final class Effects {
     }
   }
 
-  private final LoopTime time;
-  private final DataOutput output;
   private final String nodeAddress;
   private final int maxPendingCount;
   private final int maxWaitingCount;
@@ -110,14 +109,8 @@ final class Effects {
   private int pendingCount;
   private long storeRecoveryEndNanos = Long.MIN_VALUE;
 
-  Effects(
-      Config config,
-      ApplicationCatalog catalog,
-      LoopTime time,
-      DataOutput output,
-      String nodeAddress) {
-    this.time = time;
-    this.output = output;
+  Effects(DataContext context, ApplicationCatalog catalog, String nodeAddress) {
+    super(context);
     this.nodeAddress = nodeAddress;
     maxPendingCount = config.get(DataConfig.MAX_PENDING_EFFECTS);
     maxWaitingCount = config.get(ExecutorConfig.EFFECT_QUEUE_CAPACITY);

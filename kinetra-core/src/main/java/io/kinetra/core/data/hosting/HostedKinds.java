@@ -29,7 +29,6 @@ final class HostedKinds implements ActorHost {
       new Int2ObjectLinkedOpenHashMap<>();
 
   HostedKinds(
-      List<HostedKind> kinds,
       ClusterContext cluster,
       Registrar<HostedActor> registrar,
       Mailboxes mailboxes,
@@ -42,7 +41,10 @@ final class HostedKinds implements ActorHost {
     this.admission = admission;
     this.effects = effects;
     this.serialExecutor = serialExecutor;
-    kinds.forEach(kind -> kindsById.put(ActorKey.computeKindId(kind.kind.name()), kind));
+  }
+
+  void add(HostedKind kind) {
+    kindsById.put(ActorKey.computeKindId(kind.kind.name()), kind);
   }
 
   List<KindStatus> getStatuses() {

@@ -6,8 +6,8 @@ import io.kinetra.api.Owner;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
 import java.util.function.Consumer;
@@ -16,11 +16,9 @@ import java.util.function.Consumer;
  * One call of {@code create} with local placement. A claim is never withdrawn, so after a timeout
  * the outcome is unknown and the actor may still start.
  */
-final class LocalCreation implements PendingStart {
+final class LocalCreation extends DataComponent implements PendingStart {
   private static final long RETRY_NANOS = 5_000_000;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
   private final HostedKinds host;
   private final ActorKey key;
   private final Consumer<Outcome<?>> callback;
@@ -29,13 +27,8 @@ final class LocalCreation implements PendingStart {
   private boolean isComplete;
 
   LocalCreation(
-      ClusterContext cluster,
-      LoopTime time,
-      HostedKinds host,
-      Call<?> call,
-      Consumer<Outcome<?>> callback) {
-    this.cluster = cluster;
-    this.time = time;
+      DataContext context, HostedKinds host, Call<?> call, Consumer<Outcome<?>> callback) {
+    super(context);
     this.host = host;
     this.callback = callback;
     key = call.getTarget().key();

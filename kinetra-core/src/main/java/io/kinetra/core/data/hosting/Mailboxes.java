@@ -2,22 +2,20 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Mailbox;
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import org.jspecify.annotations.Nullable;
 
 /** The mailboxes of the node and of its actors. Adding an input never runs application code. */
-final class Mailboxes {
+final class Mailboxes extends DataComponent {
   final Mailbox nodeMailbox = new Mailbox();
   final RunQueues runQueues;
-
-  private final LoopTime time;
 
   /** The size of the actors' inputs that wait or are in a turn. */
   private long byteCount;
 
-  Mailboxes(Config config, LoopTime time) {
-    this.time = time;
+  Mailboxes(DataContext context) {
+    super(context);
     runQueues = new RunQueues(config.get(ExecutorConfig.SLOW_HANDLER_THRESHOLD));
   }
 

@@ -1,11 +1,7 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.DataOutput;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Arrivals;
 import io.kinetra.core.data.migration.DepartureBuffers;
@@ -17,11 +13,10 @@ import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.random.SeededRandom;
 
 /** Connects and drives the parts that move actors to and from this node. */
-final class Moves implements PlacementPolicy.Counters {
+final class Moves extends DataComponent implements PlacementPolicy.Counters {
   final HostSelector hosts;
   final Arrivals arrivals;
   final DepartureBuffers buffers;
@@ -31,54 +26,22 @@ final class Moves implements PlacementPolicy.Counters {
   final Drain drain;
 
   Moves(
-      Config config,
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
-      EventSink events,
+      DataContext context,
       HostedKinds kinds,
       Router router,
       Directory directory,
       Registrar<HostedActor> registrar,
-      DataOutput output,
       SeededRandom random) {
+    super(context);
     this.kinds = kinds;
 
     hosts = new HostSelector(cluster);
-    arrivals =
-        new Arrivals(cluster, time, sender, kinds, directory, registrar, router.getResponder());
-    buffers = new DepartureBuffers(config, cluster, time, arrivals);
+    arrivals = new Arrivals(context, kinds, directory, registrar, router.getResponder());
+    buffers = new DepartureBuffers(context, arrivals);
     departures =
-        new Departures(
-            cluster, time, sender, events, kinds, router, directory, registrar, hosts, arrivals,
-            buffers);
-    policy =
-        new PlacementPolicy(
-            config,
-            cluster,
-            time,
-            sender,
-            events,
-            router,
-            registrar,
-            hosts,
-            departures,
-            this,
-            random);
-    drain =
-        new Drain(
-            cluster,
-            time,
-            sender,
-            kinds,
-            router,
-            registrar,
-            hosts,
-            departures,
-            policy,
-            events,
-            output,
-            config.get(DataConfig.REQUEST_TIMEOUT));
+        new Departures(context, kinds, router, directory, registrar, hosts, arrivals, buffers);
+    policy = new PlacementPolicy(context, router, registrar, hosts, departures, this, random);
+    drain = new Drain(context, kinds, router, registrar, hosts, departures, policy);
   }
 
   @Override

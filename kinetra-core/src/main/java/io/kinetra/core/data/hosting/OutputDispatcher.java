@@ -13,13 +13,14 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.data.routing.Request;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.wire.DataMessageType;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * actor's messages, replies, updates and effects leave only while it is running, which the
  * scheduler has checked against a clock reading that followed them.
  */
-final class OutputDispatcher {
+final class OutputDispatcher extends DataComponent {
   /** A call that travels to a name. */
   private final class CallRequest extends Request {
     private final @Nullable HostedActor caller;
@@ -62,9 +63,6 @@ final class OutputDispatcher {
   }
 
   final DurationHistogram requestLatencies = new DurationHistogram();
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final EventSink events;
   private final Router router;
   private final Responder responder;
   private final HostedKinds kinds;
@@ -78,11 +76,8 @@ final class OutputDispatcher {
   private final TokenFloor tokenFloor;
 
   OutputDispatcher(
-      ClusterContext cluster,
-      LoopTime time,
-      EventSink events,
+      DataContext context,
       Router router,
-      Responder responder,
       HostedKinds kinds,
       Activations activations,
       Mailboxes mailboxes,
@@ -90,15 +85,12 @@ final class OutputDispatcher {
       Effects effects,
       Watches watches,
       Subscriptions subscriptions,
-      PlacementPolicy placement,
-      TokenFloor tokenFloor) {
+      PlacementPolicy placement) {
+    super(context);
     this.placement = placement;
-    this.tokenFloor = tokenFloor;
-    this.cluster = cluster;
-    this.time = time;
-    this.events = events;
+    tokenFloor = new TokenFloor(output);
     this.router = router;
-    this.responder = responder;
+    responder = router.getResponder();
     this.kinds = kinds;
     this.activations = activations;
     this.mailboxes = mailboxes;
@@ -234,7 +226,7 @@ final class OutputDispatcher {
         && cluster.isLeased()
         && !cluster.isDraining()
         && kinds.canHost(call.getTarget().key())) {
-      new LocalCreation(cluster, time, kinds, call, outcome -> complete(source, call, outcome))
+      new LocalCreation(context, kinds, call, outcome -> complete(source, call, outcome))
           .tryClaim();
     } else {
       DataMessageType type =

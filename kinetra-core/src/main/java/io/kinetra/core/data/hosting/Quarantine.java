@@ -1,10 +1,8 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.wire.HostingMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
@@ -14,7 +12,7 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
  * tells every member, and a name's primary and backup tell those that join later. A crash is no
  * evidence against any name.
  */
-final class Quarantine {
+final class Quarantine extends DataComponent {
   private static final int MAX_NAME_COUNT = 4_096;
   private static final int MAX_BACKOFF_SHIFT = 8;
 
@@ -23,17 +21,12 @@ final class Quarantine {
 
   private record Penalty(int strikeCount, long endNanos) {}
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
   private final long durationNanos;
   private final Object2ObjectLinkedOpenHashMap<ActorKey, Penalty> entries =
       new Object2ObjectLinkedOpenHashMap<>(0);
 
-  Quarantine(Config config, ClusterContext cluster, LoopTime time, DataSender sender) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
+  Quarantine(DataContext context) {
+    super(context);
     durationNanos = config.get(ExecutorConfig.QUARANTINE_DURATION);
   }
 

@@ -14,9 +14,8 @@ import io.kinetra.core.actor.Mailbox;
 import io.kinetra.core.actor.NodeScope;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Turn;
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.List;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Fills turns from the mailboxes, runs them on the data loop's thread or passes them to workers,
  * and releases their outputs.
  */
-final class Scheduler implements DirectPort {
+final class Scheduler extends DataComponent implements DirectPort {
   /** The handler time after which an actor gives way to the next. */
   private static final long QUANTUM_NANOS = 250_000;
 
@@ -63,8 +62,6 @@ final class Scheduler implements DirectPort {
   /** A turn on a worker; {@code weightNanos} is its share of the workers' window. */
   private record Assignment(ActorMailbox mailbox, @Nullable RunQueue queue, long weightNanos) {}
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
   private final ExecutorDriver driver;
   private final ExecutorEnvironment environment;
   private final Mailboxes mailboxes;
@@ -111,18 +108,15 @@ final class Scheduler implements DirectPort {
   }
 
   Scheduler(
-      Config config,
-      ClusterContext cluster,
-      LoopTime time,
+      DataContext context,
       ExecutorDriver driver,
       ExecutorEnvironment environment,
       Mailboxes mailboxes,
       Admission admission,
       ActorPrefetcher prefetcher,
       Listener listener) {
+    super(context);
     this.prefetcher = prefetcher;
-    this.cluster = cluster;
-    this.time = time;
     this.driver = driver;
     this.environment = environment;
     this.mailboxes = mailboxes;

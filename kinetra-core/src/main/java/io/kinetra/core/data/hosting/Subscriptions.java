@@ -1,9 +1,10 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.wire.WatchMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
@@ -13,7 +14,7 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The host's side of {@code watch}. It is kept apart so that an unwatched actor pays nothing. */
-final class Subscriptions {
+final class Subscriptions extends DataComponent {
   private record Subscriber(int slot, long watchId) {
     @Override
     public int hashCode() {
@@ -32,20 +33,16 @@ final class Subscriptions {
     long sequence;
   }
 
-  private final ClusterContext cluster;
-  private final LinkLayer links;
   private final Responder responder;
   private final int maxSubscriberCount;
   private final Object2ObjectOpenHashMap<ActorKey, Topic> topics = new Object2ObjectOpenHashMap<>();
   private final Object2ObjectLinkedOpenHashMap<Subscriber, Topic> topicsBySubscriber =
       new Object2ObjectLinkedOpenHashMap<>();
 
-  Subscriptions(
-      ClusterContext cluster, LinkLayer links, Responder responder, int maxSubscriberCount) {
-    this.cluster = cluster;
-    this.links = links;
+  Subscriptions(DataContext context, Responder responder) {
+    super(context);
     this.responder = responder;
-    this.maxSubscriberCount = maxSubscriberCount;
+    maxSubscriberCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
   }
 
   boolean tryAdd(ActorKey key, int slot, long watchId) {

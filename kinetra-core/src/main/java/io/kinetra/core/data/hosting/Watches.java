@@ -5,10 +5,9 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Watch;
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.routing.Request;
 import io.kinetra.core.data.routing.Router;
@@ -19,7 +18,7 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The watcher's side of {@code watch}. */
-final class Watches {
+final class Watches extends DataComponent {
   private static final int NOT_ATTACHED = -1;
 
   /** The request that attaches a watch, and then the watch's state. */
@@ -73,8 +72,6 @@ final class Watches {
     }
   }
 
-  private final ClusterContext cluster;
-  private final DataSender sender;
   private final Router router;
   private final Mailboxes mailboxes;
   private final Admission admission;
@@ -84,15 +81,8 @@ final class Watches {
       new Long2ObjectLinkedOpenHashMap<>();
   private long nextId = 1;
 
-  Watches(
-      Config config,
-      ClusterContext cluster,
-      DataSender sender,
-      Router router,
-      Mailboxes mailboxes,
-      Admission admission) {
-    this.cluster = cluster;
-    this.sender = sender;
+  Watches(DataContext context, Router router, Mailboxes mailboxes, Admission admission) {
+    super(context);
     this.router = router;
     this.mailboxes = mailboxes;
     this.admission = admission;

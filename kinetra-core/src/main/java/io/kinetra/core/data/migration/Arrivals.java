@@ -4,9 +4,8 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Responder;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Starts the successors of ended activations, and new actors whose primary does not run their kind.
  * Further messages bounce until the name is granted, because a claim can be denied.
  */
-public final class Arrivals {
+public final class Arrivals extends DataComponent {
   /** From this attempt on, a one-way message waits for its claim, to learn why the start fails. */
   private static final int MIN_KEPT_ATTEMPT = 8;
 
@@ -94,9 +93,6 @@ public final class Arrivals {
     }
   }
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
   private final ActorHost host;
   private final Directory directory;
   private final Registrar<? extends MovableActor> registrar;
@@ -104,16 +100,12 @@ public final class Arrivals {
   private long moveCount;
 
   public Arrivals(
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
+      DataContext context,
       ActorHost host,
       Directory directory,
       Registrar<? extends MovableActor> registrar,
       Responder responder) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
+    super(context);
     this.host = host;
     this.directory = directory;
     this.registrar = registrar;

@@ -3,10 +3,9 @@ package io.kinetra.core.data.migration;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.HandOverRequest;
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.Departure.Phase;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.wire.DataMessageType;
@@ -16,7 +15,7 @@ import java.util.List;
 /**
  * Keeps the messages of ending actors, within limits on their bytes and on the wait of requests.
  */
-public final class DepartureBuffers {
+public final class DepartureBuffers extends DataComponent {
   private static final Outcome.Refused<?> OVERDUE =
       new Outcome.Refused<>(Refusal.UNAVAILABLE, "the actor is moving or stopping");
 
@@ -25,15 +24,12 @@ public final class DepartureBuffers {
 
   private static final long MAX_TOTAL_BUFFER_BYTES = 32 << 20;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
   private final Arrivals arrivals;
   private final long maxRequestWaitNanos;
   private long bufferedBytes;
 
-  public DepartureBuffers(Config config, ClusterContext cluster, LoopTime time, Arrivals arrivals) {
-    this.cluster = cluster;
-    this.time = time;
+  public DepartureBuffers(DataContext context, Arrivals arrivals) {
+    super(context);
     this.arrivals = arrivals;
     maxRequestWaitNanos = config.get(DataConfig.REQUEST_TIMEOUT) / 2;
   }

@@ -8,6 +8,8 @@ import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataSender;
 import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Departure.Phase;
 import io.kinetra.core.data.registry.Directory;
@@ -15,7 +17,6 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.data.routing.OutputLog;
 import io.kinetra.core.data.routing.Router;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.HostingMessages;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Ends activations, each independently of the rest: it buffers an actor's input, waits until its
  * output is accepted, and then starts a successor, here or on another member, or releases the name.
  */
-public final class Departures {
+public final class Departures extends DataComponent {
   private static final int MAX_ACTIVE_COUNT = 256;
 
   /** No further actor stops while this much state is on its way, because it would have to queue. */
@@ -64,10 +65,6 @@ public final class Departures {
 
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
-  private final EventSink events;
   private final ActorHost host;
   private final Router router;
   private final OutputLog outputs;
@@ -98,10 +95,7 @@ public final class Departures {
   private long moveCount;
 
   public Departures(
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
-      EventSink events,
+      DataContext context,
       ActorHost host,
       Router router,
       Directory directory,
@@ -109,10 +103,7 @@ public final class Departures {
       HostSelector hosts,
       Arrivals arrivals,
       DepartureBuffers buffers) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
-    this.events = events;
+    super(context);
     this.host = host;
     this.router = router;
     outputs = router.getOutputs();
@@ -426,7 +417,7 @@ public final class Departures {
       } else {
         restartLocally(departure, 0);
       }
-    } else if (sender.getLinks().hasCapacity(target, (int) length)) {
+    } else if (links.hasCapacity(target, (int) length)) {
       sender.send(
           target,
           new HostingMessages.Migrate(

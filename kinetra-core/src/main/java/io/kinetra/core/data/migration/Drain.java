@@ -4,14 +4,12 @@ import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.HandOverRequest.Mode;
 import io.kinetra.core.actor.HandOverRequest.Urgency;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataOutput;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.link.AckFence;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.ControlCommand;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * messages of actors pass, because a call that it awaits may lead back to it. When no actor is
  * left, all peers are told to stop sending.
  */
-public final class Drain {
+public final class Drain extends DataComponent {
   /**
    * An actor to move.
    *
@@ -68,17 +66,12 @@ public final class Drain {
     }
   }
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
   private final ActorHost host;
   private final Router router;
   private final Registrar<? extends MovableActor> registrar;
   private final HostSelector hosts;
   private final Departures departures;
   private final Planner planner;
-  private final EventSink events;
-  private final DataOutput output;
   private final long maxWaitNanos;
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
   private final Object2ObjectOpenHashMap<ActorKey, Attempts> attemptsByName =
@@ -92,32 +85,23 @@ public final class Drain {
   private boolean hasAskedToLeave;
   private boolean isHeapLow;
 
-  /** Creates the drain; a busy actor's messages wait for 40% of {@code requestTimeoutNanos}. */
+  /** Creates the drain; a busy actor's messages wait for 40% of the request timeout. */
   public Drain(
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
+      DataContext context,
       ActorHost host,
       Router router,
       Registrar<? extends MovableActor> registrar,
       HostSelector hosts,
       Departures departures,
-      Planner planner,
-      EventSink events,
-      DataOutput output,
-      long requestTimeoutNanos) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
+      Planner planner) {
+    super(context);
     this.host = host;
     this.router = router;
     this.registrar = registrar;
     this.hosts = hosts;
     this.departures = departures;
     this.planner = planner;
-    this.events = events;
-    this.output = output;
-    maxWaitNanos = requestTimeoutNanos / 5 * 2;
+    maxWaitNanos = config.get(DataConfig.REQUEST_TIMEOUT) / 5 * 2;
   }
 
   public long getNextDeadlineNanos() {
@@ -239,7 +223,7 @@ public final class Drain {
       if (havePeersStopped
           && router.getStatus().pendingRequestCount() == 0
           && host.areEffectsComplete()) {
-        lastFence = sender.getLinks().createFence();
+        lastFence = links.createFence();
       }
     } else if (lastFence.isComplete()) {
       hasAskedToLeave = true;

@@ -2,9 +2,8 @@ package io.kinetra.core.data.placement;
 
 import io.kinetra.api.ActorRef;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.placement.Traffic.Edge;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * room is replaced by another node of its machine. Proposals are not retransmitted or refused; an
  * edge that stays remote proposes again, at doubling intervals.
  */
-final class Colocation {
+final class Colocation extends DataComponent {
   private static final long FIRST_PROPOSAL_INTERVAL_NANOS = 1_000_000_000;
   private static final long FIRST_ANCHOR_INTERVAL_NANOS = 500_000_000;
   private static final int MAX_BACKOFF_SHIFT = 5;
@@ -39,9 +38,6 @@ final class Colocation {
   /** An anchor that has looked for its own anchor this often may be in a cycle, and stays put. */
   private static final int MAX_UNSETTLED_CHECK_COUNT = 3;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
   private final Router router;
   private final Registrar<? extends PlacedActor> registrar;
   private final PairTracker tracker;
@@ -51,18 +47,14 @@ final class Colocation {
   private int anchorIndex;
 
   Colocation(
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
+      DataContext context,
       Router router,
       Registrar<? extends PlacedActor> registrar,
       PairTracker tracker,
       Mover mover,
       MoveBudget proposalBudget,
       BooleanSupplier hasRoom) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
+    super(context);
     this.router = router;
     this.registrar = registrar;
     this.tracker = tracker;

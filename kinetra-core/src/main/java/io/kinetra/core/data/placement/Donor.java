@@ -1,7 +1,7 @@
 package io.kinetra.core.data.placement;
 
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.event.MoveCause;
@@ -16,7 +16,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** Chooses the groups of actors that this node gives to a member with less load. */
-final class Donor {
+final class Donor extends DataComponent {
   /** A donation looks at about this many actors, which takes under a millisecond. */
   private static final int SAMPLE_SIZE = 1_024;
 
@@ -69,8 +69,6 @@ final class Donor {
     }
   }
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
   private final SeededRandom random;
   private final Registrar<? extends PlacedActor> registrar;
   private final LoadMeter meter;
@@ -79,15 +77,13 @@ final class Donor {
   private long collectionEndNanos;
 
   Donor(
-      ClusterContext cluster,
-      LoopTime time,
+      DataContext context,
       SeededRandom random,
       Registrar<? extends PlacedActor> registrar,
       LoadMeter meter,
       Mover mover,
       Predicate<PlacedActor> isHeldByMachine) {
-    this.cluster = cluster;
-    this.time = time;
+    super(context);
     this.random = random;
     this.registrar = registrar;
     this.meter = meter;

@@ -1,7 +1,7 @@
 package io.kinetra.core.data.placement;
 
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
@@ -16,13 +16,11 @@ import org.jspecify.annotations.Nullable;
  * The messages of the {@link LoadBalancer}, and its peers: the members with this node's kinds and
  * application version.
  */
-final class LoadExchange implements LoadBalancer.Peers {
+final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
   /** The first backup of a shard may have been away too. */
   private static final int BACKUP_COUNT = 3;
 
-  private final ClusterContext cluster;
 
-  private final DataSender sender;
   private final SeededRandom random;
 
   /** Null until it is needed in the current view. The slots before {@link #drawnCount} are used. */
@@ -30,10 +28,9 @@ final class LoadExchange implements LoadBalancer.Peers {
 
   private int drawnCount;
 
-  LoadExchange(ClusterContext cluster, DataSender sender, SeededRandom random) {
-    this.cluster = cluster;
+  LoadExchange(DataContext context, SeededRandom random) {
+    super(context);
 
-    this.sender = sender;
     this.random = random;
   }
 

@@ -1,8 +1,8 @@
 package io.kinetra.core.data.placement;
 
 import io.kinetra.core.actor.HandOverRequest;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.migration.MoveResult;
@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /** Starts the moves that the rules choose, if they are safe now and within the budget. */
-final class Mover {
+final class Mover extends DataComponent {
   /** An actor that is not idle within 10 ms stays, which bounds the delay of its messages. */
   private static final HandOverRequest REQUEST =
       new HandOverRequest(
@@ -31,8 +31,6 @@ final class Mover {
 
   private static final int MAX_PENDING_COUNT = 4_096;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
   private final Departures departures;
   private final HostSelector hosts;
   private final PairTracker tracker;
@@ -41,14 +39,12 @@ final class Mover {
   private final Int2LongOpenHashMap restEndsByKind = new Int2LongOpenHashMap(0);
 
   Mover(
-      ClusterContext cluster,
-      LoopTime time,
+      DataContext context,
       Departures departures,
       HostSelector hosts,
       PairTracker tracker,
       MoveBudget budget) {
-    this.cluster = cluster;
-    this.time = time;
+    super(context);
     this.departures = departures;
     this.hosts = hosts;
     this.tracker = tracker;

@@ -2,17 +2,14 @@ package io.kinetra.core.data.placement;
 
 import io.kinetra.api.ActorRef;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.DataMessage;
@@ -26,7 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** One node's part of the placement policy: it observes actors, and runs the rules in rounds. */
-public final class PlacementPolicy implements Drain.Planner {
+public final class PlacementPolicy extends DataComponent implements Drain.Planner {
   /** The cumulative counters of the node's actors. */
   public interface Counters {
     WorkCounters sumWork();
@@ -50,10 +47,6 @@ public final class PlacementPolicy implements Drain.Planner {
   /** Both sides of a pair may propose, and the first proposal may only start a measurement. */
   private static final int PROPOSALS_PER_MOVE = 4;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
-  private final EventSink events;
   private final Registrar<? extends PlacedActor> registrar;
   private final HostSelector hosts;
   private final Counters counters;
@@ -73,21 +66,14 @@ public final class PlacementPolicy implements Drain.Planner {
   private long lastMoveCount;
 
   public PlacementPolicy(
-      Config config,
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
-      EventSink events,
+      DataContext context,
       Router router,
       Registrar<? extends PlacedActor> registrar,
       HostSelector hosts,
       Departures departures,
       Counters counters,
       SeededRandom random) {
-    this.cluster = cluster;
-    this.time = time;
-    this.events = events;
-    this.sender = sender;
+    super(context);
     this.registrar = registrar;
     this.hosts = hosts;
     this.counters = counters;
@@ -100,22 +86,20 @@ public final class PlacementPolicy implements Drain.Planner {
     tracker = new PairTracker(random, maxPairCount, lastRoundNanos);
     moveBudget = new MoveBudget(moveRate, lastRoundNanos);
     proposalBudget = new MoveBudget(PROPOSALS_PER_MOVE * moveRate, lastRoundNanos);
-    mover = new Mover(cluster, time, departures, hosts, tracker, moveBudget);
+    mover = new Mover(context, departures, hosts, tracker, moveBudget);
     meter = new LoadMeter(lastRoundNanos);
-    exchange = new LoadExchange(cluster, sender, random);
+    exchange = new LoadExchange(context, random);
     balancer = new LoadBalancer(meter, exchange);
     colocation =
         new Colocation(
-            cluster,
-            time,
-            sender,
+            context,
             router,
             registrar,
             tracker,
             mover,
             proposalBudget,
             () -> !cluster.isShedding(cluster.getSelfSlot()) && balancer.hasRoom());
-    donor = new Donor(cluster, time, random, registrar, meter, mover, colocation::isHeldByMachine);
+    donor = new Donor(context, random, registrar, meter, mover, colocation::isHeldByMachine);
   }
 
   /** Observes a message or request that {@code sender} has just sent to {@code target}. */

@@ -1,9 +1,8 @@
 package io.kinetra.core.data.registry;
 
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataOutput;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.link.AckFence;
-import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.ViewCompletion;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
@@ -15,24 +14,19 @@ import java.util.BitSet;
  * Reports a view complete when its primaries have acknowledged this node's transfers. If some are
  * late, it reports the view complete for the others.
  */
-final class CompletionReporter {
+final class CompletionReporter extends DataComponent {
   private static final long PARTIAL_REPORT_INTERVAL_NANOS = 250_000_000;
 
   /** Limits the size of a renewal. */
   private static final int MAX_REPORTED_SLOT_COUNT = 256;
 
-  private final ClusterContext cluster;
-  private final LinkLayer links;
-  private final DataOutput output;
   private final BitSet unfencedSlots = new BitSet();
   private final Int2ObjectSortedMap<AckFence> fences = new Int2ObjectAVLTreeMap<>();
   private int viewNumber;
   private long deadlineNanos = Long.MAX_VALUE;
 
-  CompletionReporter(ClusterContext cluster, LinkLayer links, DataOutput output) {
-    this.cluster = cluster;
-    this.links = links;
-    this.output = output;
+  CompletionReporter(DataContext context) {
+    super(context);
   }
 
   void addPrimary(int slot) {

@@ -1,11 +1,8 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataOutput;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
 import io.kinetra.core.model.View;
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * if the former primary has reported it free. The entry of an evicted host stays until that host's
  * lease has certainly expired.
  */
-public final class Directory {
+public final class Directory extends DataComponent {
   /** A caller retries instead of being refused if the wait is expected to be this short. */
   private static final long MAX_RETRY_WAIT_NANOS = 250_000_000;
 
@@ -40,9 +37,6 @@ public final class Directory {
       int evictionView,
       @Nullable Predecessor predecessor) {}
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
   private final OwnedShards shards;
   private final GrantHistory history;
   private final HintStore hints;
@@ -56,21 +50,13 @@ public final class Directory {
   private boolean hasRemoteEntries;
   private boolean isRetryScheduled;
 
-  public Directory(
-      Config config,
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
-      TransferQueue transfers,
-      DataOutput output) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
+  public Directory(DataContext context, TransferQueue transfers) {
+    super(context);
     tokens = new FencingTokens(cluster, new TokenFloor(output));
-    shards = new OwnedShards(cluster, time);
-    history = new GrantHistory(config, cluster, time, sender, shards, transfers);
-    hints = new HintStore(cluster, time, shards);
-    takenNames = new TakenNames(cluster, time, sender, shards, transfers);
+    shards = new OwnedShards(context);
+    history = new GrantHistory(context, shards, transfers);
+    hints = new HintStore(context, shards);
+    takenNames = new TakenNames(context, shards, transfers);
   }
 
   public int getEntryCount() {

@@ -2,11 +2,9 @@ package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
 import io.kinetra.core.model.ClusterState;
@@ -25,15 +23,12 @@ import java.util.List;
  * only deny a reclaim. A shard's history follows it to each new primary; it is lost with a primary
  * that crashes, and the shard then proves nothing about earlier views.
  */
-final class GrantHistory {
+final class GrantHistory extends DataComponent {
   private static final int MAX_NAME_COUNT = 1_000_000;
   private static final int HAND_OFF_LENGTH = 8 * 1024;
 
   private record Eviction(int viewNumber, long expiryNanos) {}
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
   private final OwnedShards shards;
   private final TransferQueue transfers;
   private final long windowNanos;
@@ -45,16 +40,8 @@ final class GrantHistory {
 
   private long fenceNanos = ClusterState.NO_FENCE;
 
-  GrantHistory(
-      Config config,
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
-      OwnedShards shards,
-      TransferQueue transfers) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
+  GrantHistory(DataContext context, OwnedShards shards, TransferQueue transfers) {
+    super(context);
     this.shards = shards;
     this.transfers = transfers;
     windowNanos = config.get(DataConfig.RECLAIM_WINDOW);

@@ -1,8 +1,8 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.wire.RegistryMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
@@ -13,14 +13,12 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
  * those names reachable while the primary is unresponsive or being rebuilt. The host validates
  * every delivery, so a stale hint costs a round trip and nothing else.
  */
-final class HintStore {
+final class HintStore extends DataComponent {
   /** A move hint saves callers a round trip to the primary while they still use the old route. */
   private static final long MOVE_HINT_NANOS = 2_000_000_000;
 
   private record Move(int slot, int generation, long expiryNanos) {}
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
   private final OwnedShards shards;
   private final Object2ObjectOpenHashMap<ActorKey, Entry> hints = new Object2ObjectOpenHashMap<>();
 
@@ -28,9 +26,8 @@ final class HintStore {
   private final Object2ObjectLinkedOpenHashMap<ActorKey, Move> moves =
       new Object2ObjectLinkedOpenHashMap<>(0);
 
-  HintStore(ClusterContext cluster, LoopTime time, OwnedShards shards) {
-    this.cluster = cluster;
-    this.time = time;
+  HintStore(DataContext context, OwnedShards shards) {
+    super(context);
     this.shards = shards;
   }
 

@@ -1,7 +1,7 @@
 package io.kinetra.core.data.registry;
 
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The shards of which this node is the primary, and the time from which each may grant names. */
-final class OwnedShards {
+final class OwnedShards extends DataComponent {
   /** The shards that were acquired in one view. */
   static final class Acquisition {
     final int viewNumber;
@@ -59,14 +59,11 @@ final class OwnedShards {
     }
   }
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
   private final Int2ObjectOpenHashMap<Shard> shards = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Acquisition> unsettled = new ArrayDeque<>();
 
-  OwnedShards(ClusterContext cluster, LoopTime time) {
-    this.cluster = cluster;
-    this.time = time;
+  OwnedShards(DataContext context) {
+    super(context);
   }
 
   @Nullable Shard find(int index) {

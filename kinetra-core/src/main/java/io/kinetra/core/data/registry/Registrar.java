@@ -2,8 +2,8 @@ package io.kinetra.core.data.registry;
 
 import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Predecessor;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The host's side of the registry: it claims, publishes, reclaims and releases this node's names.
  */
-public final class Registrar<T extends Registration> {
+public final class Registrar<T extends Registration> extends DataComponent {
   /** The claim itself, its answer and the hint for the backup. */
   private static final int MESSAGES_PER_CLAIM = 3;
 
@@ -24,17 +24,14 @@ public final class Registrar<T extends Registration> {
   private static final Comparator<Registration> SHARD_ORDER =
       Comparator.comparingInt(registration -> ShardTable.getShard(registration.key));
 
-  private final ClusterContext cluster;
-  private final DataSender sender;
   private final TransferQueue transfers;
   private final RegistrationMap<T> registrations = new RegistrationMap<>();
 
   /** False only if every record is registered with this node as its primary. */
   private boolean hasRemoteState;
 
-  public Registrar(ClusterContext cluster, DataSender sender, TransferQueue transfers) {
-    this.cluster = cluster;
-    this.sender = sender;
+  public Registrar(DataContext context, TransferQueue transfers) {
+    super(context);
     this.transfers = transfers;
   }
 

@@ -1,9 +1,8 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
 import io.kinetra.core.wire.RegistryMessages;
@@ -21,7 +20,7 @@ import java.util.List;
  * all names that it could not have granted when it lost the shard. No other node was the primary in
  * between, so any other name is free. A hash collision or a missing message only delays a grant.
  */
-final class TakenNames {
+final class TakenNames extends DataComponent {
   /** A shard with more names is not handed over, which bounds the message at 256 KiB. */
   private static final int MAX_NAME_COUNT = 65_536;
 
@@ -33,24 +32,14 @@ final class TakenNames {
     int length;
   }
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
   private final OwnedShards shards;
   private final TransferQueue transfers;
 
   /** The received hashes, by the index of an owned shard that is not ready. */
   private final Int2ObjectOpenHashMap<IntSet> hashesByShard = new Int2ObjectOpenHashMap<>();
 
-  TakenNames(
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
-      OwnedShards shards,
-      TransferQueue transfers) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
+  TakenNames(DataContext context, OwnedShards shards, TransferQueue transfers) {
+    super(context);
     this.shards = shards;
     this.transfers = transfers;
   }

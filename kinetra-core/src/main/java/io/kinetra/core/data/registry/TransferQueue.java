@@ -1,11 +1,8 @@
 package io.kinetra.core.data.registry;
 
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.DataOutput;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.random.SeededRandom;
 import java.util.ArrayDeque;
@@ -15,7 +12,7 @@ import java.util.function.IntSupplier;
  * Paces the registry traffic that follows a view change. The view waits only for the transfers that
  * new primaries need before they grant names, and the others wait until it has settled.
  */
-public final class TransferQueue {
+public final class TransferQueue extends DataComponent {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final long MIN_BYTES_PER_SECOND = 32 * 1024;
   private static final long BURST_NANOS = 20_000_000;
@@ -36,10 +33,6 @@ public final class TransferQueue {
   /** How long the optional transfers wait for a view that does not settle. */
   private static final long SETTLE_TIMEOUT_NANOS = 5 * NANOS_PER_SECOND;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
-  private final DataOutput output;
   private final long clusterBytesPerSecond;
   private final ArrayDeque<IntSupplier> required = new ArrayDeque<>();
   private final ArrayDeque<IntSupplier> optional = new ArrayDeque<>();
@@ -54,14 +47,10 @@ public final class TransferQueue {
   private long settleDeadlineNanos;
   private CompletionReporter completions;
 
-  public TransferQueue(
-      Config config, ClusterContext cluster, LoopTime time, DataSender sender, DataOutput output) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
-    this.output = output;
+  public TransferQueue(DataContext context) {
+    super(context);
     clusterBytesPerSecond = config.get(DataConfig.TRANSFER_RATE);
-    completions = new CompletionReporter(cluster, sender.getLinks(), output);
+    completions = new CompletionReporter(context);
   }
 
   /** Queues a transfer, which sends its messages and returns their size in bytes. */
@@ -128,7 +117,7 @@ public final class TransferQueue {
   public void handleGenerationEnd() {
     required.clear();
     optional.clear();
-    completions = new CompletionReporter(cluster, sender.getLinks(), output);
+    completions = new CompletionReporter(context);
   }
 
   /** Sends what the rate allows. */

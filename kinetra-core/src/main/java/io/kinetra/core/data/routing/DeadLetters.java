@@ -4,10 +4,9 @@ import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -17,7 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The one place that drops an accepted one-way message. It counts and reports each. */
-public final class DeadLetters {
+public final class DeadLetters extends DataComponent {
   /** The refusal of a message whose node has lost its lease or its membership. */
   public static final Outcome.Refused<?> LEASE_LOST =
       new Outcome.Refused<>(Refusal.UNAVAILABLE, "the node lost its lease");
@@ -31,17 +30,12 @@ public final class DeadLetters {
 
   private static final List<Refusal> REASONS = List.of(Refusal.values());
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final EventSink events;
   private final Int2ObjectOpenHashMap<String> kindNames = new Int2ObjectOpenHashMap<>(0);
   private final Map<String, long[]> countsByKind = new TreeMap<>();
   private Consumer<DeadLetter> listener = letter -> {};
 
-  DeadLetters(ClusterContext cluster, LoopTime time, EventSink events) {
-    this.cluster = cluster;
-    this.time = time;
-    this.events = events;
+  DeadLetters(DataContext context) {
+    super(context);
   }
 
   /** Sets the receiver of each dead letter, which must not call the router. */

@@ -1,7 +1,7 @@
 package io.kinetra.core.data.routing;
 
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import java.util.Arrays;
 
@@ -9,7 +9,7 @@ import java.util.Arrays;
  * Chooses the member for a name without a cached route. That is the shard's primary, unless it
  * would delay or refuse calls to the names that run elsewhere.
  */
-final class DefaultRoutes {
+final class DefaultRoutes extends DataComponent {
   /** How long a primary counts as having names that run elsewhere after the last sign of one. */
   private static final long REMOTE_NAME_TIMEOUT_NANOS = 60_000_000_000L;
 
@@ -18,9 +18,6 @@ final class DefaultRoutes {
 
   /** The backups that are tried in turn. Each hosts names that failed over from those before it. */
   private static final int MAX_BACKUP_COUNT = 3;
-
-  private final ClusterContext cluster;
-  private final LoopTime time;
 
   /** The table of the previous view until the current one has settled, and then the empty one. */
   private ShardTable formerShards = ShardTable.EMPTY;
@@ -31,9 +28,8 @@ final class DefaultRoutes {
   private long[] refusalExpiryNanos = new long[0];
   private long lastRefusalExpiryNanos;
 
-  DefaultRoutes(ClusterContext cluster, LoopTime time) {
-    this.cluster = cluster;
-    this.time = time;
+  DefaultRoutes(DataContext context) {
+    super(context);
   }
 
   void handleView(ShardTable previous) {

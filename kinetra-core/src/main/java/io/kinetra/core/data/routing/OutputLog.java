@@ -1,9 +1,8 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.link.AckFence;
 import io.kinetra.core.wire.DataMessageType;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Sending only appends an entry. Scans drop the accepted ones and find out who still waits, so
  * an activation needs no memory for this.
  */
-public final class OutputLog {
+public final class OutputLog extends DataComponent {
   /** The source id of code outside actors. */
   static final int NODE_SOURCE = 0;
 
@@ -76,9 +75,6 @@ public final class OutputLog {
     @Nullable AckFence fence;
   }
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
   private final RouteTable routes;
   private final PendingRequests requests;
 
@@ -101,15 +97,8 @@ public final class OutputLog {
   private boolean isScanScheduled;
   private boolean isLeaving;
 
-  OutputLog(
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
-      RouteTable routes,
-      PendingRequests requests) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
+  OutputLog(DataContext context, RouteTable routes, PendingRequests requests) {
+    super(context);
     this.routes = routes;
     this.requests = requests;
   }
@@ -262,7 +251,7 @@ public final class OutputLog {
         }
       } else if (peer.fence == null && type != TO_REMOVED_MEMBER) {
         peer.fenceId = fenceId;
-        peer.fence = sender.getLinks().createPassiveFence(slot);
+        peer.fence = links.createPassiveFence(slot);
       }
     }
     trimCount = entries.size() + Math.max(MIN_TRIM_COUNT, entries.size() / 2);

@@ -3,8 +3,8 @@ package io.kinetra.core.data.routing;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Registration;
 import io.kinetra.core.wire.DataMessage;
@@ -15,10 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /** The receiver's side of routing: it answers, refuses and bounces envelopes. */
-public final class Responder {
-  private final ClusterContext cluster;
-  private final DataSender sender;
-
+public final class Responder extends DataComponent {
   /**
    * For each caller, the names that bounce until it flushes, so that no message overtakes, with the
    * id of their last bounce.
@@ -31,16 +28,11 @@ public final class Responder {
   private final DeadLetters deadLetters;
 
   Responder(
-      ClusterContext cluster,
-      DataSender sender,
-      PendingRequests requests,
-      OutputLog outputs,
-      DeadLetters deadLetters) {
+      DataContext context, PendingRequests requests, OutputLog outputs, DeadLetters deadLetters) {
+    super(context);
     this.deadLetters = deadLetters;
     this.outputs = outputs;
     this.requests = requests;
-    this.cluster = cluster;
-    this.sender = sender;
   }
 
   public boolean isBlocked(int slot, ActorKey key) {
@@ -56,7 +48,7 @@ public final class Responder {
     if (sender.canDeliverDirectly(slot)) {
       requests.handleReply(
           id, slot, cluster.getState().refutation(), source.getFencingToken(), payload);
-    } else if (!sender.getLinks().isBacklogged(slot)) {
+    } else if (!links.isBacklogged(slot)) {
       sendAnswer(source, slot, new RoutingMessages.Reply(id, source.getFencingToken(), payload));
     }
   }
@@ -105,7 +97,7 @@ public final class Responder {
   }
 
   private void sendBounce(int slot, Envelope envelope, int suggestedSlot) {
-    if (sender.getLinks().isBacklogged(slot)) {
+    if (links.isBacklogged(slot)) {
       refuse(slot, envelope, Refusal.OVERLOADED);
       return;
     }

@@ -1,17 +1,17 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.link.AckFence;
-import io.kinetra.core.data.link.LinkLayer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A bounded map from names to hosts, in two halves: a full recent half replaces the older one. A
  * route names its host's generation, so it is invalid as soon as the view lacks that generation.
  */
-final class RouteCache {
+final class RouteCache extends DataComponent {
   private static final int SLOT_BITS = 16;
 
   /**
@@ -22,9 +22,6 @@ final class RouteCache {
 
   private static final int MAX_EXCESS_COUNT = 65_536;
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final LinkLayer links;
   private final int halfCapacity;
   private RouteMap recent = new RouteMap();
   private RouteMap older = new RouteMap();
@@ -38,11 +35,9 @@ final class RouteCache {
   /** Follows the last message on any evicted route; null once it is complete. */
   private @Nullable AckFence evictedFence;
 
-  RouteCache(ClusterContext cluster, LoopTime time, LinkLayer links, int capacity) {
-    this.links = links;
-    this.cluster = cluster;
-    this.time = time;
-    halfCapacity = capacity / 2;
+  RouteCache(DataContext context) {
+    super(context);
+    halfCapacity = config.get(DataConfig.ROUTE_CACHE_SIZE) / 2;
   }
 
   /** Returns the cached slot or -1; {@code nextId} is the id of the message that will use it. */

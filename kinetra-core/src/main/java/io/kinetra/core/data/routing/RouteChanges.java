@@ -3,9 +3,9 @@ package io.kinetra.core.data.routing;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the messages of names whose route is changing, and sends them again in order. */
-final class RouteChanges {
+final class RouteChanges extends DataComponent {
   /**
    * How long an unresponsive member may take to return a one-way message before it is overtaken.
    */
@@ -72,9 +72,6 @@ final class RouteChanges {
     }
   }
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
   private final RouteTable routes;
   private final PendingRequests requests;
   private final OutputLog outputs;
@@ -86,22 +83,17 @@ final class RouteChanges {
   private long bounceCount;
 
   RouteChanges(
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
+      DataContext context,
       RouteTable routes,
       PendingRequests requests,
       OutputLog outputs,
-      DeadLetters deadLetters,
-      long maxHeldBytes) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
+      DeadLetters deadLetters) {
+    super(context);
     this.routes = routes;
     this.requests = requests;
     this.outputs = outputs;
     this.deadLetters = deadLetters;
-    this.maxHeldBytes = maxHeldBytes;
+    maxHeldBytes = config.get(DataConfig.MAX_HELD_SIZE);
   }
 
   boolean contains(ActorKey key) {

@@ -1,22 +1,16 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 
 /** Chooses the node for each message, and knows where earlier messages may still be in flight. */
-final class RouteTable {
-
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final EventSink events;
+final class RouteTable extends DataComponent {
   private final RouteCache cache;
   private final DefaultRoutes defaults;
 
@@ -40,19 +34,11 @@ final class RouteTable {
   private long[] lastSentIds = new long[0];
   private long nextId = 1;
 
-  RouteTable(
-      ClusterContext cluster,
-      LoopTime time,
-      DataSender sender,
-      EventSink events,
-      PendingRequests requests,
-      int cacheCapacity) {
-    this.cluster = cluster;
-    this.time = time;
-    this.events = events;
-    cache = new RouteCache(cluster, time, sender.getLinks(), cacheCapacity);
-    defaults = new DefaultRoutes(cluster, time);
-    outputs = new OutputLog(cluster, time, sender, this, requests);
+  RouteTable(DataContext context, PendingRequests requests) {
+    super(context);
+    cache = new RouteCache(context);
+    defaults = new DefaultRoutes(context);
+    outputs = new OutputLog(context, this, requests);
     abandoned = new AbandonedRoutes(outputs);
   }
 

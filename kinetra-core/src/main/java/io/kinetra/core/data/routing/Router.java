@@ -4,13 +4,10 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.config.Config;
-import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
-import io.kinetra.core.data.DataSender;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
@@ -21,12 +18,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends this node's messages to names, or refuses them. */
-public final class Router {
+public final class Router extends DataComponent {
   static final byte[] NO_PAYLOAD = {};
 
-  private final ClusterContext cluster;
-  private final LoopTime time;
-  private final DataSender sender;
   private final RouteTable routes;
   private final PendingRequests requests;
   private final RouteChanges routeChanges;
@@ -37,29 +31,15 @@ public final class Router {
   private final DeadLetters deadLetters;
   private @Nullable LocalReceiver localReceiver;
 
-  public Router(
-      Config config, ClusterContext cluster, LoopTime time, DataSender sender, EventSink events) {
-    this.cluster = cluster;
-    this.time = time;
-    this.sender = sender;
+  public Router(DataContext context) {
+    super(context);
     maxPendingCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
     requests = new PendingRequests(time);
-    routes =
-        new RouteTable(
-            cluster, time, sender, events, requests, config.get(DataConfig.ROUTE_CACHE_SIZE));
+    routes = new RouteTable(context, requests);
     outputs = routes.getOutputs();
-    deadLetters = new DeadLetters(cluster, time, events);
-    responder = new Responder(cluster, sender, requests, outputs, deadLetters);
-    routeChanges =
-        new RouteChanges(
-            cluster,
-            time,
-            sender,
-            routes,
-            requests,
-            outputs,
-            deadLetters,
-            config.get(DataConfig.MAX_HELD_SIZE));
+    deadLetters = new DeadLetters(context);
+    responder = new Responder(context, requests, outputs, deadLetters);
+    routeChanges = new RouteChanges(context, routes, requests, outputs, deadLetters);
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
   }
 

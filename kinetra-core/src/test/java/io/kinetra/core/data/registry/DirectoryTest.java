@@ -3,7 +3,6 @@ package io.kinetra.core.data.registry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.config.Config;
 import io.kinetra.core.data.LoopFixture;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.ClusterState;
@@ -26,12 +25,8 @@ class DirectoryTest {
   private static final long FENCE_MILLIS = 100;
 
   private final LoopFixture fixture = new LoopFixture(4);
-  private final TransferQueue transfers =
-      new TransferQueue(
-          Config.DEFAULT, fixture.cluster, fixture.time, fixture.sender, fixture.output);
-  private final Directory directory =
-      new Directory(
-          Config.DEFAULT, fixture.cluster, fixture.time, fixture.sender, transfers, fixture.output);
+  private final TransferQueue transfers = new TransferQueue(fixture.context);
+  private final Directory directory = new Directory(fixture.context, transfers);
   private ActorKey key;
 
   @BeforeEach

@@ -8,10 +8,8 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.config.Config;
 import io.kinetra.core.data.LoopFixture;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
@@ -35,8 +33,7 @@ class RouterTest {
   private static final ActorKey SOURCE = ActorKey.of("kind", "source");
 
   private final LoopFixture fixture = new LoopFixture(4);
-  private final Router router =
-      new Router(Config.DEFAULT, fixture.cluster, fixture.time, fixture.sender, EventSink.NONE);
+  private final Router router = new Router(fixture.context);
   private final List<Outcome<?>> rejections = new ArrayList<>();
   private ActorRef<Long, Long> target;
   private boolean isAccepted;
