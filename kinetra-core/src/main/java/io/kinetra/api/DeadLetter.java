@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param reason what a request would have been refused with
  * @param detail an explanation for logs, or empty
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record DeadLetter(
     String kindName, ActorKey key, byte[] payload, Refusal reason, String detail) {
   /** Returns the target's name within its kind. */

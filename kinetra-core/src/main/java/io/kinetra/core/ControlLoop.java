@@ -14,7 +14,6 @@ import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
-import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
@@ -52,7 +51,7 @@ public final class ControlLoop implements Loop {
             controlConfig,
             new Messenger(transport, membership, controlConfig),
             membership,
-            new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL)),
+            identity.createRandom(RANDOM_STREAM_LABEL),
             events);
     plane = new ControlPlane(nowNanos, context, config, hint, output);
   }

@@ -4,7 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** The end of an effect: its encoded output, or the UTF-8 description of its failure. */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record EffectResult(boolean isSuccess, byte[] bytes) {
   public static EffectResult ofFailure(String cause) {
     return new EffectResult(false, cause.getBytes(StandardCharsets.UTF_8));

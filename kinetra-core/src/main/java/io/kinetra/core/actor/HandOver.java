@@ -19,10 +19,6 @@ public final class HandOver extends Input {
     this.request = request;
   }
 
-  public HandOverRequest getRequest() {
-    return request;
-  }
-
   /** Withdraws the request, unless the actor is answering it; any thread may call it. */
   public void cancel() {
     isFinished = true;

@@ -4,7 +4,6 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
-import io.kinetra.core.codec.ActorKey;
 import org.jspecify.annotations.Nullable;
 
 /** One reason to run the code of an activation, or a callback of the node. */
@@ -67,16 +66,6 @@ public abstract class Input {
      */
     public long getTimeoutNanos() {
       return 0;
-    }
-
-    /** Returns the {@code host:port} of the node that sent the message. */
-    public String getCallerHost() {
-      return "";
-    }
-
-    /** Returns the actor that sent the message, if it is on the same node. */
-    public @Nullable ActorKey getSender() {
-      return null;
     }
 
     @Override

@@ -10,26 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One thing that application code has asked for. The data loop lets it leave only if the activation
  * is running, and its node is leased on a clock reading that follows the output.
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-public sealed interface Output
-    permits Call,
-        Watch,
-        Output.Tell,
-        Output.Answer,
-        Output.Rejection,
-        Output.Drop,
-        Output.RefuseRequests,
-        Output.Publish,
-        Output.StartTimer,
-        Output.Cancel,
-        Output.Started,
-        Output.StopRequest,
-        Output.Stopped,
-        Output.Declined,
-        Output.PlaceNear,
-        Output.DrainGrace,
-        Output.RaiseTokenFloor,
-        Output.Failure {
+public interface Output {
 
   /** A one-way message; {@code isAccepted} if its sender does not learn of a refusal. */
   record Tell(ActorRef<?, ?> target, byte[] payload, boolean isAccepted) implements Output {}

@@ -1,6 +1,7 @@
 package io.kinetra.core.data;
 
 import io.kinetra.api.Owner;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeAddress;
@@ -43,6 +44,11 @@ public final class ClusterContext {
 
   public ShardTable getShards() {
     return shards;
+  }
+
+  /** Returns the slot of the primary of the shard of {@code key}. */
+  public int getPrimary(ActorKey key) {
+    return shards.getPrimary(ShardTable.getShard(key));
   }
 
   public int getSelfSlot() {

@@ -1,5 +1,6 @@
 package io.kinetra.core.model;
 
+import io.kinetra.core.random.SeededRandom;
 import java.util.List;
 
 /**
@@ -42,6 +43,11 @@ public record NodeIdentity(
         "",
         0,
         List.of());
+  }
+
+  /** Returns a generator whose stream is independent of those with another {@code label}. */
+  public SeededRandom createRandom(long label) {
+    return new SeededRandom(SeededRandom.deriveSeed(randomSeed, label));
   }
 
   public NodeIdentity withProfile(MemberProfile newProfile) {

@@ -59,7 +59,7 @@ public final class Membership {
 
   /** Creates a detector that stays inactive until a view contains this node. */
   public Membership(NodeIdentity identity, Config config, Transport transport, EventSink events) {
-    random = new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
+    random = identity.createRandom(RANDOM_STREAM_LABEL);
     table = new MemberTable(events);
     sender = new MessageSender(table, transport);
 

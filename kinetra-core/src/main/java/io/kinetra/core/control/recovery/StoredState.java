@@ -24,7 +24,6 @@ import java.util.List;
  * @param candidates the nodes that later views may have admitted
  * @param lastSteps the result of {@link ViewHistory#encodeStepsBefore} for the last installed view
  */
-@SuppressWarnings("ArrayRecordComponent") // States are compared in their encoding.
 public record StoredState(
     long clusterId,
     int highestViewNumber,

@@ -4,7 +4,6 @@ import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
 import java.util.List;
@@ -79,7 +78,7 @@ public final class ActorPrefetcher {
   }
 
   private void addTarget(ActorKey key) {
-    checksum += cluster.getShards().getPrimary(ShardTable.getShard(key));
+    checksum += cluster.getPrimary(key);
     if (router.findLastSlot(key) == cluster.getSelfSlot()) {
       addName(key);
     }

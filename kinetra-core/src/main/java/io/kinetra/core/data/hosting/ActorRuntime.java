@@ -109,8 +109,7 @@ public final class ActorRuntime extends DataComponent {
             router,
             directory,
             registrar,
-            new SeededRandom(
-                SeededRandom.deriveSeed(identity.randomSeed(), PLACEMENT_STREAM_LABEL)));
+            identity.createRandom(PLACEMENT_STREAM_LABEL));
     activations = new Activations(context, registrar, moves, mailboxes, subscriptions);
     deliveries =
         new Deliveries(
@@ -374,7 +373,7 @@ public final class ActorRuntime extends DataComponent {
 
     @Override
     public void onEnded(HostedActor actor) {
-      actor.hostedKind.movedStates.discardKeptComponents(actor);
+
       var handler = catalog.findStopHandler(actor.getKindName());
       if (handler != null) {
         ActorRef<?, ?> ref = new ActorRef<>(actor.hostedKind.kind, actor.getKey(), 0);

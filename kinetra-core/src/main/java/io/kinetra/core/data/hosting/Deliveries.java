@@ -3,10 +3,8 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
-import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Arrivals;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.migration.DepartureBuffers;
@@ -89,12 +87,12 @@ final class Deliveries extends DataComponent implements LocalReceiver {
   }
 
   void handleEnvelope(int slot, Envelope envelope) {
-    refuseIfSet(slot, envelope, route(slot, envelope, null));
+    refuseIfSet(slot, envelope, route(slot, envelope));
   }
 
   @Override
-  public @Nullable Refusal receiveLocally(Envelope envelope, @Nullable ActorKey sender) {
-    return route(cluster.getSelfSlot(), envelope, sender);
+  public @Nullable Refusal receiveLocally(Envelope envelope) {
+    return route(cluster.getSelfSlot(), envelope);
   }
 
   /** Handles a message that waited for a move or a stop, and so has already been admitted. */
@@ -104,7 +102,6 @@ final class Deliveries extends DataComponent implements LocalReceiver {
             cluster.getState(),
             buffered.slot(),
             buffered.envelope(),
-            null,
             buffered.hasCaller(cluster.getView()));
     if (isForHandler(actor, message.envelope)) {
       mailboxes.addBuffered(actor, message, buffered.receivedNanos());
@@ -114,10 +111,10 @@ final class Deliveries extends DataComponent implements LocalReceiver {
   }
 
   /** Returns null, or the refusal that the caller must get. */
-  private @Nullable Refusal route(int slot, Envelope envelope, @Nullable ActorKey sender) {
+  private @Nullable Refusal route(int slot, Envelope envelope) {
     HostedActor actor = registrar.find(envelope.key());
     boolean isBlocked = responder.isBlocked(slot, envelope.key());
-    Delivery message = new Delivery(cluster.getState(), slot, envelope, sender, true);
+    Delivery message = new Delivery(cluster.getState(), slot, envelope, true);
     return actor != null && actor.isRunning() && !isBlocked && !actor.isHoldingMessages()
         ? dispatch(actor, message)
         : routeWithoutActor(actor, message, isBlocked);
@@ -209,8 +206,7 @@ final class Deliveries extends DataComponent implements LocalReceiver {
   }
 
   private boolean isPrimary(Envelope envelope) {
-    return cluster.getShards().getPrimary(ShardTable.getShard(envelope.key()))
-        == cluster.getSelfSlot();
+    return cluster.getPrimary(envelope.key()) == cluster.getSelfSlot();
   }
 
   /** Handles a free name whose kind this node does not run. */

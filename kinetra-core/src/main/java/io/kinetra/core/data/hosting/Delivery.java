@@ -1,13 +1,11 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.actor.Input;
-import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
-import org.jspecify.annotations.Nullable;
 
 /** A message in a mailbox, with the way back to its caller. */
 final class Delivery extends Input.Message {
@@ -18,18 +16,12 @@ final class Delivery extends Input.Message {
   private final View view;
 
   private final int hostGeneration;
-  private final @Nullable ActorKey sender;
 
-  Delivery(
-      ClusterState state,
-      int callerSlot,
-      Envelope envelope,
-      @Nullable ActorKey sender,
-      boolean hasCaller) {
+  Delivery(ClusterState state, int callerSlot, Envelope envelope, boolean hasCaller) {
+
     super(envelope.payload(), envelope.type() == DataMessageType.ASK);
     this.envelope = envelope;
     this.callerSlot = callerSlot;
-    this.sender = sender;
 
     view = state.view();
     hostGeneration = hasCaller ? state.generation() : -1;
@@ -43,16 +35,6 @@ final class Delivery extends Input.Message {
   @Override
   public long getTimeoutNanos() {
     return envelope.timeoutMillis() * 1_000_000L;
-  }
-
-  @Override
-  public String getCallerHost() {
-    return view.getHostName(callerSlot);
-  }
-
-  @Override
-  public @Nullable ActorKey getSender() {
-    return sender;
   }
 
   /** Returns whether the caller and this node are still the members between which it was sent. */

@@ -30,9 +30,7 @@ final class Mailboxes extends DataComponent {
     if (actor == null) {
       nodeMailbox.add(input, time.getNowNanos());
     } else if (!actor.isEnded()) {
-      ActorMailbox mailbox = getMailbox(actor);
-      mailbox.add(input, time.getNowNanos());
-      accept(mailbox, input);
+      addBuffered(actor, input, time.getNowNanos());
     }
   }
 

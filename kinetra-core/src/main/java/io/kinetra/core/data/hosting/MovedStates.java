@@ -56,12 +56,6 @@ final class MovedStates {
     }
   }
 
-  void discardKeptComponents(Object actor) {
-    if (!keptByActor.isEmpty()) {
-      keptByActor.remove(actor);
-    }
-  }
-
   Input.Start createStart(Object actor, StartReason reason, byte @Nullable [] bytes) {
     if (bytes == null || findStateLength(bytes) < 0) {
       return new Input.Start(reason, bytes);

@@ -45,8 +45,7 @@ public final class LinkLayer implements Loop {
     this.transport = transport;
     LinkConfig linkConfig = LinkConfig.from(config);
     this.events = events;
-    SeededRandom random =
-        new SeededRandom(SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL));
+    SeededRandom random = identity.createRandom(RANDOM_STREAM_LABEL);
     PathRouter router =
         new PathRouter(table, transport, events, random, linkConfig.isRelayEnabled());
     loopback = new Loopback(listener);

@@ -10,7 +10,6 @@ import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.LoopTime;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.migration.Departure.Phase;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
@@ -149,7 +148,7 @@ public final class Departures extends DataComponent {
     if (cause != MoveCause.DRAIN) {
       outputs.addAnswer(
           actor.getKey(), targetSlot); // The wait below then probes these members too.
-      outputs.addAnswer(actor.getKey(), getPrimary(actor));
+      outputs.addAnswer(actor.getKey(), cluster.getPrimary(actor.getKey()));
     }
     if (request.urgency() != HandOverRequest.Urgency.FORCED) {
       long timeoutNanos =
@@ -338,16 +337,13 @@ public final class Departures extends DataComponent {
     return departure;
   }
 
-  private int getPrimary(MovableActor actor) {
-    return cluster.getShards().getPrimary(ShardTable.getShard(actor.getKey()));
-  }
-
   /** Asks the actor to stop; postpones the move instead if it could not complete now. */
   private void requestStop(Departure departure) {
     MovableActor actor = departure.actor;
     if ((departure.cause != MoveCause.DRAIN && !host.isStoreResponsive())
         || (departure.needsTarget()
-            && (cluster.isUnresponsive(getPrimary(actor)) || selectTarget(departure) < 0))) {
+            && (cluster.isUnresponsive(cluster.getPrimary(actor.getKey()))
+                || selectTarget(departure) < 0))) {
       finish(
           departure,
           departure.rejectingSlots.isEmpty() ? MoveResult.POSTPONED : MoveResult.REJECTED);

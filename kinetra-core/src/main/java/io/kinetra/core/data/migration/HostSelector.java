@@ -41,7 +41,7 @@ public final class HostSelector {
    * selects, or -1 if none passes {@code filter}.
    */
   public int selectHost(ActorKey key, IntPredicate filter) {
-    int primary = cluster.getShards().getPrimary(ShardTable.getShard(key));
+    int primary = cluster.getPrimary(key);
     if (canHost(primary, key.getKindId()) && filter.test(primary)) {
       return primary;
     }

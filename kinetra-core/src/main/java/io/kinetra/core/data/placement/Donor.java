@@ -2,7 +2,6 @@ package io.kinetra.core.data.placement;
 
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.View;
@@ -44,8 +43,7 @@ final class Donor extends DataComponent {
             || !mover.canStartMoves()) {
           return;
         }
-        if (primaryFilter.test(
-            cluster.getShards().getPrimary(ShardTable.getShard(actor.getKey())))) {
+        if (primaryFilter.test(cluster.getPrimary(actor.getKey()))) {
           tryAdd(groups.takeGroup(actor));
         }
       }

@@ -182,7 +182,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
   private boolean isAnswerToClaim(Registration registration, int slot, int claimView) {
     return claimView != 0
         && registration.claimView == claimView
-        && slot == cluster.getShards().getPrimary(ShardTable.getShard(registration.key));
+        && slot == cluster.getPrimary(registration.key);
   }
 
   private void markOutdated(Registration registration, ShardTable previous) {
@@ -216,7 +216,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
     if (!registration.equals(registrations.get(registration.key))) {
       return 0;
     }
-    int primary = cluster.getShards().getPrimary(ShardTable.getShard(registration.key));
+    int primary = cluster.getPrimary(registration.key);
     // The claim of a host's own successor is the only sign that the name is taken.
     if (registration.isRegistered || registration.predecessor != null) {
       transfers.awaitPrimary(primary);
@@ -236,7 +236,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
   private int sendClaim(Registration registration) {
     registration.claimView = cluster.getView().getNumber();
     return send(
-        cluster.getShards().getPrimary(ShardTable.getShard(registration.key)),
+        cluster.getPrimary(registration.key),
         new RegistryMessages.Claim(
             registration.key,
             registration.token,
@@ -258,9 +258,7 @@ public final class Registrar<T extends Registration> extends DataComponent {
   }
 
   private void sendRelease(ActorKey key, long token) {
-    send(
-        cluster.getShards().getPrimary(ShardTable.getShard(key)),
-        new RegistryMessages.Release(key, token));
+    send(cluster.getPrimary(key), new RegistryMessages.Release(key, token));
   }
 
   private int findBackup(Registration registration) {

@@ -1,7 +1,6 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.api.Refusal;
-import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +9,6 @@ public interface LocalReceiver {
   /**
    * Handles {@code envelope} as if it had come over a link, but returns a refusal instead of
    * sending it.
-   *
-   * @param sender the sending actor, or null for the node
    */
-  @Nullable Refusal receiveLocally(Envelope envelope, @Nullable ActorKey sender);
+  @Nullable Refusal receiveLocally(Envelope envelope);
 }

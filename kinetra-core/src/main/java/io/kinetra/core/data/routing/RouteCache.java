@@ -66,10 +66,6 @@ final class RouteCache extends DataComponent {
     putRoute(key, (long) cluster.getView().getGeneration(slot) << SLOT_BITS | slot, nextId);
   }
 
-  int getCount() {
-    return recent.size() + older.size();
-  }
-
   void remove(ActorKey key) {
     recent.removeLong(key);
     older.removeLong(key);

@@ -250,7 +250,7 @@ public final class Router extends DataComponent {
       refusal =
           routeChanges.tryHold(envelope, OutputLog.getSourceId(source)) ? null : Refusal.OVERLOADED;
     } else if (localReceiver != null && sender.canDeliverDirectly(slot)) {
-      refusal = localReceiver.receiveLocally(envelope, source);
+      refusal = localReceiver.receiveLocally(envelope);
     } else {
       refusal = transmit(slot, envelope);
       if (refusal != null && routes.tryDivert(key, slot)) {
