@@ -182,7 +182,7 @@ final class NodeRuntime {
     ChannelHooks hooks =
         builder.createHooks(
             channel,
-            new CompositeEventSink(
+            CompositeEventSink.of(
                 List.of(new LoggingEventSink(address, logQueue), drainMonitor, failures)));
     return new ChannelStack(
         address,

@@ -53,7 +53,7 @@ final class TestSoftware implements NodeSoftware {
   public EventSink decorateEvents(int node, EventSink trace) {
     List<EventSink> all = new ArrayList<>(List.of(trace, events.createSink(node)));
     sinks.forEach(factory -> all.add(factory.apply(node)));
-    return new CompositeEventSink(all);
+    return CompositeEventSink.of(all);
   }
 
   @Override

@@ -86,7 +86,7 @@ public final class Workload implements Application {
     instruments
         .trace()
         .setListener(
-            new CompositeEventSink(
+            CompositeEventSink.of(
                 List.of(
                     sessions.getMeter(),
                     sessions.getLedger(),

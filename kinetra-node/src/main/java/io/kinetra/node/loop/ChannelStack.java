@@ -102,7 +102,7 @@ public final class ChannelStack {
           }
         };
     events =
-        new CompositeEventSink(
+        CompositeEventSink.of(
             Stream.concat(Stream.of(counter), hooks.eventSinks().stream()).toList());
   }
 

@@ -207,7 +207,7 @@ public final class SimulatedProcess {
     List<EventSink> others = observer.getEventSinks(channel);
     return others.isEmpty()
         ? sink
-        : new CompositeEventSink(Stream.concat(Stream.of(sink), others.stream()).toList());
+        : CompositeEventSink.of(Stream.concat(Stream.of(sink), others.stream()).toList());
   }
 
   private SimulatedExecutors getExecutors() {
