@@ -1,5 +1,7 @@
 package io.kinetra.core.config;
 
+import java.lang.reflect.Field;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -49,6 +51,24 @@ public record ConfigKey<T>(
       String name, E defaultValue, String description) {
     List<E> choices = Stream.of(defaultValue.getDeclaringClass().getEnumConstants()).toList();
     return ofChoice(name, defaultValue, choices, description);
+  }
+
+  /** Returns the keys that are public constants of {@code classes}, sorted by name. */
+  public static List<ConfigKey<?>> listConstants(Class<?>... classes) {
+    return Stream.of(classes)
+        .flatMap(type -> Stream.of(type.getFields()))
+        .filter(field -> field.getType() == ConfigKey.class)
+        .<ConfigKey<?>>map(ConfigKey::readConstant)
+        .sorted(Comparator.comparing(ConfigKey::name))
+        .toList();
+  }
+
+  private static ConfigKey<?> readConstant(Field field) {
+    try {
+      return (ConfigKey<?>) field.get(null);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("field=" + field + " is not accessible", e);
+    }
   }
 
   /** Returns this key with {@code mapper} applied to each parsed value. */

@@ -4,7 +4,6 @@ import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.DatagramHeader;
-import java.util.List;
 
 /** The settings of views and leases, and the clock arithmetic that depends on them. */
 public record ControlConfig(
@@ -73,16 +72,6 @@ public record ControlConfig(
               DatagramHeader.TEST_WIRE_VERSION,
               "The newest wire version that the node supports. Version 5 exists only to test upgrades; 2 and 3 mean 4 and 5.")
           .mapValue(version -> DatagramHeader.WIRE_VERSION + version % 2);
-
-  public static final List<ConfigKey<?>> KEYS =
-      List.of(
-          POLICY,
-          LEASE_DURATION,
-          MAX_DRIFT_PPM,
-          EVICTION_TIMEOUT,
-          SEND_RATE,
-          STUCK_TIMEOUT,
-          MAX_WIRE_VERSION);
 
   public static ControlConfig from(Config config) {
     return new ControlConfig(

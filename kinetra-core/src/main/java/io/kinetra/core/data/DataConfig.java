@@ -1,7 +1,6 @@
 package io.kinetra.core.data;
 
 import io.kinetra.core.config.ConfigKey;
-import java.util.List;
 
 /** The settings of actors, routing and the registry. */
 public final class DataConfig {
@@ -64,18 +63,6 @@ public final class DataConfig {
           "0s",
           "24h",
           "How long after an eviction the evicted node's actors can still resume.");
-
-  public static final List<ConfigKey<?>> KEYS =
-      List.of(
-          REQUEST_TIMEOUT,
-          MAX_MESSAGE_SIZE,
-          MAX_ACTOR_COUNT,
-          MAX_PENDING_REQUESTS,
-          MAX_PENDING_EFFECTS,
-          ROUTE_CACHE_SIZE,
-          MAX_HELD_SIZE,
-          TRANSFER_RATE,
-          RECLAIM_WINDOW);
 
   private DataConfig() {}
 }

@@ -18,6 +18,7 @@ import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.config.ConfigKey;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.node.recording.ProcessHeader;
 import io.kinetra.node.recording.actor.ActivationHeader;
@@ -60,7 +61,7 @@ final class ActivationRunner
     this.header = header;
     this.text = text;
     key = ActorKey.of(header.kindName(), header.name());
-    Config config = RecordedProcess.readConfig(process, DataConfig.KEYS);
+    Config config = RecordedProcess.readConfig(process, ConfigKey.listConstants(DataConfig.class));
     executor =
         new ActorExecutor(
             new ExecutorEnvironment(

@@ -2,7 +2,6 @@ package io.kinetra.core.control.membership;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
-import java.util.List;
 
 /**
  * The settings of the failure detector. Timeouts are rounded up to whole retry intervals (ticks).
@@ -116,27 +115,6 @@ public final class MembershipConfig {
           "1s",
           "1h",
           "Time between a node's probes with full-size datagrams.");
-
-  /** Every key of this package. */
-  public static final List<ConfigKey<?>> KEYS =
-      List.of(
-          PROBE_PERIOD,
-          RETRY_INTERVAL,
-          PROBE_TIMEOUT,
-          MIN_VERDICT_TIMEOUT,
-          MAX_VERDICT_TIMEOUT,
-          INDIRECT_PROBE_COUNT,
-          VERIFY_SUSPICIONS,
-          LOCAL_HEALTH,
-          SWEEP_FACTOR,
-          RECONTACT_DURATION,
-          GOSSIP_INTERVAL,
-          GOSSIP_FANOUT,
-          GOSSIP_BUDGET,
-          GOSSIP_QUEUE_LIMIT,
-          GOSSIP_PRIORITY,
-          SYNC_INTERVAL,
-          PATH_CHECK_PERIOD);
 
   private MembershipConfig() {}
 

@@ -2,7 +2,6 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
-import java.util.List;
 
 /** The settings of mailboxes, executors and effects. */
 public final class ExecutorConfig {
@@ -69,18 +68,6 @@ public final class ExecutorConfig {
           1,
           1 << 19,
           "Calls of one effect that may wait for their start; further ones are refused.");
-
-  public static final List<ConfigKey<?>> KEYS =
-      List.of(
-          MAX_ACTOR_THREADS,
-          SLOW_HANDLER_THRESHOLD,
-          HANDLER_TIMEOUT,
-          QUARANTINE_DURATION,
-          MAX_MAILBOX_DELAY,
-          MAX_MAILBOX_SIZE,
-          MAX_EFFECT_SIZE,
-          EFFECT_THREAD_COUNT,
-          EFFECT_QUEUE_CAPACITY);
 
   private ExecutorConfig() {}
 

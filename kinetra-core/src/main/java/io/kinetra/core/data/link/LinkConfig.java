@@ -2,7 +2,6 @@ package io.kinetra.core.data.link;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
-import java.util.List;
 
 /** The settings of the link layer. All members of a cluster should use the same ack delays. */
 public record LinkConfig(
@@ -83,19 +82,6 @@ public record LinkConfig(
           "0ms",
           "5ms",
           "How long a router waits for more messages to fill a datagram.");
-
-  public static final List<ConfigKey<?>> KEYS =
-      List.of(
-          ACK_DELAY,
-          LAZY_ACK_DELAY,
-          STALL_TIMEOUT,
-          PEER_QUEUE,
-          TOTAL_QUEUE,
-          RECEIVE_BUFFER,
-          RELAY,
-          ROUTER_THRESHOLD,
-          NODES_PER_ROUTER,
-          ROUTER_FLUSH_DELAY);
 
   static LinkConfig from(Config config) {
     return new LinkConfig(

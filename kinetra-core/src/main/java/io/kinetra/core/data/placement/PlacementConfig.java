@@ -1,7 +1,6 @@
 package io.kinetra.core.data.placement;
 
 import io.kinetra.core.config.ConfigKey;
-import java.util.List;
 
 /** The settings of live moves. */
 public final class PlacementConfig {
@@ -25,8 +24,6 @@ public final class PlacementConfig {
           0,
           16_777_216,
           "Limit on the sender-receiver pairs that one node tracks; 0 leaves only placeNear.");
-
-  public static final List<ConfigKey<?>> KEYS = List.of(IS_ENABLED, MOVE_RATE, MAX_PAIR_COUNT);
 
   private PlacementConfig() {}
 }
