@@ -1,2 +1,2 @@
-/** The two sans-I/O loops of a node, which the socket runtime and the simulator both drive. */
+/** The sans-I/O data loop, and what the socket runtime and the simulator need to drive a node. */
 package io.kinetra.core;

@@ -3,8 +3,8 @@ package io.kinetra.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Cancellable;
-import io.kinetra.core.ControlLoop;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.node.recording.OutputEncoder;
 import io.kinetra.node.recording.SnapshotCodec;
 import io.kinetra.scenario.FaultEffect;

@@ -1,8 +1,8 @@
 package io.kinetra.node.loop;
 
-import io.kinetra.core.ControlLoop;
 import io.kinetra.core.LoopObserver;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.control.lifecycle.ControlStatus;
 import io.kinetra.core.model.ClusterState;

@@ -1,6 +1,6 @@
 package io.kinetra.node.recording;
 
-import io.kinetra.core.ControlLoop;
+import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.random.SeededRandom;
 import java.io.IOException;
 import java.net.URISyntaxException;

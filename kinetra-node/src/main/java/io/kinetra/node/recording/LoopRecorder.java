@@ -1,9 +1,9 @@
 package io.kinetra.node.recording;
 
-import io.kinetra.core.ControlLoop;
 import io.kinetra.core.LoopObserver;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;

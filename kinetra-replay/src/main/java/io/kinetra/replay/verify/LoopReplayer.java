@@ -1,7 +1,7 @@
 package io.kinetra.replay.verify;
 
-import io.kinetra.core.ControlLoop;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.recording.BuildId;

@@ -2,10 +2,10 @@ package io.kinetra.sim.fabric;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
-import io.kinetra.core.ControlLoop;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.lifecycle.ControlLoop;
 import io.kinetra.core.control.lifecycle.ControlOutput;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.event.CompositeEventSink;

@@ -4,7 +4,6 @@ import static io.kinetra.core.control.Durations.MILLISECOND;
 import static io.kinetra.core.control.Durations.NEVER;
 import static io.kinetra.core.control.Durations.SECOND;
 
-import io.kinetra.core.ControlLoop;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.Impairment;
 import io.kinetra.core.event.RejectReason;

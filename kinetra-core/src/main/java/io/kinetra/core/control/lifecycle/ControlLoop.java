@@ -1,7 +1,9 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.config.Config;
+import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.Messenger;
 import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.Blocker;
@@ -9,20 +11,27 @@ import io.kinetra.core.control.recovery.Bootstrap;
 import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.control.recovery.ContractExchange;
 import io.kinetra.core.control.recovery.StateStore;
+import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.NodePhase;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
+import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.Report.Intent;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Connects the parts of this package to the inputs of the control loop. */
-public final class ControlPlane implements Loop {
+/** The loop that runs one node's membership, views and leases. */
+public final class ControlLoop implements Loop {
+  private static final long RANDOM_STREAM_LABEL = 0x56494557;
+
   private final Membership membership;
   private final MemberProfile profile;
   private final ClusterMemory memory;
@@ -32,10 +41,36 @@ public final class ControlPlane implements Loop {
   private final InboundRouter router;
   private final Readiness readiness;
 
-  public ControlPlane(
-      long nowNanos, ControlContext context, Config config, byte[] hint, ControlOutput output) {
-    membership = context.membership();
-    profile = context.identity().profile();
+  /**
+   * Creates the loop of a process that has not joined.
+   *
+   * @param hint the last value passed to {@link ControlOutput#storeHint}, or an empty array
+   */
+  public ControlLoop(
+      NodeIdentity identity,
+      Config config,
+      byte[] hint,
+      Transport transport,
+      ControlOutput output,
+      EventSink events,
+      long nowNanos) {
+    ControlConfig controlConfig = ControlConfig.from(config);
+    membership = new Membership(identity, config, transport, events);
+    profile =
+        identity
+            .profile()
+            .withContractDigest(Contract.computeDigest(identity.contracts()))
+            .withWireVersions(
+                DatagramHeader.WIRE_VERSION, config.get(ControlConfig.MAX_WIRE_VERSION));
+    ControlContext context =
+        new ControlContext(
+            identity.withProfile(profile),
+            controlConfig,
+            new Messenger(transport, membership, controlConfig),
+            membership,
+            identity.createRandom(RANDOM_STREAM_LABEL),
+            events);
+
     memory =
         new ClusterMemory(
             context.identity(),
@@ -47,6 +82,7 @@ public final class ControlPlane implements Loop {
     router = new InboundRouter(context, memory, readiness, lifecycle, bootstrap);
   }
 
+  /** Handles one command; the driver polls afterwards. */
   public void handleCommand(long nowNanos, ControlCommand command) {
     MemberSession session = lifecycle.getSession();
     if (command instanceof ControlCommand.ReportProgress) {
@@ -116,6 +152,7 @@ public final class ControlPlane implements Loop {
             Math.min(lifecycle.getNextDeadlineNanos(), bootstrap.getNextDeadlineNanos())));
   }
 
+  /** Returns a report whose cost is proportional to the number of members. */
   public ControlStatus getStatus(long nowNanos) {
     MemberSession session = lifecycle.getSession();
     List<ControlStatus.MemberEntry> members = new ArrayList<>();
