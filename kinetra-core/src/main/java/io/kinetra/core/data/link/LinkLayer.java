@@ -13,6 +13,7 @@ import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.link.Records;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 
 /**
  * One reliable FIFO stream of messages per pair of generations; peers are named by view slot.
@@ -172,42 +173,27 @@ public final class LinkLayer implements Loop {
     return loopback.hasMessages();
   }
 
-  /** Returns a fence after everything sent so far, and asks for its acks without delay. */
-  public AckFence createFence() {
-    return createFence(/* isUrgent= */ true);
+  /**
+   * Returns a fence after everything sent to {@code slot} so far.
+   *
+   * @param isUrgent whether to ask for the acks, which may otherwise take {@code
+   *     link.lazy_ack_delay}
+   */
+  public AckFence createFence(int slot, boolean isUrgent) {
+    return slot == table.getState().selfSlot()
+        ? loopback.createFence()
+        : AckFence.combine(
+            ObjectArrayList.of(
+                outgoing.createFence(slot, isUrgent), routed.createFence(slot, isUrgent)));
   }
 
-  /** Like {@link #createFence()}, for the messages to one member. */
-  public AckFence createFence(int slot) {
-    return createFence(slot, /* isUrgent= */ true);
-  }
-
-  /** Like {@link #createPassiveFence()}, for the messages to one member. */
-  public AckFence createPassiveFence(int slot) {
-    return createFence(slot, /* isUrgent= */ false);
-  }
-
-  private AckFence createFence(int slot, boolean isUrgent) {
-    SnapshotFence fence = new SnapshotFence();
-    if (slot == table.getState().selfSlot()) {
-      fence.addLoopback(loopback);
+  /** Like {@link #createFence(int, boolean)}, for the messages to all members. */
+  public AckFence createFence(boolean isUrgent) {
+    ObjectArrayList<AckFence> parts = new ObjectArrayList<>();
+    for (int slot = 0; slot < table.getSlotCount(); slot++) {
+      parts.add(createFence(slot, isUrgent));
     }
-    outgoing.addLinkTo(fence, slot, isUrgent);
-    routed.addStreamTo(fence, slot, isUrgent);
-    return fence;
-  }
-
-  /** Returns a fence that sends nothing, and so may wait for up to {@code link.lazy_ack_delay}. */
-  public AckFence createPassiveFence() {
-    return createFence(/* isUrgent= */ false);
-  }
-
-  private AckFence createFence(boolean isUrgent) {
-    SnapshotFence fence = new SnapshotFence();
-    fence.addLoopback(loopback);
-    outgoing.addLinksTo(fence, isUrgent);
-    routed.addStreamsTo(fence, isUrgent);
-    return fence;
+    return AckFence.combine(parts);
   }
 
   @Override

@@ -33,13 +33,9 @@ final class Loopback {
     return finishedCount < sentCount;
   }
 
-  long getSentCount() {
-    return sentCount;
-  }
-
-  /** Returns the number of messages that were delivered or discarded. */
-  long getFinishedCount() {
-    return finishedCount;
+  AckFence createFence() {
+    long endCount = sentCount;
+    return () -> finishedCount >= endCount;
   }
 
   void enqueue(byte[] buffer, int offset, int length) {

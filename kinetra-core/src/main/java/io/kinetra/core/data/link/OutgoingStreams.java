@@ -95,21 +95,16 @@ final class OutgoingStreams {
     return queue;
   }
 
-  /** Adds every link that holds data to {@code fence}; may ask for their acks without delay. */
-  void addLinksTo(SnapshotFence fence, boolean isUrgent) {
-    for (int slot = queuedSlots.nextSetBit(0); slot >= 0; slot = queuedSlots.nextSetBit(slot + 1)) {
-      addLinkTo(fence, slot, isUrgent);
-    }
-  }
-
-  void addLinkTo(SnapshotFence fence, int slot, boolean isUrgent) {
+  AckFence createFence(int slot, boolean isUrgent) {
     Link link = table.findLink(slot);
-    if (link != null && link.messageEndPosition > link.ackedBytes) {
-      fence.addLink(link);
-      if (isUrgent) {
-        hurryAck(link);
-      }
+    if (link == null || link.messageEndPosition <= link.ackedBytes) {
+      return AckFence.COMPLETE;
     }
+    if (isUrgent) {
+      hurryAck(link);
+    }
+    long endPosition = link.messageEndPosition;
+    return () -> link.isDropped || link.ackedBytes >= endPosition;
   }
 
   /** Asks the peer to acknowledge what {@code link} holds without delay. */

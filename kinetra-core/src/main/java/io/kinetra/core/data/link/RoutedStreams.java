@@ -145,21 +145,21 @@ final class RoutedStreams implements MachineRouter.Listener {
     return link != null && link.isStalled;
   }
 
-  /** Adds the routed messages to {@code slot} to {@code fence}; may ask for their ack at once. */
-  void addStreamTo(SnapshotFence fence, int slot, boolean isUrgent) {
+  /** Waits for the ack of the retained messages, or for the link once that has taken them over. */
+  AckFence createFence(int slot, boolean isUrgent) {
     RoutedStream stream = findStream(slot);
-    if (stream != null && stream.getFirstRetainedSequence() < stream.nextSendSequence) {
-      addConditionTo(fence, stream);
-      if (isUrgent && stream.recovery == null) {
-        sender.sendControlFrame(stream, Frames.PROBE);
-      }
+    if (stream == null || stream.getFirstRetainedSequence() >= stream.nextSendSequence) {
+      return AckFence.COMPLETE;
     }
-  }
-
-  void addStreamsTo(SnapshotFence fence, boolean isUrgent) {
-    for (int slot = 0; slot < streams.length; slot++) {
-      addStreamTo(fence, slot, isUrgent);
+    if (isUrgent && stream.recovery == null) {
+      sender.sendControlFrame(stream, Frames.PROBE);
     }
+    long endSequence = stream.nextSendSequence;
+    return () ->
+        stream.isDropped
+            || stream.ackedSequence >= endSequence
+            || (stream.takeoverEndSequence >= endSequence
+                && table.hasDelivered(slot, stream.takeoverEndPosition));
   }
 
   long getNextDeadlineNanos() {
@@ -304,19 +304,6 @@ final class RoutedStreams implements MachineRouter.Listener {
           tickCount + table.getState().view().getMemberCount() / CLUSTER_LINK_TESTS_PER_TICK;
       recovery.testEndPosition = sender.testDirectLink(stream);
     }
-  }
-
-  /** Waits for the ack of the retained messages, or for the link once that has taken them over. */
-  private void addConditionTo(SnapshotFence fence, RoutedStream stream) {
-    long endSequence = stream.nextSendSequence;
-    fence.addCondition(
-        () -> {
-          if (stream.isDropped || stream.ackedSequence >= endSequence) {
-            return true;
-          }
-          return stream.takeoverEndSequence >= endSequence
-              && table.hasDelivered(stream.getSlot(), stream.takeoverEndPosition);
-        });
   }
 
   private boolean isRoutable(int length) {

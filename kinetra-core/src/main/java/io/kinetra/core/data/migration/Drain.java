@@ -223,7 +223,7 @@ public final class Drain extends DataComponent {
       if (havePeersStopped
           && router.getStatus().pendingRequestCount() == 0
           && host.areEffectsComplete()) {
-        lastFence = links.createFence();
+        lastFence = links.createFence(/* isUrgent= */ true);
       }
     } else if (lastFence.isComplete()) {
       hasAskedToLeave = true;

@@ -37,7 +37,8 @@ final class CompletionReporter extends DataComponent {
   void fenceView(long nowNanos) {
     if (viewNumber != cluster.getView().getNumber()) {
       viewNumber = cluster.getView().getNumber();
-      unfencedSlots.stream().forEach(slot -> fences.put(slot, links.createFence(slot)));
+      unfencedSlots.stream()
+          .forEach(slot -> fences.put(slot, links.createFence(slot, /* isUrgent= */ true)));
       unfencedSlots.clear();
       deadlineNanos = Math.min(deadlineNanos, nowNanos + PARTIAL_REPORT_INTERVAL_NANOS);
     }

@@ -251,7 +251,7 @@ public final class OutputLog extends DataComponent {
         }
       } else if (peer.fence == null && type != TO_REMOVED_MEMBER) {
         peer.fenceId = fenceId;
-        peer.fence = links.createPassiveFence(slot);
+        peer.fence = links.createFence(slot, /* isUrgent= */ false);
       }
     }
     trimCount = entries.size() + Math.max(MIN_TRIM_COUNT, entries.size() / 2);

@@ -91,7 +91,7 @@ final class RouteCache extends DataComponent {
       forgottenBeforeId = recentSinceId;
       recentSinceId = nextId;
       evictedFence = olderFence;
-      olderFence = links.createPassiveFence();
+      olderFence = links.createFence(/* isUrgent= */ false);
       older = recent;
       recent = new RouteMap();
     }

@@ -95,7 +95,7 @@ class LinkAdmissionTest {
   @Test
   void neverDeliversAnOldQueueToTheNextGeneration() {
     captureDatagram(new byte[] {1});
-    AckFence fence = sender.links.createFence();
+    AckFence fence = sender.links.createFence(/* isUrgent= */ true);
     assertThat(fence.isComplete()).isFalse();
 
     installView(sender, 2, 1, 2);

@@ -96,7 +96,7 @@ class LinkDeliveryTest {
     network.dropRule = (from, to, length) -> to == 2;
     server.sendMessage(2, new byte[1]);
     server.sendMessage(0, new byte[1]);
-    AckFence fence = server.links.createFence();
+    AckFence fence = server.links.createFence(/* isUrgent= */ true);
 
     network.runFor(15 * MILLISECOND);
     assertThat(fence.isComplete()).isFalse();

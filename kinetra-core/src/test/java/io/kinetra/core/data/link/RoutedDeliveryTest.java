@@ -303,8 +303,10 @@ class RoutedDeliveryTest {
     int choice = traffic.network.random.nextInt(3);
     AckFence fence =
         choice == 0
-            ? links.createFence(to)
-            : choice == 1 ? links.createFence() : links.createPassiveFence();
+            ? links.createFence(to, /* isUrgent= */ true)
+            : choice == 1
+                ? links.createFence(/* isUrgent= */ true)
+                : links.createFence(/* isUrgent= */ false);
     int pair = from * NODE_COUNT + to;
     int sentCount = traffic.sentCounts[pair];
     traffic.network.schedule(30 * SECOND, () -> assertThat(fence.isComplete()).isTrue());
