@@ -144,10 +144,11 @@ final class NodeRuntime {
     identity =
         settings
             .identity()
-            .withProfile(catalog.createProfile(builder.roles).withGatewayUrl(builder.gatewayUrl))
-            .withContracts(catalog.createContracts())
-            .withClusterName(builder.clusterName)
-            .withLockId(dataDirectory == null ? 0 : dataDirectory.getLockId());
+            .withDeployment(
+                catalog.createProfile(builder.roles).withGatewayUrl(builder.gatewayUrl),
+                builder.clusterName,
+                dataDirectory == null ? 0 : dataDirectory.getLockId(),
+                catalog.createContracts());
     data =
         new DataDriver(
             dataStack,

@@ -258,10 +258,10 @@ public final class ApplicationCatalog {
   /** Returns what a node with this catalog and {@code roles} advertises. */
   public MemberProfile createProfile(List<String> roles) {
     return MemberProfile.of(
-            kinds.values().stream().map(ActorKind::name).toList(),
-            String.join("+", versions),
-            roles)
-        .withStore(hasStore());
+        kinds.values().stream().map(ActorKind::name).toList(),
+        String.join("+", versions),
+        roles,
+        hasStore());
   }
 
   /**

@@ -4,7 +4,6 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -28,7 +27,7 @@ public final class MemberProfile {
   public static final int MAX_ENCODED_LENGTH = 16 << 10;
 
   /** The profile of a process without an application. */
-  public static final MemberProfile EMPTY = of(List.of(), "", List.of());
+  public static final MemberProfile EMPTY = of(List.of(), "", List.of(), /* hasStore= */ false);
 
   private final List<String> kinds;
   private final int[] sortedKindIds;
@@ -61,8 +60,9 @@ public final class MemberProfile {
     this.minWireVersion = minWireVersion;
     this.maxWireVersion = maxWireVersion;
     WireWriter writer = new WireWriter().writeByte(minWireVersion).writeByte(maxWireVersion);
-    writeStrings(this.kinds, writer.writeString(applicationVersion));
-    writeStrings(this.roles, writer);
+    writer.writeString(applicationVersion);
+    writer.writeList(this.kinds, (kind, output) -> output.writeString(kind));
+    writer.writeList(this.roles, (role, output) -> output.writeString(role));
     writer.writeString(gatewayUrl);
     if (contractDigest != 0 || hasStore) {
       writer.writeLong(contractDigest);
@@ -78,7 +78,10 @@ public final class MemberProfile {
    * @throws IllegalArgumentException if it exceeds {@link #MAX_ENCODED_LENGTH}
    */
   public static MemberProfile of(
-      Collection<String> kinds, String applicationVersion, Collection<String> roles) {
+      Collection<String> kinds,
+      String applicationVersion,
+      Collection<String> roles,
+      boolean hasStore) {
     MemberProfile profile =
         new MemberProfile(
             roles.contains(HOST_ROLE) ? kinds : List.of(),
@@ -88,7 +91,7 @@ public final class MemberProfile {
             OLDEST_WIRE_VERSION,
             OLDEST_WIRE_VERSION,
             0,
-            false);
+            hasStore);
     if (profile.encoded.length > MAX_ENCODED_LENGTH) {
       throw new IllegalArgumentException(
           "the kind names, application version and roles take "
@@ -99,30 +102,10 @@ public final class MemberProfile {
     return profile;
   }
 
-  /** Returns this profile with another range of supported wire versions. */
-  public MemberProfile withWireVersions(int minVersion, int maxVersion) {
+  /** Returns this profile with a result of {@link Contract#computeDigest} and a newest version. */
+  public MemberProfile withProtocol(long digest, int maxVersion) {
     return new MemberProfile(
-        kinds,
-        applicationVersion,
-        roles,
-        gatewayUrl,
-        minVersion,
-        maxVersion,
-        contractDigest,
-        hasStore);
-  }
-
-  /** Returns this profile with the result of {@link Contract#computeDigest}. */
-  public MemberProfile withContractDigest(long digest) {
-    return new MemberProfile(
-        kinds,
-        applicationVersion,
-        roles,
-        gatewayUrl,
-        minWireVersion,
-        maxWireVersion,
-        digest,
-        hasStore);
+        kinds, applicationVersion, roles, gatewayUrl, minWireVersion, maxVersion, digest, hasStore);
   }
 
   /** Returns this profile with the template of the URL at which clients reach the member. */
@@ -138,19 +121,6 @@ public final class MemberProfile {
         hasStore);
   }
 
-  /** Returns this profile for a member with or without a {@link io.kinetra.api.FencedStore}. */
-  public MemberProfile withStore(boolean isPresent) {
-    return new MemberProfile(
-        kinds,
-        applicationVersion,
-        roles,
-        gatewayUrl,
-        minWireVersion,
-        maxWireVersion,
-        contractDigest,
-        isPresent);
-  }
-
   /** Reads a profile, and ignores the fields that a later build has appended to it. */
   public static MemberProfile read(WireReader outer) {
     byte[] bytes = outer.readBytes();
@@ -163,9 +133,9 @@ public final class MemberProfile {
     int maxWireVersion = reader.readUnsignedByte();
     String applicationVersion = reader.readString();
     return new MemberProfile(
-        readStrings(reader),
+        reader.readList(WireReader::readString),
         applicationVersion,
-        readStrings(reader),
+        reader.readList(WireReader::readString),
         reader.readString(),
         minWireVersion,
         maxWireVersion,
@@ -250,18 +220,5 @@ public final class MemberProfile {
         + minWireVersion
         + ".."
         + maxWireVersion;
-  }
-
-  private static void writeStrings(List<String> values, WireWriter writer) {
-    writer.writeVarLong(values.size());
-    values.forEach(writer::writeString);
-  }
-
-  private static List<String> readStrings(WireReader reader) {
-    List<String> values = new ArrayList<>();
-    for (int count = reader.readVarInt(); count > 0; count--) {
-      values.add(reader.readString());
-    }
-    return values;
   }
 }

@@ -51,6 +51,15 @@ public record NodeIdentity(
   }
 
   public NodeIdentity withProfile(MemberProfile newProfile) {
+    return withDeployment(newProfile, clusterName, lockId, contracts);
+  }
+
+  /** Returns this identity with what is known once its applications and its disk are ready. */
+  public NodeIdentity withDeployment(
+      MemberProfile newProfile,
+      String newClusterName,
+      long newLockId,
+      List<Contract> newContracts) {
     return new NodeIdentity(
         address,
         machineId,
@@ -58,47 +67,8 @@ public record NodeIdentity(
         isSeedListComplete,
         randomSeed,
         newProfile,
-        clusterName,
-        lockId,
-        contracts);
-  }
-
-  public NodeIdentity withClusterName(String name) {
-    return new NodeIdentity(
-        address,
-        machineId,
-        seeds,
-        isSeedListComplete,
-        randomSeed,
-        profile,
-        name,
-        lockId,
-        contracts);
-  }
-
-  public NodeIdentity withLockId(long newLockId) {
-    return new NodeIdentity(
-        address,
-        machineId,
-        seeds,
-        isSeedListComplete,
-        randomSeed,
-        profile,
-        clusterName,
+        newClusterName,
         newLockId,
-        contracts);
-  }
-
-  public NodeIdentity withContracts(List<Contract> newContracts) {
-    return new NodeIdentity(
-        address,
-        machineId,
-        seeds,
-        isSeedListComplete,
-        randomSeed,
-        profile,
-        clusterName,
-        lockId,
         newContracts);
   }
 }

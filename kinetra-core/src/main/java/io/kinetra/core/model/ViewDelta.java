@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The difference between a view and its successor, which is the value that consensus decides. Slot
@@ -42,28 +43,6 @@ public record ViewDelta(
    * without them, and a view's id depends on the encoding.
    */
   private static final int SLOW_START_FLAG = 2 * View.MAX_SLOT_COUNT;
-
-  /** Creates a delta that neither begins nor advances a slow start. */
-  public ViewDelta(
-      int number,
-      IntList evictedSlots,
-      IntList leftSlots,
-      IntList drainingSlots,
-      List<Admission> admissions,
-      List<MemberProfile> newProfiles,
-      int wireVersion) {
-    this(
-        number,
-        evictedSlots,
-        leftSlots,
-        drainingSlots,
-        admissions,
-        newProfiles,
-        wireVersion,
-        new IntArrayList(),
-        new IntArrayList(),
-        0);
-  }
 
   /**
    * A process that becomes a member; {@code joinId} identifies its request.
@@ -102,28 +81,22 @@ public record ViewDelta(
     IntList leftSlots = SlotLists.read(reader);
     IntList drainingSlots = SlotLists.read(reader);
     int flaggedVersion = reader.readUnsignedByte();
-    ViewDelta delta =
-        new ViewDelta(
-                number,
-                evictedSlots,
-                leftSlots,
-                drainingSlots,
-                new ArrayList<>(),
-                new ArrayList<>(),
-                flaggedVersion % STORE_ID_FLAG)
-            .withStoreId(flaggedVersion < STORE_ID_FLAG ? 0 : reader.readVarLong());
-    for (int count = ViewRef.readSlot(reader); count > 0; count--) {
-      delta.admissions.add(Admission.read(reader));
-    }
+    long storeId = flaggedVersion < STORE_ID_FLAG ? 0 : reader.readVarLong();
+    List<Admission> admissions = reader.readList(Admission::read);
     int flaggedCount = reader.readVarInt();
-    for (int count = flaggedCount % SLOW_START_FLAG; count > 0; count--) {
-      delta.newProfiles.add(MemberProfile.read(reader));
-    }
-    if (flaggedCount >= SLOW_START_FLAG) {
-      delta.startingSlots.addAll(SlotLists.read(reader));
-      delta.promotedSlots.addAll(SlotLists.read(reader));
-    }
-    return delta;
+    return new ViewDelta(
+        number,
+        evictedSlots,
+        leftSlots,
+        drainingSlots,
+        admissions,
+        Stream.generate(() -> MemberProfile.read(reader))
+            .limit(flaggedCount % SLOW_START_FLAG)
+            .toList(),
+        flaggedVersion % STORE_ID_FLAG,
+        flaggedCount < SLOW_START_FLAG ? new IntArrayList() : SlotLists.read(reader),
+        flaggedCount < SLOW_START_FLAG ? new IntArrayList() : SlotLists.read(reader),
+        storeId);
   }
 
   public WireWriter write(WireWriter writer) {
@@ -170,20 +143,6 @@ public record ViewDelta(
         startingSlots,
         promotedSlots,
         storeId);
-  }
-
-  public ViewDelta withStoreId(long newStoreId) {
-    return new ViewDelta(
-        number,
-        evictedSlots,
-        leftSlots,
-        drainingSlots,
-        admissions,
-        newProfiles,
-        wireVersion,
-        startingSlots,
-        promotedSlots,
-        newStoreId);
   }
 
   /**

@@ -76,7 +76,7 @@ class ShardTableTest {
   void givesAStartingMemberAQuarterThenHalfThenAllOfItsShards() {
     IntList none = IntList.of();
     List<MemberProfile> profiles =
-        List.of(MemberProfile.of(List.of("kind"), "", List.of(MemberProfile.HOST_ROLE)));
+        List.of(MemberProfile.of(List.of("kind"), "", List.of(MemberProfile.HOST_ROLE), false));
     List<Admission> admissions =
         IntStream.range(0, 4)
             .mapToObj(slot -> new Admission(slot, NodeAddress.ofIpv4(0, slot + 1), slot, 1, 1, 1))

@@ -35,7 +35,7 @@ class ViewTest {
   }
 
   private static MemberProfile createProfile(String kind) {
-    return MemberProfile.of(List.of(kind), "1.0", MemberProfile.DEFAULT_ROLES);
+    return MemberProfile.of(List.of(kind), "1.0", MemberProfile.DEFAULT_ROLES, false);
   }
 
   private static ViewDelta createRandomDelta(View view, SeededRandom random) {
@@ -141,7 +141,7 @@ class ViewTest {
     int kindId = ActorKey.computeKindId("match");
     assertThat(createProfile("match").canHost(kindId)).isTrue();
     assertThat(createProfile("wallet").canHost(kindId)).isFalse();
-    assertThat(MemberProfile.of(List.of("match"), "", List.of("gateway")).canHost(kindId))
+    assertThat(MemberProfile.of(List.of("match"), "", List.of("gateway"), false).canHost(kindId))
         .isFalse();
   }
 
@@ -157,7 +157,10 @@ class ViewTest {
               IntList.of(),
               List.of(),
               List.of(),
-              MemberProfile.OLDEST_WIRE_VERSION);
+              MemberProfile.OLDEST_WIRE_VERSION,
+              IntList.of(),
+              IntList.of(),
+              0);
       history.append(delta, new FencedView(delta.applyTo(history.getView()), 0));
     }
     assertThat(history.contains(FOUNDER.getRef())).isFalse();
@@ -175,7 +178,10 @@ class ViewTest {
             IntList.of(),
             List.of(),
             List.of(),
-            MemberProfile.OLDEST_WIRE_VERSION);
+            MemberProfile.OLDEST_WIRE_VERSION,
+            IntList.of(),
+            IntList.of(),
+            0);
     View view =
         ViewDelta.read(new WireReader().wrap(delta.encode()))
             .applyTo(createView(View.MAX_SLOT_COUNT));
@@ -191,7 +197,16 @@ class ViewTest {
     for (ViewDelta delta :
         List.of(
             new ViewDelta(
-                1, none, none, none, List.of(), List.of(), MemberProfile.OLDEST_WIRE_VERSION),
+                1,
+                none,
+                none,
+                none,
+                List.of(),
+                List.of(),
+                MemberProfile.OLDEST_WIRE_VERSION,
+                IntList.of(),
+                IntList.of(),
+                0),
             new ViewDelta(
                 2,
                 IntList.of(0),
@@ -199,7 +214,10 @@ class ViewTest {
                 none,
                 List.of(),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION),
+                MemberProfile.OLDEST_WIRE_VERSION,
+                IntList.of(),
+                IntList.of(),
+                0),
             new ViewDelta(
                 2,
                 none,
@@ -207,7 +225,10 @@ class ViewTest {
                 none,
                 List.of(),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION),
+                MemberProfile.OLDEST_WIRE_VERSION,
+                IntList.of(),
+                IntList.of(),
+                0),
             new ViewDelta(
                 2,
                 none,
@@ -215,7 +236,10 @@ class ViewTest {
                 none,
                 List.of(new Admission(0, NodeAddress.ofIpv4(0, 5), 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION),
+                MemberProfile.OLDEST_WIRE_VERSION,
+                IntList.of(),
+                IntList.of(),
+                0),
             new ViewDelta(
                 2,
                 none,
@@ -223,7 +247,10 @@ class ViewTest {
                 none,
                 List.of(new Admission(1, NodeAddress.NONE, 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION),
+                MemberProfile.OLDEST_WIRE_VERSION,
+                IntList.of(),
+                IntList.of(),
+                0),
             new ViewDelta(
                 2,
                 none,
@@ -231,7 +258,10 @@ class ViewTest {
                 none,
                 List.of(new Admission(1, NodeAddress.ofIpv4(0, 1_000), 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION),
+                MemberProfile.OLDEST_WIRE_VERSION,
+                IntList.of(),
+                IntList.of(),
+                0),
             new ViewDelta(
                 2,
                 none,
@@ -239,7 +269,10 @@ class ViewTest {
                 none,
                 List.of(new Admission(View.MAX_SLOT_COUNT, NodeAddress.ofIpv4(0, 5), 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION))) {
+                MemberProfile.OLDEST_WIRE_VERSION,
+                IntList.of(),
+                IntList.of(),
+                0))) {
       assertThatThrownBy(() -> delta.applyTo(FOUNDER), "%s", delta)
           .isInstanceOf(MalformedMessageException.class);
     }

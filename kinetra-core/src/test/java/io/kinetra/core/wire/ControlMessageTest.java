@@ -39,7 +39,10 @@ class ControlMessageTest {
           IntList.of(3),
           List.of(new ViewDelta.Admission(4, ADDRESS, 5, 6, 7, 0)),
           List.of(),
-          2);
+          2,
+          IntList.of(),
+          IntList.of(),
+          0);
   private static final RecoveryMessages.PeerInfo PEER =
       new RecoveryMessages.PeerInfo("c", 1, 2, 3, 2, 2);
   private static final List<MemberRecord> RECORDS = List.of(new MemberRecord(1, ADDRESS, 2));

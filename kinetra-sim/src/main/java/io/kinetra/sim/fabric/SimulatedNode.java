@@ -137,8 +137,7 @@ public final class SimulatedNode {
         new SimulatedProcess(fabric, this, new ProcessClock(getNowNanos(), originNanos, driftPpm));
     try {
       byte[] hint = disk.restore(diskState);
-      process.start(
-          identity.withLockId(disk.getLockId()), createConfig(), hint, fabric.getSoftware());
+      process.start(identity, disk.getLockId(), createConfig(), hint, fabric.getSoftware());
     } catch (RuntimeException e) {
       failProcess(e);
     }

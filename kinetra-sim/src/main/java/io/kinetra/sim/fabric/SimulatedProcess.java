@@ -109,15 +109,18 @@ public final class SimulatedProcess {
     submitCommand(node.getNowNanos(), command);
   }
 
-  void start(NodeIdentity bareIdentity, Config config, byte[] hint, NodeSoftware software) {
+  void start(
+      NodeIdentity bareIdentity, long lockId, Config config, byte[] hint, NodeSoftware software) {
     long localNanos = clock.read(node.getNowNanos());
     dataTrace.setViewSource(() -> state.view());
     List<Application> applications = software.createApplications(this);
     ApplicationCatalog catalog = ApplicationCatalog.of(applications);
     NodeIdentity identity =
-        bareIdentity
-            .withContracts(catalog.createContracts())
-            .withProfile(catalog.createProfile(software.getRoles(node.getIndex())));
+        bareIdentity.withDeployment(
+            catalog.createProfile(software.getRoles(node.getIndex())),
+            "",
+            lockId,
+            catalog.createContracts());
     EffectExecutor executor =
         new EffectExecutor(
             node,

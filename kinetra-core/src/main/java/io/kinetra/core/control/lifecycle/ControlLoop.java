@@ -21,7 +21,6 @@ import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.NodePhase;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
-import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.Report.Intent;
@@ -59,9 +58,9 @@ public final class ControlLoop implements Loop {
     profile =
         identity
             .profile()
-            .withContractDigest(Contract.computeDigest(identity.contracts()))
-            .withWireVersions(
-                DatagramHeader.WIRE_VERSION, config.get(ControlConfig.MAX_WIRE_VERSION));
+            .withProtocol(
+                Contract.computeDigest(identity.contracts()),
+                config.get(ControlConfig.MAX_WIRE_VERSION));
     ControlContext context =
         new ControlContext(
             identity.withProfile(profile),

@@ -131,8 +131,10 @@ final class Lifecycle implements RecoveryHost {
                 none,
                 admissions,
                 profiles,
-                memory.getStore().getWireVersion())
-            .withStoreId(isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED)
+                memory.getStore().getWireVersion(),
+                none,
+                none,
+                isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED)
             .applyTo(new View(0, context.random().nextLong(), 0, List.of()));
     long fenceNanos = nowNanos + context.config().getUpperBound(context.config().leaseNanos());
     becomeMember(

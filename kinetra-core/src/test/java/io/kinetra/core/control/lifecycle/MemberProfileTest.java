@@ -15,7 +15,8 @@ class MemberProfileTest {
     return MemberProfile.of(
         IntStream.range(0, 500 + version).mapToObj(index -> "kind-" + index).toList(),
         "v" + version,
-        MemberProfile.DEFAULT_ROLES);
+        MemberProfile.DEFAULT_ROLES,
+        false);
   }
 
   @Test
