@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Owner;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.config.Config;
 import io.kinetra.core.data.LoopFixture;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.ClusterState;
@@ -39,11 +38,8 @@ class RegistrarTest {
   }
 
   private final LoopFixture fixture = new LoopFixture(3);
-  private final TransferQueue transfers =
-      new TransferQueue(
-          Config.DEFAULT, fixture.cluster, fixture.time, fixture.sender, fixture.output);
-  private final Registrar<Name> registrar =
-      new Registrar<>(fixture.cluster, fixture.sender, transfers);
+  private final TransferQueue transfers = new TransferQueue(fixture.context);
+  private final Registrar<Name> registrar = new Registrar<>(fixture.context, transfers);
 
   @ParameterizedTest
   @EnumSource
