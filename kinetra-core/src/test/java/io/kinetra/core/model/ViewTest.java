@@ -196,86 +196,80 @@ class ViewTest {
     IntList none = IntList.of();
     for (ViewDelta delta :
         List.of(
-            new ViewDelta(
-                1,
-                none,
-                none,
-                none,
-                List.of(),
-                List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION,
-                IntList.of(),
-                IntList.of(),
-                0),
-            new ViewDelta(
+            createRawDelta(
+                1, none, none, none, List.of(), List.of(), MemberProfile.OLDEST_WIRE_VERSION),
+            createRawDelta(
                 2,
                 IntList.of(0),
                 none,
                 none,
                 List.of(),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION,
-                IntList.of(),
-                IntList.of(),
-                0),
-            new ViewDelta(
+                MemberProfile.OLDEST_WIRE_VERSION),
+            createRawDelta(
                 2,
                 none,
                 IntList.of(1),
                 none,
                 List.of(),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION,
-                IntList.of(),
-                IntList.of(),
-                0),
-            new ViewDelta(
+                MemberProfile.OLDEST_WIRE_VERSION),
+            createRawDelta(
                 2,
                 none,
                 none,
                 none,
                 List.of(new Admission(0, NodeAddress.ofIpv4(0, 5), 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION,
-                IntList.of(),
-                IntList.of(),
-                0),
-            new ViewDelta(
+                MemberProfile.OLDEST_WIRE_VERSION),
+            createRawDelta(
                 2,
                 none,
                 none,
                 none,
                 List.of(new Admission(1, NodeAddress.NONE, 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION,
-                IntList.of(),
-                IntList.of(),
-                0),
-            new ViewDelta(
+                MemberProfile.OLDEST_WIRE_VERSION),
+            createRawDelta(
                 2,
                 none,
                 none,
                 none,
                 List.of(new Admission(1, NodeAddress.ofIpv4(0, 1_000), 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION,
-                IntList.of(),
-                IntList.of(),
-                0),
-            new ViewDelta(
+                MemberProfile.OLDEST_WIRE_VERSION),
+            createRawDelta(
                 2,
                 none,
                 none,
                 none,
                 List.of(new Admission(View.MAX_SLOT_COUNT, NodeAddress.ofIpv4(0, 5), 0, 0, 0, 0)),
                 List.of(),
-                MemberProfile.OLDEST_WIRE_VERSION,
-                IntList.of(),
-                IntList.of(),
-                0))) {
+                MemberProfile.OLDEST_WIRE_VERSION))) {
       assertThatThrownBy(() -> delta.applyTo(FOUNDER), "%s", delta)
           .isInstanceOf(MalformedMessageException.class);
     }
+  }
+
+  private static ViewDelta createRawDelta(
+      int number,
+      IntList evictedSlots,
+      IntList leftSlots,
+      IntList drainingSlots,
+      List<ViewDelta.Admission> admissions,
+      List<MemberProfile> newProfiles,
+      int wireVersion) {
+    return new ViewDelta(
+        number,
+        evictedSlots,
+        leftSlots,
+        drainingSlots,
+        admissions,
+        newProfiles,
+        wireVersion,
+        IntList.of(),
+        IntList.of(),
+        0);
   }
 
   @ParameterizedTest(name = "memberCount={0}")
