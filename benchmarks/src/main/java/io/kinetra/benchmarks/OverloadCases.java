@@ -27,7 +27,7 @@ final class OverloadCases {
   private static final int[] EXCESS_FACTORS = {2, 4, 10};
 
   /** The capacity is the best rate of closed loops with these numbers of requests in flight. */
-  private static final int[] CAPACITY_WINDOWS = {256, 1_024, 4_096};
+  private static final int[] CAPACITY_WINDOWS = {1_024, 4_096, 8_192};
 
   private static final int WARM_UP_SECONDS = 15;
   private static final int EXCESS_SECONDS = 20;
