@@ -2,6 +2,7 @@ package io.kinetra.core.data.placement;
 
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.View;

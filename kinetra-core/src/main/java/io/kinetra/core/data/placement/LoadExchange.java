@@ -20,7 +20,6 @@ final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
   /** The first backup of a shard may have been away too. */
   private static final int BACKUP_COUNT = 3;
 
-
   private final SeededRandom random;
 
   /** Null until it is needed in the current view. The slots before {@link #drawnCount} are used. */
