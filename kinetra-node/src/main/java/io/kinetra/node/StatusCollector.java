@@ -58,7 +58,7 @@ final class StatusCollector {
         runtime.identity.clusterName(),
         control.storedClusterId() != 0,
         runtime.blockerLog.describeBlocker(control.blocker()),
-        control.blocker().reason() == Blocker.Reason.CONFLICT,
+        control.blocker().reason() == Blocker.Reason.CONFLICT && !runtime.hasLeft,
         Release.VERSION,
         state.view().getNumber(),
         control.highestViewNumber(),

@@ -294,21 +294,13 @@ final class RestartCommand implements Callable<Integer> {
 
   private void restartSupervisedNode(ClusterClient client, NodeAddress address)
       throws IOException, InterruptedException {
-    JsonNode before = waitUntilSafe(client, address);
-    int generation = before.path("generation").asInt();
+    int generation = waitUntilSafe(client, address).path("generation").asInt();
     client.admin().call(address, NodeCommand.PREPARE_RESTART, "");
     drainNode(client, address);
     restarted.add(address);
     Predicate<JsonNode> isBack =
         status -> isReady(status) && status.path("generation").asInt() != generation;
-    JsonNode status =
-        client.waitUntil(
-            address,
-            isBack.or(
-                current ->
-                    ClusterClient.isIncompatible(current)
-                        && current.path("pid").asLong() != before.path("pid").asLong()),
-            timeout);
+    JsonNode status = client.waitUntil(address, isBack.or(ClusterClient::isIncompatible), timeout);
     reportReturn(
         status, isBack.test(status), "its supervisor must restart it after exit status 75");
   }

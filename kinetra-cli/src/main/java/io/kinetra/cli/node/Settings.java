@@ -142,7 +142,9 @@ public final class Settings {
   private static Stream<String> listKeys() {
     return Stream.concat(
         Arrays.stream(Setting.values()).map(Setting::getKey),
-        CONFIG_KEYS.stream().map(key -> CONFIG_PREFIX + key.name()).sorted());
+        Stream.concat(CONFIG_KEYS.stream().map(ConfigKey::name), Config.REMOVED_KEY_NAMES.stream())
+            .map(CONFIG_PREFIX::concat)
+            .sorted());
   }
 
   private static void checkKey(String key, Function<String, BadInputException> errorFactory) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.Codecs;
 import io.kinetra.cli.KinetraCommand;
+import io.kinetra.cli.node.NodeCommand;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
@@ -98,6 +101,35 @@ class RestartCommandTest {
       starter.call();
       assertThat(output.join()).contains(address + " has restarted");
       assertThat(embedded.isReady()).isTrue();
+    }
+  }
+
+  @Test
+  void stopsAtASupervisedNodeThatIsRefusedAndRollsItBack() throws Exception {
+    ActorKind<String, Long> otherLobby =
+        ActorKind.of("lobby", Codecs.STRING, Codecs.LONG, () -> (context, message, reply) -> {});
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> {})) {
+      List<KinetraNode> nodes =
+          cluster.startAll(
+              builder -> builder.addApplication(parts -> parts.addKind(WalletReleases.LOBBY)));
+      String restart =
+          "restart --watch=200ms --seeds=" + cluster.getAddress(0) + " " + cluster.getAddress(1);
+      KinetraNode node = nodes.get(1);
+
+      for (ActorKind<?, Long> kind : List.of(otherLobby, WalletReleases.LOBBY)) {
+        boolean isRollback = kind != otherLobby;
+        node.addAdminCommand(NodeCommand.PREPARE_RESTART, (argument, response) -> {});
+        CompletableFuture<String> output =
+            CompletableFuture.supplyAsync(
+                () -> runCommand(isRollback ? ExitStatus.SUCCESS : ExitStatus.FAILURE, restart));
+        node.getTermination().join();
+        node =
+            cluster.startNode(1, builder -> builder.addApplication(parts -> parts.addKind(kind)));
+
+        assertThat(output.join())
+            .containsPattern(
+                isRollback ? "has restarted" : "(?s)kind 'lobby'.*install the previous release");
+      }
     }
   }
 }

@@ -7,6 +7,7 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.socket.HostPort;
+import io.kinetra.scenario.ScenarioReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,5 +82,20 @@ class SettingsTest {
     assertThatThrownBy(
             () -> new Settings().addEnvironment(Map.of("KINETRA_CONFIG_NODE_DRAIN", "1s")))
         .hasMessageStartingWith("KINETRA_CONFIG_NODE_DRAIN: unknown key");
+  }
+
+  @Test
+  void ignoresAKeyThatAnEarlierReleaseHad() {
+    assertThat(
+            new Settings()
+                .addEnvironment(Map.of("KINETRA_CONFIG_ROUTING_FORWARDING", "false"))
+                .toMap())
+        .isEmpty();
+    assertThat(
+            ScenarioReader.readText(
+                    "{duration: 1s, cluster: {nodes: 3}, config: {routing: {forwarding: false}}}")
+                .config()
+                .getOverrides())
+        .isEmpty();
   }
 }

@@ -11,6 +11,11 @@ public final class Config {
   /** The configuration in which every key has its default value. */
   public static final Config DEFAULT = new Config(new TreeMap<>());
 
+  /**
+   * Keys of earlier releases that have no effect, so that stored files which set them still open.
+   */
+  public static final List<String> REMOVED_KEY_NAMES = List.of("routing.forwarding");
+
   private final SortedMap<String, String> overrides;
 
   private Config(SortedMap<String, String> overrides) {
@@ -31,6 +36,9 @@ public final class Config {
       if (key.name().equalsIgnoreCase(name)) {
         return with(key, text);
       }
+    }
+    if (REMOVED_KEY_NAMES.stream().anyMatch(name::equalsIgnoreCase)) {
+      return this;
     }
     throw new IllegalArgumentException(
         "unknown configuration key '"
