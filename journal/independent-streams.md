@@ -34,3 +34,20 @@ The router is found by its forwarded-frames metric. It was not always the machin
   The wake-up is now postponed only for the activation that holds the claim, on the host that the wake-up names.
 - If a move's target or source fails, one-way messages of the next 3.5 s can be lost although the actor keeps its state. At
   most once allows that, so `stream-complete` counts them as endpoints. Holding the messages until the fence would avoid it.
+
+## Second reading of the fault windows
+
+| Change | Verdict |
+|---|---|
+| `stream-complete` excused any gap near a move (37a2427) | Reverted. It hid a loss, and the source now holds the messages |
+| A lost majority ended only when its JVMs answered (684a4f5) | Kept for the actors that a recovery may lose, since the survivors' leases last that long. Undone for the 30 s deadlines, which had no need of it |
+| Garbage lasts 10 s instead of 2 s behind routers (684a4f5) | Kept. A longer fault is stricter |
+| A state may be lost if its source is killed within 250 ms after it stopped (844ea09) | Kept. Only the source has the state then |
+
+The delivery schedules first ended a crash of the store when the server ran. PgBouncer refuses clients for up to 15 s longer, which reached into the
+next fault and gave 595 violations. The crash now ends when a client gets through the pooler.
+
+The nodes ran with only the first compiler and two processors. They now have the JVM options of `cluster up`.
+
+Before their fixes, the new checks found one-way messages dropped in a stall of 1.2 s, 15 confirmed saves lost to a node with another database,
+and an overloaded node that answered 31% of its capacity.
