@@ -83,7 +83,6 @@ final class ConnectionPools {
     config.addDataSourceProperty(
         "socketTimeout", Integer.toString(PostgresDialect.NETWORK_TIMEOUT_SECONDS));
     config.addDataSourceProperty("cancelSignalTimeout", "2");
-    config.addDataSourceProperty("prepareThreshold", "0");
     config.addDataSourceProperty("connectTimeout", "1");
     config.addDataSourceProperty("targetServerType", "primary");
     config.addDataSourceProperty("hostRecheckSeconds", "1");

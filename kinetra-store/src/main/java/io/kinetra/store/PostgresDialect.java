@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -17,8 +18,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A batch is one auto-committed statement with a small result, so a node that freezes holds no
- * lock. Rows are locked in the order of their keys, so two batches cannot deadlock. Nothing is kept
- * in a session, because a pooler may give each transaction another one.
+ * lock. Rows are locked in the order of their keys, so two batches cannot deadlock.
+ *
+ * <p>A named statement belongs to one server process, so behind a transaction pooler its name can
+ * denote another client's statement. Names are therefore used only while every transaction runs in
+ * the process that its connection logged in to.
  */
 final class PostgresDialect implements SqlDialect {
   private static final Logger LOGGER = LoggerFactory.getLogger(JdbcCheckpointStore.class);
@@ -111,10 +115,18 @@ final class PostgresDialect implements SqlDialect {
           + LIST_REJECTED_SQL;
   private static final WakeUp UNCHANGED = new WakeUp(0, 0, "");
 
+  /** Aborts a transaction in another process than the parameter's, before its second statement. */
+  private static final String PID_GUARD_SQL = ", 1 / (pg_backend_pid() = ?)::int";
+
+  /** The guard's division by zero, and a name that exists, is missing or has other parameters. */
+  private static final Set<String> POOLER_STATES = Set.of("22012", "42P05", "26000", "08P01");
+
   private final PostgresDriver driver;
+  private volatile boolean usesNames;
 
   PostgresDialect(Connection connection) throws SQLException {
     driver = new PostgresDriver(connection);
+    usesNames = isTrue(connection, "pg_backend_pid() = " + driver.getAnnouncedPid(connection));
   }
 
   /** {@code IF NOT EXISTS} alone fails for a user without the CREATE privilege. */
@@ -234,14 +246,28 @@ final class PostgresDialect implements SqlDialect {
     int poolTimeoutMillis = connection.getNetworkTimeout();
     connection.setNetworkTimeout(
         Runnable::run, Math.max(poolTimeoutMillis, NETWORK_TIMEOUT_SECONDS * 1_000));
-    try (PreparedStatement statement = connection.prepareStatement(settingsSql + ";" + sql)) {
-      driver.disableServerPreparation(statement);
+    boolean isNamed = usesNames;
+    // The driver keeps a name for each text, so the two modes must not share a text.
+    String text = settingsSql + (isNamed ? PID_GUARD_SQL : "") + ";" + sql;
+    try (PreparedStatement statement = connection.prepareStatement(text)) {
+      if (!isNamed) {
+        driver.disableNaming(statement);
+      }
       statement.setQueryTimeout(CANCEL_TIMEOUT_SECONDS);
-      SqlDialect.bind(statement, parameters).execute();
+      Stream<Object> guard =
+          isNamed ? Stream.of(driver.getAnnouncedPid(connection)) : Stream.empty();
+      SqlDialect.bind(statement, Stream.concat(guard, Arrays.stream(parameters)).toArray())
+          .execute();
       driver.checkReplicated(statement);
       return statement.getMoreResults()
           ? SqlDialect.readRows(statement.getResultSet(), reader)
           : List.of();
+    } catch (SQLException failure) {
+      if (!isNamed || !POOLER_STATES.contains(String.valueOf(failure.getSQLState()))) {
+        throw failure;
+      }
+      usesNames = false;
+      return execute(connection, settingsSql, sql, reader, parameters);
     } finally {
       if (!connection.isClosed()) {
         connection.setNetworkTimeout(Runnable::run, poolTimeoutMillis);

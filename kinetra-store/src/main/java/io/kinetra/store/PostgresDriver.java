@@ -15,6 +15,7 @@ final class PostgresDriver {
   private final Method setPrepareThreshold;
   private final Method getServerErrorMessage;
   private final Method getRoutine;
+  private final Method getBackendPid;
 
   PostgresDriver(Connection connection) throws SQLException {
     // A pool wraps connections and statements in its own classes, but not arrays.
@@ -25,17 +26,25 @@ final class PostgresDriver {
       getServerErrorMessage =
           Class.forName("org.postgresql.util.PSQLWarning", false, loader)
               .getMethod("getServerErrorMessage");
+      getBackendPid =
+          Class.forName("org.postgresql.PGConnection", false, loader).getMethod("getBackendPID");
       getRoutine = getServerErrorMessage.getReturnType().getMethod("getRoutine");
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("the store needs SQLite or the driver org.postgresql", e);
     }
   }
 
-  /**
-   * Makes the driver send the statement's text with each execution. A statement's name belongs to
-   * one server connection, so behind a transaction pooler it can denote another client's statement.
-   */
-  void disableServerPreparation(PreparedStatement statement) throws SQLException {
+  /** Returns the process id that the server announced at the login. A pooler invents one. */
+  int getAnnouncedPid(Connection connection) throws SQLException {
+    try {
+      return (int) getBackendPid.invoke(connection.unwrap(getBackendPid.getDeclaringClass()));
+    } catch (ReflectiveOperationException e) {
+      throw new SQLException("cannot read the server's process id", e);
+    }
+  }
+
+  /** Makes the driver send the statement's text with each execution. */
+  void disableNaming(PreparedStatement statement) throws SQLException {
     try {
       setPrepareThreshold.invoke(statement.unwrap(statementType), 0);
     } catch (ReflectiveOperationException e) {

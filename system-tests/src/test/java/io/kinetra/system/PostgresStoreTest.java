@@ -17,6 +17,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +89,13 @@ class PostgresStoreTest {
     return connection;
   }
 
+  /** The driver names a statement on its fifth execution. */
+  private static void saveUntilNamed(JdbcCheckpointStore store) throws SQLException {
+    for (int count = 0; count < 12; count++) {
+      save(store, "a", 1);
+    }
+  }
+
   private static List<Write> createWrites(int count, int sequence) {
     return IntStream.range(0, count)
         .mapToObj(
@@ -127,6 +135,35 @@ class PostgresStoreTest {
   }
 
   @Test
+  void stopsNamingStatementsWhenAPoolerReplacesTheDirectConnection() throws Exception {
+    try (HikariDataSource pool = openOwnPool(postgres.getUrl());
+        JdbcCheckpointStore store = new JdbcCheckpointStore(pool)) {
+      assertThat(saveAndCountNames(store, pool, "direct")).isPositive();
+
+      DataSource source = pool.getDataSource();
+      source.getClass().getMethod("setUrl", String.class).invoke(source, pooler.getUrl());
+      pool.getHikariPoolMXBean().softEvictConnections();
+
+      assertThat(saveAndCountNames(store, pool, "pooled")).isZero();
+    }
+  }
+
+  private static int saveAndCountNames(JdbcCheckpointStore store, DataSource pool, String name)
+      throws SQLException {
+    for (int value = 1; value <= 20; value++) {
+      assertThat(save(store, name, value)).isTrue();
+    }
+    try (Connection connection = pool.getConnection();
+        ResultSet rows =
+            connection
+                .createStatement()
+                .executeQuery("SELECT count(*) FROM pg_prepared_statements")) {
+      rows.next();
+      return rows.getInt(1);
+    }
+  }
+
+  @Test
   void createsItsTablesOnManyNodesAtOnceWithoutAFailure() throws Exception {
     CyclicBarrier barrier = new CyclicBarrier(8);
     for (int round = 0; round < 5; round++) {
@@ -153,7 +190,7 @@ class PostgresStoreTest {
             usesPooler
                 ? new JdbcCheckpointStore(pool)
                 : JdbcCheckpointStore.open(postgres.getUrl())) {
-      save(store, "a", 1);
+      saveUntilNamed(store);
       postgres.execute(
           "ALTER SYSTEM SET synchronous_standby_names = 'absent'",
           "SELECT pg_reload_conf()",
@@ -212,7 +249,7 @@ class PostgresStoreTest {
   @Test
   void leavesNoServerProcessWaitingForALockedTable() throws Exception {
     try (JdbcCheckpointStore store = JdbcCheckpointStore.open(postgres.getUrl())) {
-      save(store, "a", 1);
+      saveUntilNamed(store);
       try (Connection unused = beginTransaction("LOCK kinetra_checkpoint_v1")) {
         assertThatThrownBy(() -> save(store, "a", 2))
             .cause()
