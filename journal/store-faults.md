@@ -9,10 +9,17 @@ connection, and claim, read and save took the same parameters, so one ran as ano
 |---|---|
 | `prepareThreshold=0` in the store's own pool | Leaves an application's `DataSource` unsafe |
 | Literals in place of parameters | Independent of the driver, but doubles the bytes and puts states into the server's log |
-| Named statements if the backend's process id shows a direct connection | Fastest, but a guess about every proxy decides whether data is lost |
-| The threshold set on each statement | Chosen. By reflection, because an application may bring its own driver |
+| No names at all, set on each statement by reflection, because an application may bring its own driver | Safe, and used behind a pooler (commit f7f2050 uses it everywhere). Parsing and planning took 0.85 ms instead of 0.22 ms, which halved the rate of lone saves |
+| Names while the server process is the one that the login announced | Chosen. A guard in each transaction checks it, so no guess about a proxy decides whether data is lost |
 
-With `log_min_duration_statement=0`, parsing and planning a batch took 0.85 ms instead of 0.22 ms, beside 7 to 10 ms to execute it.
+`SaveBenchmark`, in saves per second. The machine was busy, and alternating runs differed by a factor of two, so each pair ran at the same time on one server:
+
+| Actors | 5c0f94f | Direct connection |
+|---|---|---|
+| 3 | 2,402, 1,377, 1,691 | 2,241, 1,307, 1,646 |
+| 6,000 | 143,000, 177,000, 165,000 | 151,000, 164,000, 153,000 |
+
+Without names, alternating runs on a disturbed 8-core machine gave ratios of 0.63, 2.1 and 0.47 for 3 actors, and 1.37, 0.92 and 1.07 for 6,000.
 
 ## Timeouts and the standby
 
@@ -46,6 +53,9 @@ was rejected with no fault at all. The tokens of unconfirmed claims now travel t
 After 0.9 s an actor took its messages and refused them, which only a request's caller learns. A queue in the library would escape the node's
 byte limit and be lost in a move. The mailbox therefore keeps one-way messages and refuses requests. It takes at most half of the node's
 mailbox space, for at most 30 s. An actor that has not restored by then stops, so an outage keeps fewer activations than the idle timeout of two minutes does.
+
+Three processes with 256 MB each called 500 new names a second while PostgreSQL was down for five minutes. The live heap stayed at or below 54 MB,
+no process exited, and all calls were answered again in the first full half minute after the return.
 
 ## Failing reminders
 
