@@ -93,7 +93,11 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
   /** Loads what the next input will read into the cache; returns a checksum. */
   public int prefetchActor() {
     Object current = actor;
-    int checksum = current != null && current.getClass() == Object.class ? 0 : pendingCallCount;
+    // The first and the last field may lie in different cache lines.
+    int checksum =
+        (int) executor.nowNanos
+            + phase
+            + (current != null && current.getClass() == Object.class ? 1 : 0);
     return extras == null || extras.observer == null
         ? checksum
         : checksum + extras.messageHoldCount + extras.observer.prefetchState();

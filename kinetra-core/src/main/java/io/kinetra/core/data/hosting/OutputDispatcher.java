@@ -51,7 +51,9 @@ final class OutputDispatcher extends DataComponent {
 
     @Override
     protected int prefetchCallback() {
-      return call.getType() == Call.Type.ASK && call.getRefusal() == null ? 0 : 1;
+      return call.getType() == Call.Type.ASK && call.getRefusal() == null
+          ? cluster.getSelfSlot()
+          : 0;
     }
 
     @Override
