@@ -54,8 +54,8 @@ After 0.9 s an actor took its messages and refused them, which only a request's 
 byte limit and be lost in a move. The mailbox therefore keeps one-way messages and refuses requests. It takes at most half of the node's
 mailbox space, for at most 30 s. An actor that has not restored by then stops, so an outage keeps fewer activations than the idle timeout of two minutes does.
 
-Three processes with 256 MB each called 500 new names a second while PostgreSQL was down for five minutes. The live heap stayed at or below 54 MB,
-no process exited, and all calls were answered again in the first full half minute after the return.
+Three processes with 256 MB each called 500 new names a second while PostgreSQL was down for five minutes. The live heap stayed at or below 55 MB,
+no process exited, and all calls to durable actors were answered again in the first full half minute after the return.
 
 ## Failing reminders
 

@@ -9,6 +9,9 @@
   <artifactId>kinetra-sim</artifactId>
   <description>The seeded in-memory fabric, scheduler and virtual clock.</description>
 
+  <!-- These tests use virtual time and no ports, so classes run side by side: one JVM for each 8 cores. -->
+  <properties><forkCount>0.125C</forkCount></properties>
+
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-workload</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId></dependency>
