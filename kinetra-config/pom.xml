@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>kinetra-config</artifactId>
-  <description>Line-aware YAML reading and the bad-input error, for scenario and configuration files.</description>
+  <description>Line-aware YAML reading and the bad-input error, for scenario and configuration files, and owner-only files.</description>
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-core</artifactId></dependency>

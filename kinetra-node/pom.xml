@@ -14,7 +14,7 @@
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-config</artifactId></dependency>
     <dependency><groupId>net.java.dev.jna</groupId><artifactId>jna</artifactId></dependency>
     <dependency><groupId>org.jctools</groupId><artifactId>jctools-core</artifactId></dependency>
-    <dependency><groupId>com.esotericsoftware</groupId><artifactId>kryo</artifactId></dependency>
+    <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-recording</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>

@@ -1,6 +1,7 @@
 package io.kinetra.harness;
 
 import io.kinetra.config.BadInputException;
+import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.harness.child.InjectedFaults;
 import io.kinetra.harness.child.RunFiles;
@@ -8,7 +9,6 @@ import io.kinetra.harness.hosts.HostList;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.FileTrees;
-import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.scenario.ClusterSpec;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;

@@ -3,7 +3,7 @@ package io.kinetra.node;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminHandler;
-import io.kinetra.node.recording.Recorder;
+import io.kinetra.recording.Recorder;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;

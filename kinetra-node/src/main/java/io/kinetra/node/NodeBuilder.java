@@ -10,16 +10,17 @@ import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.node.loop.ChannelHooks;
 import io.kinetra.node.loop.ObserverPair;
-import io.kinetra.node.recording.Recorder;
-import io.kinetra.node.recording.RecordingConfig;
 import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.socket.HostPort;
+import io.kinetra.recording.Recorder;
+import io.kinetra.recording.RecordingConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -231,14 +232,14 @@ public final class NodeBuilder {
   }
 
   /** Returns the node's recorder, or null if it has nowhere to write or is switched off. */
-  @Nullable Recorder createRecorder() {
+  @Nullable Recorder createRecorder(Executor writerThread) {
     Path directory =
         recordingDirectory != null || dataDirectory == null
             ? recordingDirectory
             : dataDirectory.resolve("recordings");
     return directory == null || !config.get(RecordingConfig.ENABLED)
         ? null
-        : new Recorder(directory, config, clock, wallClock);
+        : new Recorder(directory, config, clock, wallClock, writerThread);
   }
 
   ChannelHooks createHooks(Channel channel, EventSink log) {

@@ -3,7 +3,7 @@ package io.kinetra.node;
 import io.kinetra.core.CoreConfigKeys;
 import io.kinetra.core.config.ConfigKey;
 import io.kinetra.node.loop.LoopConfig;
-import io.kinetra.node.recording.RecordingConfig;
+import io.kinetra.recording.RecordingConfig;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -17,6 +17,7 @@ import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.admin.AdminServer;
+import io.kinetra.node.admin.FileTransfer;
 import io.kinetra.node.log.LogQueue;
 import io.kinetra.node.log.LoggingEventSink;
 import io.kinetra.node.loop.ChannelHooks;
@@ -24,12 +25,12 @@ import io.kinetra.node.loop.ChannelStack;
 import io.kinetra.node.loop.ControlDriver;
 import io.kinetra.node.loop.DataDriver;
 import io.kinetra.node.loop.LoopWatchdog;
-import io.kinetra.node.recording.Recorder;
 import io.kinetra.node.security.KeyFileWatcher;
 import io.kinetra.node.socket.UdpSocket;
 import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.support.DaemonThreads;
 import io.kinetra.node.support.Release;
+import io.kinetra.recording.Recorder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -50,6 +51,7 @@ import org.slf4j.LoggerFactory;
 final class NodeRuntime {
   private static final Logger LOGGER = LoggerFactory.getLogger(KinetraNode.class);
   private static final long LOOP_JOIN_TIMEOUT_MILLIS = 2_000;
+  private static final int RECORDER_CLOSE_TIMEOUT_SECONDS = 2;
   private static final long ADMIN_EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long MAX_BLOCKED_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -134,7 +136,10 @@ final class NodeRuntime {
     for (Service service : services) {
       service.start(environment);
     }
-    recorder = builder.createRecorder();
+    ExecutorService recorderThread =
+        Executors.newSingleThreadExecutor(DaemonThreads.createFactory("recorder"));
+    resources.push(() -> DaemonThreads.shutDown(recorderThread, RECORDER_CLOSE_TIMEOUT_SECONDS));
+    recorder = builder.createRecorder(recorderThread);
     if (recorder != null) {
       resources.push(recorder);
     }
@@ -185,6 +190,10 @@ final class NodeRuntime {
             channel,
             CompositeEventSink.of(
                 List.of(new LoggingEventSink(address, logQueue), drainMonitor, failures)));
+    if (recorder != null) {
+      Recorder.Listeners listeners = recorder.attach(channel);
+      hooks = hooks.withListeners(listeners.observer(), listeners.events());
+    }
     return new ChannelStack(
         address,
         channel,
@@ -192,7 +201,7 @@ final class NodeRuntime {
         settings.keyRing(),
         channel == Channel.CONTROL ? this::readControlClock : clock,
         config,
-        recorder == null ? hooks : recorder.attach(channel, hooks));
+        hooks);
   }
 
   /** The data loop limits the calls of each effect, and so the threads. */
@@ -307,7 +316,7 @@ final class NodeRuntime {
       throw new IOException(
           "the node does not record: it needs a data directory and recording.enabled=true");
     }
-    recorder.sendSegments(argument, response);
+    FileTransfer.send(recorder.getDirectory(), recorder.selectSegments(argument), response);
   }
 
   private void refreshSeeds() {

@@ -4,7 +4,7 @@ import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.recording.RecordedView;
+import io.kinetra.recording.RecordedView;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.NodeTrace;
 import io.kinetra.trace.Records;

@@ -1,6 +1,6 @@
 package io.kinetra.replay;
 
-import io.kinetra.node.recording.RecordedEventSink;
+import io.kinetra.recording.RecordedEventSink;
 
 /** Folds a loop's events from before the replayed period into the state in which that begins. */
 interface PeriodFilter extends RecordedEventSink {

@@ -2,10 +2,10 @@ package io.kinetra.replay;
 
 import io.kinetra.api.Application;
 import io.kinetra.config.BadInputException;
+import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.OwnershipPolicy;
-import io.kinetra.node.recording.ActorSegment;
-import io.kinetra.node.storage.PrivateFiles;
+import io.kinetra.recording.ActorSegment;
 import io.kinetra.replay.actor.ActivationResult;
 import io.kinetra.replay.actor.ActorReplay;
 import io.kinetra.replay.actor.ActorReport;

@@ -4,8 +4,7 @@ import io.kinetra.core.LoopObserver;
 import io.kinetra.core.actor.ActivationObserver;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.node.loop.ChannelHooks;
-import io.kinetra.node.recording.Recorder;
+import io.kinetra.recording.Recorder;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
@@ -23,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
 
 /**
  * Runs the real recorder in each process of a simulated run. That gives recordings of more nodes
@@ -71,7 +69,7 @@ public final class SimulatedRecording {
   private static final class RecordingObserver implements ProcessObserver {
     private final Recorder recorder;
     private final Set<ProcessObserver> running;
-    private final Map<Channel, ChannelHooks> hooks = new EnumMap<>(Channel.class);
+    private final Map<Channel, Recorder.Listeners> listeners = new EnumMap<>(Channel.class);
 
     RecordingObserver(Recorder recorder, Set<ProcessObserver> running) {
       this.recorder = recorder;
@@ -80,12 +78,12 @@ public final class SimulatedRecording {
 
     @Override
     public LoopObserver getLoopObserver(Channel channel) {
-      return getHooks(channel).observer();
+      return getListeners(channel).observer();
     }
 
     @Override
     public List<EventSink> getEventSinks(Channel channel) {
-      return getHooks(channel).eventSinks();
+      return List.of(getListeners(channel).events());
     }
 
     @Override
@@ -100,17 +98,8 @@ public final class SimulatedRecording {
       recorder.close();
     }
 
-    private ChannelHooks getHooks(Channel channel) {
-      return hooks.computeIfAbsent(
-          channel,
-          unused ->
-              recorder.attach(
-                  channel,
-                  new ChannelHooks(
-                      List.of(),
-                      LoopObserver.NONE,
-                      UnaryOperator.identity(),
-                      UnaryOperator.identity())));
+    private Recorder.Listeners getListeners(Channel channel) {
+      return listeners.computeIfAbsent(channel, recorder::attach);
     }
   }
 }

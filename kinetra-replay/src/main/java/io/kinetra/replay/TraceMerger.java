@@ -1,8 +1,8 @@
 package io.kinetra.replay;
 
+import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.node.storage.PrivateFiles;
 import io.kinetra.replay.infer.InferredScenario;
 import io.kinetra.replay.merge.CausalClocks;
 import io.kinetra.replay.merge.ClusterHistory;

@@ -3,8 +3,8 @@ package io.kinetra.replay;
 import static io.kinetra.replay.Recordings.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.node.recording.ActorSegment;
 import io.kinetra.node.storage.FileTrees;
+import io.kinetra.recording.ActorSegment;
 import io.kinetra.replay.BankApplication.Release;
 import io.kinetra.replay.actor.ActorReplay;
 import io.kinetra.replay.actor.ActorReport;

@@ -1,9 +1,9 @@
 package io.kinetra.cli.node;
 
 import io.kinetra.config.BadInputException;
+import io.kinetra.config.PrivateFiles;
 import io.kinetra.node.security.ClusterKey;
 import io.kinetra.node.security.KeyRing;
-import io.kinetra.node.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -22,7 +22,7 @@ import io.kinetra.node.ApplicationLoader;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.process.FreePorts;
 import io.kinetra.node.process.JvmLauncher;
-import io.kinetra.node.recording.RecordingConfig;
+import io.kinetra.recording.RecordingConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -1,6 +1,6 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.node.storage.PrivateFiles;
+import io.kinetra.config.PrivateFiles;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;

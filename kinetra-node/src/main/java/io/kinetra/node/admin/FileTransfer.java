@@ -1,7 +1,7 @@
 package io.kinetra.node.admin;
 
+import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.storage.PrivateFiles;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

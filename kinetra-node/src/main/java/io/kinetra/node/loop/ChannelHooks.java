@@ -6,6 +6,7 @@ import io.kinetra.core.transport.Loop;
 import io.kinetra.core.transport.Transport;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The extensions of one loop.
@@ -17,4 +18,12 @@ public record ChannelHooks(
     List<EventSink> eventSinks,
     LoopObserver observer,
     UnaryOperator<Loop> inboundDecorator,
-    UnaryOperator<Transport> outboundDecorator) {}
+    UnaryOperator<Transport> outboundDecorator) {
+  public ChannelHooks withListeners(LoopObserver addedObserver, EventSink addedSink) {
+    return new ChannelHooks(
+        Stream.concat(eventSinks.stream(), Stream.of(addedSink)).toList(),
+        observer == LoopObserver.NONE ? addedObserver : new ObserverPair(observer, addedObserver),
+        inboundDecorator,
+        outboundDecorator);
+  }
+}

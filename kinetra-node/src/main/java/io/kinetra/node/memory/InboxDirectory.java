@@ -1,7 +1,7 @@
 package io.kinetra.node.memory;
 
+import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.storage.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;

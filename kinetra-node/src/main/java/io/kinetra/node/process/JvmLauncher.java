@@ -1,6 +1,6 @@
 package io.kinetra.node.process;
 
-import io.kinetra.node.storage.PrivateFiles;
+import io.kinetra.config.PrivateFiles;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.File;
 import java.io.IOException;

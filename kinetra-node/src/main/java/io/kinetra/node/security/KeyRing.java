@@ -1,6 +1,6 @@
 package io.kinetra.node.security;
 
-import io.kinetra.node.storage.PrivateFiles;
+import io.kinetra.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package io.kinetra.node.storage;
 
+import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.Closeable;

@@ -1,6 +1,7 @@
 package io.kinetra.node.storage;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.kinetra.config.PrivateFiles;
 import io.kinetra.node.support.ResourceUnavailableException;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.kinetra.node.storage;
 
+import io.kinetra.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.kinetra.replay.actor;
 
-import io.kinetra.node.recording.ProcessHeader;
-import io.kinetra.node.recording.SegmentHeader;
-import io.kinetra.node.recording.actor.ActivationHeader;
+import io.kinetra.recording.ProcessHeader;
+import io.kinetra.recording.SegmentHeader;
+import io.kinetra.recording.actor.ActivationHeader;
 import io.kinetra.trace.ActorName;
 import io.kinetra.trace.ActorStep;
 import io.kinetra.trace.ReplayedActor.MissingSteps;

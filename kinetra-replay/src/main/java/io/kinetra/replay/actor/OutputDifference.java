@@ -1,7 +1,7 @@
 package io.kinetra.replay.actor;
 
 import io.kinetra.api.ActorKind;
-import io.kinetra.node.recording.actor.RecordedOutput;
+import io.kinetra.recording.actor.RecordedOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.kinetra.replay.merge;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.kinetra.node.recording.RecordedDatagram;
+import io.kinetra.recording.RecordedDatagram;
 import io.kinetra.trace.NodeAddresses;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

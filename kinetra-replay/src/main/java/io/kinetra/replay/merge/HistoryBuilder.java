@@ -2,8 +2,8 @@ package io.kinetra.replay.merge;
 
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.node.recording.OutputEncoder;
-import io.kinetra.node.recording.SegmentHeader;
+import io.kinetra.recording.OutputEncoder;
+import io.kinetra.recording.SegmentHeader;
 import io.kinetra.replay.source.Parallel;
 import io.kinetra.replay.source.RecordedProcess;
 import io.kinetra.replay.source.RecordingSet;

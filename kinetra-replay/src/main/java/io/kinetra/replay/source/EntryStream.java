@@ -1,8 +1,8 @@
 package io.kinetra.replay.source;
 
 import io.kinetra.core.transport.Channel;
-import io.kinetra.node.recording.Entry;
-import io.kinetra.node.recording.SegmentReader;
+import io.kinetra.recording.Entry;
+import io.kinetra.recording.SegmentReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;

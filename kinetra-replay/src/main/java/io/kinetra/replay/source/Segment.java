@@ -1,6 +1,6 @@
 package io.kinetra.replay.source;
 
-import io.kinetra.node.recording.SegmentHeader;
+import io.kinetra.recording.SegmentHeader;
 import java.nio.file.Path;
 
 /** One segment file whose header is readable; {@code length} is in bytes. */

@@ -2,9 +2,9 @@ package io.kinetra.replay.verify;
 
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.transport.Channel;
-import io.kinetra.node.recording.Entry;
-import io.kinetra.node.recording.EntrySink;
-import io.kinetra.node.recording.EntryType;
+import io.kinetra.recording.Entry;
+import io.kinetra.recording.EntrySink;
+import io.kinetra.recording.EntryType;
 import io.kinetra.replay.source.EntryStream;
 import io.kinetra.replay.source.RecordedProcess;
 import java.util.ArrayList;

@@ -1,2 +1,0 @@
-/** The records of one activation: its inputs, its outputs and snapshots of its state. */
-package io.kinetra.node.recording.actor;

@@ -1,0 +1,71 @@
+package io.kinetra.recording;
+
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.lang.reflect.RecordComponent;
+import java.util.List;
+
+/**
+ * The recorded form of the control loop's identity, commands and published state. It is derived
+ * from their classes, so it follows every change of them, and only the recording build can decode
+ * it. A command's name is readable by any build.
+ */
+public final class ControlValues {
+
+  private static final List<RecordComponent> STATE_COMPONENTS =
+      List.of(ClusterState.class.getRecordComponents());
+
+  private final SnapshotCodec codec = new SnapshotCodec();
+
+  WireWriter writeIdentity(WireWriter writer, NodeIdentity identity) {
+    return writer.writeBytes(codec.writeValue(identity));
+  }
+
+  public NodeIdentity readIdentity(WireReader reader) {
+    return (NodeIdentity) codec.readValue(reader.readBytes());
+  }
+
+  WireWriter writeCommand(WireWriter writer, ControlCommand command) {
+    return writer
+        .writeString(command.getClass().getSimpleName())
+        .writeBytes(codec.writeValue(command));
+  }
+
+  public ControlCommand readCommand(WireReader reader) {
+    reader.readString();
+    return (ControlCommand) codec.readValue(reader.readBytes());
+  }
+
+  /** Returns whether a {@link EntryType#COMMAND} entry of any build starts a graceful stop. */
+  public static boolean isDrain(Entry command) {
+    return command.openPayload().readString().equals("Drain");
+  }
+
+  /** Writes enough of {@code state} to compare it: numbers, the view's id and hashes of sets. */
+  static WireWriter writeStateDigest(WireWriter writer, ClusterState state) {
+    for (RecordComponent component : STATE_COMPONENTS) {
+      Object value;
+      try {
+        value = component.getAccessor().invoke(state);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("component=" + component + " is not accessible", e);
+      }
+      if (value instanceof Number number) {
+        writer.writeSignedVarLong(number.longValue());
+      } else if (value instanceof View view) {
+        writer.writeLong(view.getId());
+      } else if (value instanceof Boolean
+          || value instanceof Int2IntMap
+          || value instanceof IntSet) {
+        writer.writeInt(value.hashCode());
+      }
+    }
+    return writer;
+  }
+}

@@ -1,0 +1,122 @@
+package io.kinetra.recording;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
+
+/** Turns the event entries of one loop back into calls of a sink, without running the loop. */
+public final class EventDecoder {
+  private final RecordedEventSink events;
+  private final RecordedView.Decoder views = new RecordedView.Decoder();
+
+  public EventDecoder(RecordedEventSink events) {
+    this.events = events;
+  }
+
+  /**
+   * Emits the event in {@code entry}, if any.
+   *
+   * @param isAfterGap whether the entries before it are missing, so that a baseline must be emitted
+   */
+  public void decode(Entry entry, boolean isAfterGap) {
+    long nowNanos = entry.getTimeNanos();
+    WireReader reader = entry.openPayload();
+    switch (entry.getType()) {
+      case MEMBER ->
+          events.onMember(
+              nowNanos,
+              RecordedAddresses.readAddress(reader),
+              reader.readVarInt(),
+              reader.readVarInt(),
+              readConstant(reader, MemberStatus.class),
+              readConstant(reader, MemberCause.class),
+              RecordedAddresses.readAddress(reader));
+      case VIEW -> {
+        boolean isFirst = reader.readBoolean();
+        if (isFirst) {
+          views.reset();
+        }
+        events.onRecordedView(nowNanos, views.readView(reader, isFirst));
+      }
+      case LEASE ->
+          events.onLease(nowNanos, reader.readVarInt(), nowNanos + reader.readSignedVarLong());
+      case BASELINE -> {
+        if (isAfterGap) {
+          decodeBaseline(nowNanos, reader);
+        }
+      }
+      case RUNNING_ACTORS -> {
+        events.setBaseline(true);
+        while (isAfterGap && reader.getRemaining() > 0) {
+          decodeActor(nowNanos, reader);
+        }
+        events.setBaseline(false);
+      }
+      case ACTOR -> decodeActor(nowNanos, reader);
+      case ROUTE ->
+          events.onRoute(nowNanos, ActorKey.read(reader), RecordedAddresses.readAddress(reader));
+      case DATAGRAM_REJECTED ->
+          events.onDatagramRejected(
+              nowNanos,
+              RecordedAddresses.readAddress(reader),
+              readConstant(reader, RejectReason.class));
+      default -> {}
+    }
+  }
+
+  private void decodeBaseline(long nowNanos, WireReader reader) {
+    RecordedView view = views.readView(reader, true);
+    if (view.memberCount() > 0 && view.id() != view.previousId()) {
+      events.onRecordedView(nowNanos, view);
+    }
+    long remainingNanos = reader.readSignedVarLong();
+    if (remainingNanos > 0) {
+      events.onLease(nowNanos, view.number(), nowNanos + remainingNanos);
+    }
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      events.onMember(
+          nowNanos,
+          RecordedAddresses.readAddress(reader),
+          reader.readVarInt(),
+          reader.readVarInt(),
+          readConstant(reader, MemberStatus.class),
+          MemberCause.VIEW,
+          NodeAddress.NONE);
+    }
+  }
+
+  private void decodeActor(long nowNanos, WireReader reader) {
+    String kindName = reader.readString();
+    ActorKey key = ActorKey.read(reader);
+    long fencingToken = reader.readVarLong();
+    int generation = reader.readVarInt();
+    ActorEvent event = readConstant(reader, ActorEvent.class);
+    String reason = reader.readString();
+    events.onActor(
+        nowNanos,
+        kindName,
+        key,
+        fencingToken,
+        generation,
+        event,
+        reason.isEmpty() ? null : parseConstant(reason, StopReason.class));
+  }
+
+  static <E extends Enum<E>> E readConstant(WireReader reader, Class<E> type) {
+    return parseConstant(reader.readString(), type);
+  }
+
+  private static <E extends Enum<E>> E parseConstant(String name, Class<E> type) {
+    try {
+      return Enum.valueOf(type, name);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedMessageException("unknown " + type.getSimpleName() + " name=" + name);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.kinetra.recording;
+
+import io.kinetra.api.StopReason;
+import io.kinetra.core.DataLoop;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.control.lifecycle.ControlStatus;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.View;
+import io.kinetra.recording.actor.StackTraces;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a loop's events as entries. Constants are stored by name, which compresses as well as an
+ * index and stays valid when another build reorders them. {@link EventDecoder} is the inverse.
+ */
+public class EventEncoder implements EventSink {
+  /** Keeps a storm of failures from slowing the loop and overwriting the ring. */
+  private static final int MAX_STACK_TRACES_PER_SECOND = 20;
+
+  private final EntrySink sink;
+  private final WireWriter payload = new WireWriter();
+  private long stackTracePeriodNanos;
+  private int stackTraceCount;
+
+  public EventEncoder(EntrySink sink) {
+    this.sink = sink;
+  }
+
+  @Override
+  public void onMember(
+      long nowNanos,
+      NodeAddress member,
+      int generation,
+      int refutation,
+      MemberStatus status,
+      MemberCause cause,
+      NodeAddress reporter) {
+    RecordedAddresses.writeAddress(payload.clear(), member)
+        .writeVarLong(generation)
+        .writeVarLong(refutation)
+        .writeString(status.name())
+        .writeString(cause.name());
+    sink.append(EntryType.MEMBER, RecordedAddresses.writeAddress(payload, reporter));
+  }
+
+  @Override
+  public void onView(long nowNanos, View previous, View view) {
+    payload.clear().writeBoolean(previous.getNumber() == 0);
+    sink.append(EntryType.VIEW, RecordedView.write(payload, previous, view));
+  }
+
+  @Override
+  public void onLease(long nowNanos, int viewNumber, long expiryNanos) {
+    sink.append(
+        EntryType.LEASE,
+        payload.clear().writeVarLong(viewNumber).writeSignedVarLong(expiryNanos - nowNanos));
+  }
+
+  @Override
+  public void onActor(
+      long nowNanos,
+      String kindName,
+      ActorKey key,
+      long fencingToken,
+      int generation,
+      ActorEvent event,
+      @Nullable StopReason stopReason) {
+    key.write(payload.clear().writeString(kindName));
+    sink.append(
+        EntryType.ACTOR,
+        payload
+            .writeVarLong(fencingToken)
+            .writeVarLong(generation)
+            .writeString(event.name())
+            .writeString(stopReason == null ? "" : stopReason.name()));
+  }
+
+  @Override
+  public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
+    key.write(payload.clear());
+    sink.append(EntryType.ROUTE, RecordedAddresses.writeAddress(payload, host));
+  }
+
+  @Override
+  public void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
+    payload.clear().writeString(subject);
+    if (nowNanos - stackTracePeriodNanos >= TimeUnit.SECONDS.toNanos(1)) {
+      stackTracePeriodNanos = nowNanos;
+      stackTraceCount = 0;
+    }
+    boolean hasStackTrace = stackTraceCount++ < MAX_STACK_TRACES_PER_SECOND;
+    sink.append(
+        EntryType.APPLICATION_FAILURE,
+        payload.writeString(
+            hasStackTrace
+                ? StackTraces.format(failure)
+                : failure.getClass().getName() + " (stack trace not recorded)"));
+  }
+
+  @Override
+  public void onDatagramRejected(long nowNanos, NodeAddress source, RejectReason reason) {
+    // The transport rejects these before the loop sees them. Anyone can send them, so recording
+    // them would let a stranger overwrite the ring.
+    if (reason != RejectReason.UNAUTHENTICATED && reason != RejectReason.REPLAYED) {
+      sink.append(
+          EntryType.DATAGRAM_REJECTED,
+          RecordedAddresses.writeAddress(payload.clear(), source).writeString(reason.name()));
+    }
+  }
+
+  /** Encodes the activations that a reader needs if this segment is the first one that it has. */
+  void writeBaseline(DataLoop loop) {
+    WireWriter actors = new WireWriter();
+    loop.reportRunningActors(
+        new EventEncoder(
+            (type, actor) -> actors.writeRawBytes(actor.getBuffer(), 0, actor.getLength())));
+    sink.append(EntryType.RUNNING_ACTORS, actors);
+  }
+
+  /** Encodes the membership that a reader needs if this segment is the first one that it has. */
+  void writeBaseline(long nowNanos, ControlStatus status) {
+    RecordedView.write(payload.clear(), View.EMPTY, status.state().view());
+    payload
+        .writeSignedVarLong(status.state().leaseExpiryNanos() - nowNanos)
+        .writeVarLong(status.members().size());
+    for (ControlStatus.MemberEntry entry : status.members()) {
+      RecordedAddresses.writeAddress(payload, entry.member().address())
+          .writeVarLong(entry.member().generation())
+          .writeVarLong(entry.refutation())
+          .writeString(entry.status().name());
+    }
+    sink.append(EntryType.BASELINE, payload);
+  }
+}

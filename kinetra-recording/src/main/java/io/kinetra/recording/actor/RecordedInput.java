@@ -1,0 +1,241 @@
+package io.kinetra.recording.actor;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
+import io.kinetra.api.Refusal;
+import io.kinetra.api.StartReason;
+import io.kinetra.api.StopReason;
+import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.actor.Timer;
+import io.kinetra.core.actor.Watch;
+import io.kinetra.core.codec.MalformedMessageException;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.random.SeededRandom;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One input of an activation.
+ *
+ * @param elapsedNanos the time since the previous input or header
+ * @param wallStepNanos by how much the wall clock's offset has changed since then
+ * @param body what {@link #write} puts after these fields for the type
+ */
+public record RecordedInput(
+    Type type, boolean isReady, long elapsedNanos, long wallStepNanos, WireReader body) {
+  /** The file stores the index, so new types are only ever appended. */
+  public enum Type {
+    TELL,
+    ASK,
+    START,
+    SUSPEND,
+    RESUME,
+    STOP,
+    /** A request to move, or the end of its wait. It runs no code unless the actor stops. */
+    HAND_OVER,
+    RESULT,
+    EXPIRY,
+    WATCH_CHANGE,
+    UPDATE
+  }
+
+  private static final List<Type> TYPES = List.of(Type.values());
+  private static final int READY_FLAG = 0x80;
+
+  /** The forms of an outcome. */
+  private static final int BYTES = 0;
+
+  private static final int OWNER = 1;
+  private static final int REFUSED = 2;
+  private static final int UNKNOWN = 3;
+
+  public static RecordedInput read(WireReader reader) {
+    int first = reader.readUnsignedByte();
+    if ((first & ~READY_FLAG) >= TYPES.size()) {
+      throw new MalformedMessageException("input type=" + (first & ~READY_FLAG) + " is unknown");
+    }
+    return new RecordedInput(
+        TYPES.get(first & ~READY_FLAG),
+        (first & READY_FLAG) != 0,
+        reader.readSignedVarLong(),
+        reader.readSignedVarLong(),
+        reader);
+  }
+
+  /**
+   * Rebuilds the input. Returns null for a hand-over, and if it belongs to a call, timer or watch
+   * that {@code handles} lacks; {@link #peekHandle} then says which. A start restores {@code
+   * random}.
+   */
+  public @Nullable Input toInput(Handles handles, SeededRandom random) {
+    return switch (type) {
+      case TELL, ASK -> new Input.Message(body.readRawBytes(body.getRemaining()), type == Type.ASK);
+      case START -> {
+        random.setState(body.readLong());
+        yield new Input.Start(
+            StartReason.valueOf(body.readString()),
+            body.readBoolean() ? body.readBytes() : null,
+            body.getRemaining() == 0 ? null : body.readBytes());
+      }
+      case SUSPEND -> new Input.Suspend();
+      case RESUME -> new Input.Resume();
+      case STOP -> new Input.Stop(StopReason.valueOf(body.readString()), readOwner(body));
+      case HAND_OVER -> null;
+      case RESULT, EXPIRY, WATCH_CHANGE, UPDATE ->
+          toCallback(handles.findObject(body.readVarLong()), handles);
+    };
+  }
+
+  /** Returns the number of the call, timer or watch, without consuming the body. */
+  public long peekHandle() {
+    return type.compareTo(Type.RESULT) < 0
+        ? Handles.NONE
+        : new WireReader()
+            .wrap(body.getBuffer(), body.getPosition(), body.getRemaining())
+            .readVarLong();
+  }
+
+  private @Nullable Input toCallback(@Nullable Object source, Handles handles) {
+    Input input = null;
+    if (type == Type.RESULT && source instanceof Call<?> call) {
+      input = new Input.Result(call, readOutcome(body));
+    } else if (type == Type.EXPIRY && source instanceof Timer timer) {
+      input = new Input.Expiry(timer);
+    } else if (type == Type.WATCH_CHANGE && source instanceof Watch<?> watch) {
+      input = new Input.WatchChange(watch, readOwner(body));
+    } else if (type == Type.UPDATE && source instanceof Watch<?> watch) {
+      input = new Input.Update(watch, body.readVarLong(), body.readVarLong(), body.readBytes());
+    }
+    if (input != null) {
+      takeHandle(input, handles);
+    }
+    return input;
+  }
+
+  /** Returns the number of the input's source, and forgets a source that has no further input. */
+  private static long takeHandle(Input input, Handles handles) {
+    if (input instanceof Input.Result result) {
+      return handles.remove(result.call);
+    } else if (input instanceof Input.Expiry expiry) {
+      return expiry.timer.getPeriodNanos() == 0
+          ? handles.remove(expiry.timer)
+          : handles.find(expiry.timer);
+    } else if (input instanceof Input.WatchChange change) {
+      return change.owner == null ? handles.remove(change.watch) : handles.find(change.watch);
+    }
+    return handles.find(((Input.Update) input).watch);
+  }
+
+  static Type findType(Input input) {
+    if (input instanceof Input.Message message) {
+      return message.isRequest() ? Type.ASK : Type.TELL;
+    } else if (input instanceof Input.Expiry) {
+      return Type.EXPIRY;
+    } else if (input instanceof Input.Result) {
+      return Type.RESULT;
+    } else if (input instanceof Input.Update) {
+      return Type.UPDATE;
+    } else if (input instanceof Input.WatchChange) {
+      return Type.WATCH_CHANGE;
+    } else if (input instanceof Input.Start) {
+      return Type.START;
+    } else if (input instanceof Input.Stop) {
+      return Type.STOP;
+    } else if (input instanceof Input.Suspend) {
+      return Type.SUSPEND;
+    }
+    return input instanceof Input.Resume ? Type.RESUME : Type.HAND_OVER;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The declaration order is the file format.
+  static void writeFields(
+      WireWriter writer, Type type, boolean isReady, long elapsedNanos, long wallStepNanos) {
+    writer
+        .writeByte(type.ordinal() | (isReady ? READY_FLAG : 0))
+        .writeSignedVarLong(elapsedNanos)
+        .writeSignedVarLong(wallStepNanos);
+  }
+
+  static void write(
+      WireWriter writer, Type type, Input input, Handles handles, Activation<?, ?> activation) {
+    if (input instanceof Input.Message message) {
+      writer.writeRawBytes(message.getPayload(), 0, message.getPayload().length);
+    } else if (input instanceof Input.Start start) {
+      writer
+          .writeLong(activation.getRandom().getState())
+          .writeString(start.reason.name())
+          .writeBoolean(start.state != null);
+      if (start.state != null) {
+        writer.writeBytes(start.state);
+      }
+      if (start.claim != null) {
+        writer.writeBytes(start.claim);
+      }
+    } else if (input instanceof Input.Stop stop) {
+      writeOwner(writer.writeString(stop.reason.name()), stop.winner);
+    } else if (type.compareTo(Type.RESULT) >= 0) {
+      writeCallback(writer.writeVarLong(takeHandle(input, handles)), input);
+    }
+  }
+
+  private static void writeCallback(WireWriter writer, Input input) {
+    if (input instanceof Input.Result result) {
+      writeOutcome(writer, result.outcome);
+    } else if (input instanceof Input.WatchChange change) {
+      writeOwner(writer, change.owner);
+    } else if (input instanceof Input.Update update) {
+      writer
+          .writeVarLong(update.fencingToken)
+          .writeVarLong(update.sequence)
+          .writeBytes(update.payload);
+    }
+  }
+
+  private static void writeOutcome(WireWriter writer, Outcome<?> outcome) {
+    if (outcome instanceof Outcome.Ok<?> ok) {
+      if (ok.value() instanceof Owner owner) {
+        writeOwner(writer.writeByte(OWNER), owner);
+      } else {
+        writer.writeByte(BYTES).writeBytes((byte[]) ok.value());
+      }
+      writer.writeString(ok.host()).writeVarLong(ok.fencingToken());
+    } else if (outcome instanceof Outcome.Refused<?> refused) {
+      writer.writeByte(REFUSED).writeString(refused.reason().name()).writeString(refused.detail());
+    } else if (outcome instanceof Outcome.Unknown<?> unknown) {
+      writer.writeByte(UNKNOWN).writeString(unknown.cause()).writeBoolean(unknown.isFailure());
+    }
+  }
+
+  private static Outcome<?> readOutcome(WireReader reader) {
+    int form = reader.readUnsignedByte();
+    if (form == REFUSED) {
+      return new Outcome.Refused<>(Refusal.valueOf(reader.readString()), reader.readString());
+    } else if (form == UNKNOWN) {
+      return new Outcome.Unknown<>(reader.readString(), reader.readBoolean());
+    }
+    Object value = form == OWNER ? Objects.requireNonNull(readOwner(reader)) : reader.readBytes();
+    return new Outcome.Ok<>(value, reader.readString(), reader.readVarLong());
+  }
+
+  private static void writeOwner(WireWriter writer, @Nullable Owner owner) {
+    writer.writeBoolean(owner != null);
+    if (owner != null) {
+      writer
+          .writeString(owner.host())
+          .writeVarLong(owner.generation())
+          .writeVarLong(owner.refutation())
+          .writeVarLong(owner.fencingToken());
+    }
+  }
+
+  private static @Nullable Owner readOwner(WireReader reader) {
+    return reader.readBoolean()
+        ? new Owner(
+            reader.readString(), reader.readVarInt(), reader.readVarInt(), reader.readVarLong())
+        : null;
+  }
+}
