@@ -70,8 +70,10 @@ enum AvailablePolicy implements SplitPolicy {
     boolean containsSender = senderSlot >= 0;
     boolean isOtherSide =
         notice.hasQuorum() && !(containsSelf && containsSender) && !history.contains(notice.view());
-    // A member of this view that is not ahead may merely lag behind this node's admission.
-    boolean isComparable = containsSender ? notice.view().number() > view.getNumber() : hasQuorum;
+    // A member of this view that is not ahead may merely lag behind this node's admission. One that
+    // is ahead is first evicted by a quorum that works, since the views' overlap is unknown.
+    boolean isComparable =
+        containsSender ? !hasQuorum && notice.view().number() > view.getNumber() : hasQuorum;
     if (isOtherSide && isComparable && isOutranked(view, notice, containsSender, containsSelf)) {
       long echoAgeNanos = nowNanos - notice.echoNanos();
       boolean isFresh =

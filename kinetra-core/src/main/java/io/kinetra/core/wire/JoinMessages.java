@@ -2,6 +2,7 @@ package io.kinetra.core.wire;
 
 import static io.kinetra.core.wire.Encoded.Form.BYTE;
 import static io.kinetra.core.wire.Encoded.Form.FIXED;
+import static io.kinetra.core.wire.Encoded.Form.PADDING;
 import static io.kinetra.core.wire.Encoded.Form.SIGNED;
 import static io.kinetra.core.wire.Encoded.Form.SLOT;
 import static io.kinetra.core.wire.Encoded.Form.TIME;
@@ -24,6 +25,8 @@ public final class JoinMessages {
    * @param challengeNanos the sender's clock if it asks for a notice that echoes it, or 0
    * @param subjectGeneration the present or last generation at the receiver's address, or 0
    * @param removalViewNumber the view that removed that generation, or 0 if it is a member
+   * @param isPadded true for an echo, so that no member yields to a side whose view it cannot
+   *     download
    */
   public record ViewNotice(
       ViewRef view,
@@ -35,7 +38,8 @@ public final class JoinMessages {
       @Encoded(TIME) long echoNanos,
       @Encoded(FIXED) int configFingerprint,
       @Encoded(VIEW_NUMBER) int subjectGeneration,
-      @Encoded(VIEW_NUMBER) int removalViewNumber)
+      @Encoded(VIEW_NUMBER) int removalViewNumber,
+      @Encoded(PADDING) boolean isPadded)
       implements ControlMessage {
 
     /** Returns whether the sender's view has the receiver's {@code generation}. */

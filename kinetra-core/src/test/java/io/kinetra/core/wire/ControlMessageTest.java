@@ -122,8 +122,9 @@ class ControlMessageTest {
     MemberProfile profile = MemberProfile.EMPTY;
     return List.of(
         new Golden(
-            new JoinMessages.ViewNotice(VIEW, 1, 2, ADDRESS, true, 3 * UNIT, 4 * UNIT, 5, 6, 7),
-            "4d VIEW 0102e8b9848080c002010304050000000607"),
+            new JoinMessages.ViewNotice(
+                VIEW, 1, 2, ADDRESS, true, 3 * UNIT, 4 * UNIT, 5, 6, 7, false),
+            "4d VIEW 0102e8b9848080c00201030405000000060700"),
         new Golden(
             new JoinMessages.JoinRequest(
                 ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, profile, true, List.of(9L)),

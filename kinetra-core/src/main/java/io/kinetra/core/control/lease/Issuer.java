@@ -202,11 +202,9 @@ final class Issuer {
         Math.min(polls.getNextDeadlineNanos(), settlement.getNextDeadlineNanos()));
   }
 
-  /**
-   * Returns whether this member leaves the role to others: it is impaired, or has lately run late.
-   */
+  /** Returns whether this member leaves the role to others: it is impaired or degraded. */
   private boolean isYielding(long nowNanos) {
-    return isExcluded(selfSlot) || sender.context.membership().hasBeenLate(nowNanos);
+    return isExcluded(selfSlot) || sender.context.membership().isDegraded(nowNanos);
   }
 
   /** Returns whether {@code slot} is impaired, and the others can serve without it. */

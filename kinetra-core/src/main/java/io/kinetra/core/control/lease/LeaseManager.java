@@ -311,7 +311,7 @@ public final class LeaseManager {
             ? Durations.NEVER
             : Renewer.getQuorumAgeNanos(config, nowNanos, issuer.getQuorumNanos());
     boolean isImpaired = issuer != null && issuer.isExcluded(selfSlot);
-    boolean isYielding = isImpaired || sender.context.membership().hasBeenLate(nowNanos);
+    boolean isYielding = isImpaired || sender.context.membership().isDegraded(nowNanos);
     int leaderSlot =
         election.selectLeader(
             nowNanos, renewer.getIssuers(), ownNanos, isYielding, getLeaderSlot());

@@ -50,6 +50,7 @@ public final class SilenceDetector {
   /** The latest round from which a quorum has echoed enough rounds, or 0. */
   private long witnessedRound;
 
+  private int unwitnessedRoundCount;
   private boolean hasSilentMembers;
   private IntList longMissingSlots = IntList.of();
 
@@ -179,6 +180,12 @@ public final class SilenceDetector {
       boolean isRecent = round - witnessedRound <= 3 * ROUNDS_PER_TIMEOUT;
       witnessedRound = Math.max(findWitnessedRound(), isRecent ? witnessedRound : 0);
       hasSilentMembers = !listSlotsMissing(witnessedRound).isEmpty();
+      unwitnessedRoundCount =
+          witnessedRound == 0 && !longMissingSlots.isEmpty() ? unwitnessedRoundCount + 1 : 0;
+      if (unwitnessedRoundCount > ROUNDS_PER_TIMEOUT * 3 / 2) {
+        // This leader's quorum is too lossy to witness anything, and another's may not be.
+        sender.context.membership().markDegraded(nowNanos);
+      }
       sendPolls(nowNanos);
     }
     polls.poll(nowNanos);

@@ -52,12 +52,12 @@ final class Joiner implements JoinAttempt {
   private final ClusterMemory memory;
   private final Readiness readiness;
   private final int joinId;
+  private final long startNanos;
   private NodeAddress contact = NodeAddress.NONE;
   private boolean hasContactAnswered;
   private int requestCount;
   private int seenViewNumber;
   private long firstNoticeNanos = Durations.NEVER;
-  private long lastNoticeNanos;
   private long welcomeNanos = Durations.DISTANT_PAST;
   private long preferenceEndNanos;
   private long nextPingResponseNanos;
@@ -79,18 +79,18 @@ final class Joiner implements JoinAttempt {
     this.context = context;
     this.memory = memory;
     joinId = (int) context.random().nextLong() | 1;
-    lastNoticeNanos = nowNanos;
+    startNanos = nowNanos;
     deadlineNanos = nowNanos;
   }
 
   @Override
   public long getSilenceNanos(long nowNanos) {
-    return nowNanos - lastNoticeNanos;
+    return nowNanos - Math.max(startNanos, Math.max(welcomeNanos, readiness.getLastAnswerNanos()));
   }
 
   @Override
   public long getPathFailureNanos(long nowNanos) {
-    return Math.min(readiness.getPathFailureNanos(nowNanos), lastNoticeNanos - firstNoticeNanos);
+    return Math.min(readiness.getPathFailureNanos(nowNanos), nowNanos - firstNoticeNanos);
   }
 
   @Override
@@ -162,7 +162,6 @@ final class Joiner implements JoinAttempt {
     seenViewNumber = 0;
     welcome = null;
     assembler = null;
-    lastNoticeNanos = nowNanos;
     deadlineNanos = nowNanos;
   }
 
@@ -185,7 +184,6 @@ final class Joiner implements JoinAttempt {
     if (isConfinedToContact(nowNanos) && !source.equals(contact)) {
       return;
     }
-    lastNoticeNanos = nowNanos;
     int viewNumber = notice.view().number();
     boolean isRemoved = notice.removalViewNumber() != 0;
     // A member that is stranded in an earlier view answers, but can neither admit nor welcome.
@@ -212,7 +210,6 @@ final class Joiner implements JoinAttempt {
         || received.view().number() <= memory.getStore().getHighestViewNumber()) {
       return;
     }
-    lastNoticeNanos = nowNanos;
     welcomeNanos = nowNanos;
     boolean isSameView = welcome != null && received.view().equals(welcome.view());
     if (welcome == null || !isDownloading() || received.view().number() > welcome.view().number()) {

@@ -111,6 +111,7 @@ final class NoticeSender {
         echoNanos,
         context.config().getFingerprint(),
         slot < 0 ? 0 : view.getLastGeneration(slot),
-        slot < 0 ? 0 : view.getRemovalViewNumber(slot));
+        slot < 0 ? 0 : view.getRemovalViewNumber(slot),
+        /* isPadded= */ echoNanos != 0);
   }
 }

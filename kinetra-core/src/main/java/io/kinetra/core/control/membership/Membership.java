@@ -39,7 +39,7 @@ public final class Membership {
   private static final int STALL_REPORTER_COUNT = 32;
 
   private static final int ROUNDS_PER_PASS = 8;
-  private static final long LATENESS_MEMORY_NANOS = 10_000_000_000L;
+  private static final long RECOVERY_NANOS = 10_000_000_000L;
 
   private final SeededRandom random;
   private final MemberTable table;
@@ -53,7 +53,7 @@ public final class Membership {
   private final MessageHandler handler;
   private final long latenessThresholdNanos;
   private long deadlineNanos = Long.MAX_VALUE;
-  private long lateEndNanos;
+  private long degradedEndNanos;
   private int nonMemberRoundCount;
   private boolean isLinkProbeAllowed = true;
 
@@ -194,7 +194,7 @@ public final class Membership {
   public void poll(long nowNanos) {
     if (nowNanos - deadlineNanos > latenessThresholdNanos) {
       prober.recordLateTimer();
-      lateEndNanos = nowNanos + LATENESS_MEMORY_NANOS;
+      markDegraded(nowNanos);
     }
     if (schedule.tryAdvance(nowNanos)) {
       health.lowerScore();
@@ -218,9 +218,13 @@ public final class Membership {
     return deadlineNanos;
   }
 
-  /** Returns whether this loop has been paused or starved within the time that proves health. */
-  public boolean hasBeenLate(long nowNanos) {
-    return nowNanos - deadlineNanos > latenessThresholdNanos || nowNanos < lateEndNanos;
+  public void markDegraded(long nowNanos) {
+    degradedEndNanos = nowNanos + RECOVERY_NANOS;
+  }
+
+  /** Returns whether this node has lately run late or failed as leader, and so should not lead. */
+  public boolean isDegraded(long nowNanos) {
+    return nowNanos - deadlineNanos > latenessThresholdNanos || nowNanos < degradedEndNanos;
   }
 
   public MemberTable getTable() {

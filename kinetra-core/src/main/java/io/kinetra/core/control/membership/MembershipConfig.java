@@ -31,10 +31,10 @@ public final class MembershipConfig {
   public static final ConfigKey<Long> MIN_VERDICT_TIMEOUT =
       ConfigKey.ofDuration(
           "membership.min_verdict_timeout",
-          "2625ms",
+          "3125ms",
           "20ms",
           "10m",
-          "Silence after which a suspect with two confirmations is marked dead.");
+          "Silence after which a suspect with two confirmations is marked dead; keep it above a pause plus a round trip.");
   public static final ConfigKey<Long> MAX_VERDICT_TIMEOUT =
       ConfigKey.ofDuration(
           "membership.max_verdict_timeout",

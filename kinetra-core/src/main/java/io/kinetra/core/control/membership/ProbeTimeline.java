@@ -9,7 +9,7 @@ import io.kinetra.core.config.Config;
  * direct pings    0 1 2 7 12 17 18 19, then every fifth
  * indirect pings    1 2      17 18 19
  * suspect         18
- * dead            21 with two confirmations, 24 with one, 28 with none
+ * dead            25 with two confirmations, 26 with one, 28 with none
  * </pre>
  *
  * <p>The attempts around the timeout follow the longest tolerated pause, so they suffice even if

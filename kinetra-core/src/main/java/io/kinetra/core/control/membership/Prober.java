@@ -155,7 +155,8 @@ final class Prober {
   /** Handles an ack from {@code slot}; {@code helperSlot} is -1 if it came directly. */
   void handleAck(long nowNanos, int slot, long nonce, int helperSlot) {
     boolean isLate = nonce != NO_NONCE && !timeline.isTimely(tick - nonce);
-    if (isLate && helperSlot < 0) {
+    // A slow peer answers every ping of a probe late, which is still only one symptom.
+    if (isLate && helperSlot < 0 && (isAnswer(slot, nonce) || !table.isAlive(slot))) {
       health.raiseScore(1);
     }
     Probe probe = probes.get(slot);

@@ -35,6 +35,8 @@ public final class Readiness {
   /** A node that fails again within this time of its return has not recovered. */
   private static final long RELAPSE_NANOS = 30 * Durations.SECOND;
 
+  private static final long SAMPLE_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
+
   private final ControlContext context;
   private final PeerCycle peers;
   private final PathTest paths;
@@ -43,6 +45,7 @@ public final class Readiness {
   private final long stallReportNanos;
   private Impairment impairment = Impairment.NONE;
   private long lastPollNanos;
+  private long lastSampleNanos = Durations.DISTANT_PAST;
 
   /** The running time that is left until the next report no longer counts as consecutive. */
   private long streakTimeoutNanos;
@@ -143,15 +146,21 @@ public final class Readiness {
   /** Ends the membership; the entry test begins with {@link #testViewOf}. */
   public void leaveView(long nowNanos) {
     entryNanos = Math.max(entryNanos, nowNanos);
+    lastSampleNanos = Durations.DISTANT_PAST;
     peers.setView(View.EMPTY);
     paths.start(nowNanos, /* isMember= */ false, context.random());
     census.finish(/* hasFailed= */ true);
   }
 
-  /** Makes this joiner test its paths to the view of {@code member}, unless it is on probation. */
+  /** Returns when a member last answered this joiner at full size. A deaf one only invites. */
+  public long getLastAnswerNanos() {
+    return lastSampleNanos;
+  }
+
+  /** Makes this joiner test its paths to the view of {@code member}, once its probation is over. */
   public void testViewOf(long nowNanos, NodeAddress member) {
-    if (nowNanos >= entryNanos && !mayJoin()) {
-      peers.send(member, new PathProbe(PathProbe.SAMPLE_NUMBER, /* isPadded= */ false));
+    if (nowNanos - lastSampleNanos > SAMPLE_INTERVAL_NANOS) {
+      peers.send(member, new PathProbe(PathProbe.SAMPLE_NUMBER, /* isPadded= */ true));
     }
   }
 
@@ -170,7 +179,8 @@ public final class Readiness {
     } else if (ack.members().isEmpty()) {
       paths.handleAck(nowNanos, ack);
     } else {
-      peers.setSample(ack.members());
+      lastSampleNanos = nowNanos;
+      peers.setSample(nowNanos >= entryNanos ? ack.members() : List.of());
     }
     return true;
   }
@@ -191,6 +201,12 @@ public final class Readiness {
       // A pause of the whole process spoils up to two intervals of the data loop.
       streakTimeoutNanos += isPauseExcused ? 0 : 2 * PROGRESS_NANOS;
       isPauseExcused = true;
+    }
+    if (!peers.isMember()
+        && peers.countPeers() > 0
+        && nowNanos - lastSampleNanos > context.config().evictionTimeoutNanos()) {
+      // The tested view has gone, and the result says nothing about the next one.
+      leaveView(nowNanos);
     }
     boolean hasLoss = health.takeSymptom(Symptom.LOSS);
     if (hasLoss || wasPaused) {

@@ -51,7 +51,10 @@ public final class Bootstrap {
   /** Handles a notice of this process's cluster. */
   public void handleNotice(long nowNanos, ViewNotice notice) {
     noticedMemberCount = notice.memberCount();
-    if (notice.hasQuorum()) {
+    JoinAttempt joiner = host.getJoiner();
+    if (notice.hasQuorum()
+        && joiner != null
+        && joiner.getSilenceNanos(nowNanos) < SIDE_TIMEOUT_NANOS / 2) {
       election.recordServingMember(nowNanos);
     }
   }
