@@ -31,7 +31,10 @@ The gate refuses a few percent before a node counts as shedding. Detouring at th
 A shedding primary also lets new on-demand actors start elsewhere. With four of 16 nodes 300 times slower, that and other changes of the same hour took a crash's failover from 16.0 to 7.0 s in one run.
 Four later seeds gave 3.7 to 28 s, because calls to the slow primaries still timed out.
 
-## A fault on the way
+## Faults on the way
+
+A joiner without any shard still delayed calls. A caller whose last message for a shard had gone to the joiner's predecessor flushed that slot first. With 20 of 120 nodes 300 times slower, that
+failed 118 of 52,898 requests.
 
 The view history undid only the slots in a delta's lists of changes, and so missed the steps. A joiner whose view was no longer current got a wrong shard table and rejected the next delta. The search
 showed it as about one false eviction in 300 seeds. The history now compares the slots.

@@ -17,6 +17,7 @@ import io.kinetra.verify.report.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +85,26 @@ class SlowStartTest {
     FaultFigures.Return figures = report.faults().returns().get(0);
     assertThat(figures.failedCount() + figures.overloadedCount())
         .isLessThan(figures.requestCount() / 1_000);
+  }
+
+  @Test
+  void doesNotWaitForAJoinerToFlushWhatWasSentToItsPredecessor() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).start()) {
+      List<ActorRef<Command, Long>> refs =
+          IntStream.range(0, 40)
+              .mapToObj(index -> ledger.onDemandKind.getRef("match-" + index))
+              .toList();
+      refs.forEach(ref -> cluster.ask(0, ref, new Append(1)));
+      runUntilMember(cluster.crash(3).runUntilConverged(TIMEOUT).restart(3), 3);
+
+      List<Outcome<Long>> outcomes = new ArrayList<>();
+      cluster.pause(3);
+      cluster.execute(
+          0, system -> refs.forEach(ref -> system.ask(ref, new Append(1), outcomes::add)));
+      cluster.runFor(Duration.ofMillis(50));
+
+      assertThat(outcomes).hasSameSizeAs(refs).hasOnlyElementsOfType(Outcome.Ok.class);
+    }
   }
 
   @Test

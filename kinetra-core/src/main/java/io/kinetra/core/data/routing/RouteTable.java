@@ -78,6 +78,11 @@ final class RouteTable extends DataComponent {
   void handleView(ShardTable previous) {
     lastSentIds = Arrays.copyOf(lastSentIds, cluster.getView().getSlotCount());
     lastDefaultIds = Arrays.copyOf(lastDefaultIds, lastSentIds.length);
+    for (int slot = 0; slot < lastDefaultIds.length; slot++) {
+      if (!cluster.getShards().hasSameMember(slot, previous)) {
+        lastDefaultIds[slot] = 0; // A successor has none of its predecessor's messages.
+      }
+    }
     defaults.handleView(previous);
     leavingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
   }
