@@ -9,7 +9,7 @@ A restarted process got all its shards while its JVM was cold. Their actors ran 
 - **Who starts slowly.** A new process does. One that rejoins is warm, and reclaims its suspended actors locally only if it has its shards. In a cluster that is still forming,
   everybody is cold, and the founder would get all the first actors.
 - **A limit.** A rolling restart of three nodes would leave all shards to one. Slow starts therefore end when they are no minority. Ending them at every drain was rejected, because a fleet's deploy needs them most.
-- **Few views.** The leader collects the requests for a step for a whole second.
+- **Few views.** The leader collects the requests for a step for 4 ms per member, and at least a second. With one second throughout, 1,200 nodes had a view every second for 70 s after a return.
 - **The route.** A moved shard keeps its former primary as the route until the view settles. That replaced the callers' timed take-over.
 - **The detour has a price.** A name on the shedding primary costs five messages instead of two. A caller therefore detours only if it has seen that primary's names run elsewhere within a minute, and
   does not shed itself.

@@ -80,6 +80,7 @@ final class ConvergenceChecker {
   void sample(long nowNanos, boolean isMeasuring) {
     Situation situation = truth.getSituation(nowNanos);
     BitSet core = situation.core();
+    boolean hadSameMembers = hasSameMembers;
     String disagreement = core.isEmpty() ? null : findDisagreement(nowNanos, core);
     long disturbanceNanos = truth.findLastDisturbance(nowNanos);
     long quietNanos = nowNanos - disturbanceNanos;
@@ -91,7 +92,8 @@ final class ConvergenceChecker {
       formationNanos = nowNanos - formationStartNanos;
     }
     boolean isFromFault = disagreementNanos - Limits.CONVERGENCE_NANOS < disturbanceNanos;
-    if (isMeasuring && isFromFault && situation.isFaultFree() && !core.isEmpty()) {
+    boolean isSpreading = hasSameMembers || (disagreement == null && hadSameMembers);
+    if (isMeasuring && isFromFault && !isSpreading && situation.isFaultFree() && !core.isEmpty()) {
       maxNanos = Math.max(maxNanos, quietNanos);
     }
     disagreementNanos = disagreement == null ? Limits.NEVER : Math.min(disagreementNanos, nowNanos);
@@ -102,7 +104,8 @@ final class ConvergenceChecker {
     }
     settledNanos += SAMPLE_PERIOD_NANOS;
     if (disagreement != null
-        && (isFromFault || nowNanos - disagreementNanos >= getRelapseNanos(situation))
+        && ((isFromFault && !hasSameMembers)
+            || nowNanos - disagreementNanos >= getRelapseNanos(situation))
         && reportedDisturbanceNanos != disturbanceNanos) {
       reportedDisturbanceNanos = disturbanceNanos;
       violations.add(
@@ -160,14 +163,23 @@ final class ConvergenceChecker {
       }
       expectedHash += MemberTables.hashEntry(node, expected);
     }
+    return compareNodes(nowNanos, core, first, generations, expectedHash);
+  }
+
+  private @Nullable String compareNodes(
+      long nowNanos, BitSet core, int first, int[] generations, long expectedHash) {
+    String viewDifference = null;
     for (int node = first; node >= 0; node = core.nextSetBit(node + 1)) {
       if (processes.isAssumed(node)) {
         continue;
       }
       if (viewIds[node] != viewIds[first]) {
-        hasSameMembers = Arrays.equals(views.findGenerations(viewIds[node]), generations);
-        return "node=" + node + " and node=" + first + " have different views";
-      } else if (tables.getHash(node) != expectedHash) {
+        viewDifference = "node=" + node + " and node=" + first + " have different views";
+        if (!Arrays.equals(views.findGenerations(viewIds[node]), generations)) {
+          return viewDifference;
+        }
+      }
+      if (tables.getHash(node) != expectedHash) {
         return describeTable(node, generations);
       } else if (leaseExpiries[node] <= nowNanos) {
         return "node=" + node + " holds no lease";
@@ -177,7 +189,8 @@ final class ConvergenceChecker {
             + " has suspended actors that have neither resumed nor been told that they lost";
       }
     }
-    return null;
+    hasSameMembers = viewDifference != null;
+    return viewDifference;
   }
 
   private String describeTable(int observer, int[] generations) {

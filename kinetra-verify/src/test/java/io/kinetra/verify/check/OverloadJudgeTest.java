@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.model.View;
 import io.kinetra.trace.Impairment;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
@@ -120,6 +121,18 @@ class OverloadJudgeTest {
 
     assertThat(report.faults().returns())
         .containsExactly(new FaultFigures.Return(19.999, 1, 0, 20, 4, 0));
+  }
+
+  @Test
+  void acceptsAViewWithTheSameMembersThatSpreadsAsTheClusterMustHaveSettled() {
+    history.pause(9, 10, 4);
+    View previous = history.getView();
+    View next = history.changeView(39.5, ALL_NODES, List.of(0, 1, 2, 3)).getView();
+    history.assertRejected(60, "P5", "different views");
+
+    history.atNode(40.5, 4, trace -> trace.onView(ScriptedHistory.toNanos(40.5), previous, next));
+
+    assertThat(history.assertAccepted(60).convergenceMaxSeconds()).isZero();
   }
 
   @Test

@@ -33,6 +33,7 @@ final class ChangeQueue {
   private static final long QUIET_NANOS = 100 * Durations.MILLISECOND;
   private static final long MAX_BATCH_NANOS = Durations.SECOND;
   private static final long JOIN_EXPIRY_NANOS = 1_600 * Durations.MILLISECOND;
+  private static final long PROMOTION_NANOS_PER_MEMBER = 4 * Durations.MILLISECOND;
   private static final int LARGE_BATCH_SIZE = 8;
 
   /** Six datagrams: about 300 new or 1,020 returning members. */
@@ -134,11 +135,13 @@ final class ChangeQueue {
     }
   }
 
-  /** Shard steps always wait for a whole batch, so that they cause one view a second at most. */
+  /** Shard steps always wait for a whole batch, which is longer where a view costs more. */
   void addShardRequest(long nowNanos, int slot, int shardStep) {
     if (view.isStarting(slot) && shardStep > view.getShardStep(slot)) {
       promotedSlots.add(slot);
-      promotionDueNanos = Math.min(promotionDueNanos, nowNanos + MAX_BATCH_NANOS);
+      long batchNanos =
+          Math.max(MAX_BATCH_NANOS, view.getMemberCount() * PROMOTION_NANOS_PER_MEMBER);
+      promotionDueNanos = Math.min(promotionDueNanos, nowNanos + batchNanos);
     }
   }
 
