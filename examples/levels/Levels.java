@@ -7,7 +7,7 @@ import io.kinetra.api.Reply;
 import io.kinetra.gateway.GatewayApplication;
 import io.kinetra.gateway.Routes;
 
-/** Guilds that collect points and rise in level. It has a bug, which docs/tutorial.md finds. */
+/** Guilds that collect points and rise in level. It has a bug, which docs/incidents.md finds. */
 public final class Levels implements GatewayApplication {
   public record Points(int amount) {}
 

@@ -16,7 +16,7 @@ import java.util.Set;
 
 /** The server processes of one run. */
 final class Servers implements AutoCloseable {
-  /** The heap that docs/gateway.md recommends for nodes with many clients. */
+  /** The heap that docs/operations.md recommends for nodes with many clients. */
   private static final List<String> HEAP_OPTIONS =
       List.of("-Xms400m", "-Xmn320m", "-XX:MaxTenuringThreshold=1");
 

@@ -38,7 +38,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Run one node.",
       "SIGTERM and Ctrl-C move its actors away first. Options override KINETRA_* variables, which"
-          + " override the file; see docs/configuration.md."
+          + " override the file; see docs/reference/configuration.md."
     })
 public final class NodeCommand implements Callable<Integer> {
   /** The admin command after which a drain ends in {@link #RESTART_STATUS}. */

@@ -20,9 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Keeps docs/configuration.md and the deployment examples equal to the code. */
+/** Keeps docs/reference/configuration.md and the deployment examples equal to the code. */
 class ConfigurationDocumentTest {
-  private static final Path DOCUMENT = Path.of("../docs/configuration.md");
+  private static final Path DOCUMENT = Path.of("../docs/reference/configuration.md");
   private static final String TABLE_HEADER =
       "| Key | Default | Accepted | Meaning |\n|---|---|---|---|\n";
 

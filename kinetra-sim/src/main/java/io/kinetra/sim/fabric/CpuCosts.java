@@ -1,8 +1,8 @@
 package io.kinetra.sim.fabric;
 
 /**
- * The virtual CPU time that a loop spends, in nanoseconds. {@code docs/simulator.md} gives the
- * measurements behind these values.
+ * The virtual CPU time that a loop spends, in nanoseconds. {@code docs/internals/simulator.md} gives
+ * the measurements behind these values.
  */
 final class CpuCosts {
   /** One pass of a loop: polling the socket and firing timers. */

@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verdict and figures of one run; docs/traces.md defines each. A maximum is 0 if nothing
- * happened that it measures.
+ * The verdict and figures of one run; docs/reference/traces.md defines each. A maximum is 0 if
+ * nothing happened that it measures.
  *
  * @param inconclusiveReasons why the run could not test its promises
  * @param violations the earliest violations of each invariant, in time order

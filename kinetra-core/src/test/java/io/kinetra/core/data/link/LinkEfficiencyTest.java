@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Datagram counts, latency and goodput in virtual time; prints the figures of docs/links.md. */
+/** Datagram counts, latency and goodput in virtual time, which it also prints. */
 class LinkEfficiencyTest {
   @ParameterizedTest(name = "rate={0}, lossRate={1}")
   @CsvSource({
