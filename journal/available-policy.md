@@ -26,7 +26,7 @@ ballot now ends when the silent set changes.
 
 ## Both policies on the same splits
 
-[Views and leases](../docs/internals/views-and-leases.md#ownership-policies) has the figures and their command.
+[Performance](../docs/performance.md#failures-in-the-simulator) has the figures and their command.
 
 `available` answers far more requests, and pays in lost state. Where no side has a quorum, `exclusive` evicts nobody and every actor
 resumes, while `available` duplicates every name in demand on each side. The default stays `exclusive`, because two players in two copies

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `4a15b172801b9b15245e40180483c73d66cbe420`. It is not an unoptimized version: it already
+The baseline is commit `4a15b172801b9b15245e40180483c73d66cbe420`. It is not an unoptimized version: it already
 contains socket batching (fbeb15d) and the first wake-up batching (68ea3e4), so their gains are not in the ratios below.
 It is compared here with `aa0f3986cdf39568d256db7d9e1bd0da8b33d7dd`.
 

@@ -7,7 +7,17 @@ requests/s per node the loop woke for nearly every datagram.
 
 ## Which socket
 
-`benchmarks/run roofline` drives four implementations of one interface; `docs/performance.md` has the table.
+`benchmarks/run roofline` drives four implementations of one interface.
+CPU microseconds to send and receive one loopback datagram, without wake-ups, at 5c0f94f:
+
+| Path | 1,444 B, bursts to one peer | 200 B, alternating peers |
+|---|---|---|
+| JDK channel | 4.84 | 4.90 |
+| Kinetra's native socket | 0.25 | 4.01 |
+| The same, paced as in the sparse case, with its wake-ups | | 12.8 |
+| Netty epoll | 0.72 | 5.41 |
+| Netty io_uring | 2.47 | 7.42 |
+| AES-GCM, encryption and decryption: the JDK's; OpenSSL's | 1.11; 1.24 | 0.78; 0.61 |
 
 - I expected the system call to be the cost. It is not: with alternating peers, `sendmmsg` and `recvmmsg` save only
   14% (5.27 to 4.55 µs). The cost is each datagram's trip through the network stack.

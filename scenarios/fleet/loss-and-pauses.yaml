@@ -1,4 +1,4 @@
-# For 40 real machines. Every fault is applied from outside; docs/fleet.md says how.
+# For 40 real machines. Every fault is applied from outside; docs/reference/socket-runs.md says how.
 name: fleet-loss-and-pauses
 duration: 615s
 cluster: {nodes: 1200, machines: 40}

@@ -1,4 +1,4 @@
-# For 40 real machines. Every fault is applied from outside; docs/fleet.md says how.
+# For 40 real machines. Every fault is applied from outside; docs/reference/socket-runs.md says how.
 name: fleet-machine-faults
 duration: 330s
 cluster: {nodes: 1200, machines: 40}

@@ -1,4 +1,4 @@
-# steady.yaml for the simulator, with the costs of crowded machines; docs/fleet.md gives the calibration.
+# steady.yaml for the simulator, with the costs of crowded machines; journal/fleet-prediction.md gives the calibration.
 # Three of the eight cores go to the network stack, the control loops and the hypervisor.
 name: fleet-steady-calibrated
 duration: 1s

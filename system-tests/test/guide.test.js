@@ -1,4 +1,4 @@
-// The example game with the commands, URLs and store of docs/example.md.
+// The example game with the commands, URLs and store of docs/getting-started.md.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import {

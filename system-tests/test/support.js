@@ -17,7 +17,7 @@ const TIMEOUT_MS = 60_000;
 const TECHNICAL_TERMS =
   /\b(quorum|lease|node|gateway|actor|activation|token|store|refused|unavailable)\b/i;
 
-export const GUIDE = readFileSync(join(ROOT, "docs/example.md"), "utf8");
+export const GUIDE = readFileSync(join(ROOT, "docs/getting-started.md"), "utf8");
 export const directory = mkdtempSync(join(tmpdir(), "kinetra-browser-"));
 
 const browser = await chromium.launch({

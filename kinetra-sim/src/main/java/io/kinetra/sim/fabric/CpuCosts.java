@@ -1,7 +1,7 @@
 package io.kinetra.sim.fabric;
 
 /**
- * The virtual CPU time that a loop spends, in nanoseconds. {@code docs/internals/simulator.md} gives
+ * The virtual CPU time that a loop spends, in nanoseconds. {@code journal/simulator-design.md} has
  * the measurements behind these values.
  */
 final class CpuCosts {

@@ -1,0 +1,109 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their measurements, and what went wrong. An entry describes
+the code of its time, so its figures and class names can be outdated. The [docs](../docs/internals/architecture.md) describe the
+present.
+
+| Commit | Build |
+|---|---|
+| 4a15b17 | [The baseline](baseline.md), with which speed is compared |
+| 9bdd085 | Release 0.1.0, first build |
+| 5c0f94f | Release 0.1.0, second build |
+
+## Membership and ownership
+
+| Entry | Decision | Does it hold? |
+|---|---|---|
+| [failure-detection](failure-detection.md) | A node marks a member dead only after its own probes fail | Yes; [membership-rule](membership-rule.md) replaced its lossy and lagged states |
+| [probe-selection](probe-selection.md) | Rounds are permutations, and a silent member starts a sweep | Yes; [membership-rule](membership-rule.md) replaced its pacing |
+| [view-consensus](view-consensus.md) | One single-decree Paxos for each view | Yes; [membership-rule](membership-rule.md) replaced its evidence for evictions, and [automatic-recovery](automatic-recovery.md) its recovery |
+| [membership-rule](membership-rule.md) | Rounds that a quorum echoes decide evictions | Yes; one verdict and one probation have replaced the separate tests of a node's health |
+| [leases](leases.md) | Leases pass through one issuer | Yes; the next two entries replaced its votes at several ranks |
+| [leader-election](leader-election.md) | The view alone ranks the candidates | Yes; a successor now continues the leader's count |
+| [overlapped-fence](overlapped-fence.md) | The fence runs from the evicted member's last lease | Yes |
+| [available-policy](available-policy.md) | Both policies share one protocol | Yes |
+| [heal-pacing](heal-pacing.md) | The traffic of a split and its heal is paced | Yes, except for the pacing of join requests |
+| [automatic-recovery](automatic-recovery.md) | Member ids on disk let a cluster recover by itself | Yes |
+| [restart-without-lease-wait](restart-without-lease-wait.md) | A file lock proves that a predecessor has ended | Yes |
+| [wire-versions](wire-versions.md) | The view holds the active wire version | Yes |
+
+## Names, actors and moves
+
+| Entry | Decision | Does it hold? |
+|---|---|---|
+| [registry-rebuild](registry-rebuild.md) | A new primary rebuilds its shards from the hosts | Yes; the next entry narrowed its barrier |
+| [failover-without-bystanders](failover-without-bystanders.md) | A view settles for each primary, and waits only for entries | Yes |
+| [slow-start](slow-start.md) | A new process takes its shards in steps | Yes |
+| [rolling-restart](rolling-restart.md) | A former primary hands over its taken names, and a new process warms up | Yes |
+| [message-order](message-order.md) | The caller keeps the order across a route change | Yes |
+| [forwarding](forwarding.md) | A primary forwards requests to the host | No: removed, with no measured gain in CPU time |
+| [moves](moves.md) | Each actor moves by itself, to any node | Yes; a move now waits for its own actor's output, not the node's |
+| [placement](placement.md) | Sampled traffic and a cost model decide moves | Yes |
+| [actor-executors](actor-executors.md) | The data loop owns the mailboxes, and slow turns run on workers | Yes |
+| [derived-codecs](derived-codecs.md) | Derived codecs are compiled, not interpreted | Yes |
+| [type-contracts](type-contracts.md) | A joiner compares its schemas with the members' | Yes |
+
+## Network and overload
+
+| Entry | Decision | Does it hold? |
+|---|---|---|
+| [link-acks](link-acks.md) | The acks of replies wait | Yes |
+| [link-congestion](link-congestion.md) | A link's window tolerates random loss | Yes |
+| [path-mtu](path-mtu.md) | A link has two datagram lengths | Yes; it now changes length only on evidence |
+| [retry-budget](retry-budget.md) | Probes are budgeted for each machine | Yes |
+| [load-shedding](load-shedding.md) | Senders shed load by their round trips | No: replaced by [admit-share](admit-share.md) |
+| [admit-share](admit-share.md) | The receiver measures its backlog, and the senders refuse | Yes |
+| [shared-datagrams](shared-datagrams.md) | A separate process bundles a machine's datagrams | No: replaced by [machine-routers](machine-routers.md) |
+| [machine-routers](machine-routers.md) | Some nodes of a machine forward for the others | Yes; [admit-share](admit-share.md) changed when one is replaced |
+| [shared-memory](shared-memory.md) | A ring for each pair of nodes on a machine | Yes |
+| [datagram-encryption](datagram-encryption.md) | Session keys without a handshake | Yes |
+
+## Speed and footprint
+
+| Entry | Decision | Does it hold? |
+|---|---|---|
+| [data-socket](data-socket.md) | A native socket that batches system calls | Yes |
+| [sparse-traffic](sparse-traffic.md) | A loop with sparse traffic wakes once per interval | Yes |
+| [saturated-throughput](saturated-throughput.md) | A batch's cache misses overlap | Yes, with one prefetcher |
+| [node-footprint](node-footprint.md) | Small JVM options, and a warm-up before joining | Yes; [cold-start](cold-start.md) added a class archive |
+| [fleet-cpu-time](fleet-cpu-time.md) | Cheaper compilation and lower priorities on crowded machines | Yes, only where nodes outnumber cores |
+| [cold-start](cold-start.md) | An automatic class archive, and compilers at a lower priority | Yes |
+| [baseline](baseline.md), [fleet](fleet.md), [fleet-prediction](fleet-prediction.md) | Measurements of earlier builds | No decision |
+| [fleet-under-load](fleet-under-load.md) | Why 0.1.0 did not recover on 40 busy machines | Answered by [admit-share](admit-share.md) and [failover-without-bystanders](failover-without-bystanders.md) |
+
+## State, clients and operations
+
+| Entry | Decision | Does it hold? |
+|---|---|---|
+| [checkpoint-claims](checkpoint-claims.md) | A write needs a claim, and a state carries its schema | Yes; [store-faults](store-faults.md) added the claims of moved states |
+| [durable-actors](durable-actors.md) | Outputs wait for their write, and reminders are part of the state | Yes |
+| [store-faults](store-faults.md) | The store is safe behind poolers, standbys and locks | Yes |
+| [gateway](gateway.md) | Clients call declared methods, and slow ones skip updates | Yes |
+| [gateway-calls](gateway-calls.md) | What a WebSocket call may cost | Yes |
+| [gateway-defaults](gateway-defaults.md) | A gateway without tokens cannot administer a cluster | Yes |
+| [gateway-discovery](gateway-discovery.md) | One URL template gives every member's gateway | Yes |
+| [application-libraries](application-libraries.md) | An application's libraries load child-first | Yes |
+| [deploy-watch](deploy-watch.md) | A rolling restart tries a few actors on each node | Yes |
+| [histograms](histograms.md) | Plain arrays count every event | Yes |
+
+## Simulation, checking and replay
+
+| Entry | Decision | Does it hold? |
+|---|---|---|
+| [simulator-design](simulator-design.md) | Event order and random streams do not depend on threads | Yes |
+| [simulator-speed](simulator-speed.md) | An idle thread runs any partition that is behind | Yes |
+| [simulator-prefetching](simulator-prefetching.md) | Prefetching, and an adaptive thread count | Partly: its prefetchers showed no gain and were removed |
+| [workload](workload.md) | Faults and churn follow from the seed before the run | Yes |
+| [socket-harness](socket-harness.md) | The receiver applies network faults on real processes | Yes |
+| [search](search.md) | Generated faults aim at the protocol's roles | Yes |
+| [trace-format](trace-format.md) | Separate streams that survive SIGKILL, with an index | Yes |
+| [checkers](checkers.md) | One streaming set of checkers for both transports | Yes; the next entry replaced its excuses |
+| [bounded-excuses](bounded-excuses.md) | Bounds, not exemptions, explain failed calls | Yes |
+| [sampled-checking](sampled-checking.md) | High loads trace a sample of names | Yes |
+| [one-way-checking](one-way-checking.md) | Sampled messages are followed by id, and others by sums | Yes |
+| [parallel-check](parallel-check.md), [actor-export](actor-export.md) | Stored traces are read on all cores | Yes |
+| [durability-check](durability-check.md), [independent-streams](independent-streams.md) | Clients' records judge saves, routers and moves | Yes |
+| [recorder](recorder.md) | The control loop is always recorded, and data is not | Yes; the next entry replaced its replay of the data loop |
+| [actor-replay](actor-replay.md) | Actors are recorded and replayed one by one | Yes |
+| [replay-speed](replay-speed.md), [clock-time](clock-time.md) | A replay runs in parallel, and states its clocks' error | Yes |
+| [build](build.md) | The launcher builds into a directory named by a hash | Yes |
