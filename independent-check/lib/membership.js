@@ -25,6 +25,30 @@ function isAgreed(round, nodeCount) {
   );
 }
 
+/**
+ * Yields, for each generation that a process has removed from its view, whether it stays removed.
+ *
+ * @param {Status[]} statuses
+ * @returns {ReturnType<Check>}
+ */
+function* judgeRemovals(statuses) {
+  const listKeys = (/** @type {Status} */ { members }) =>
+    members.map(({ node, generation }) => `${node} ${generation}`);
+  const withViews = statuses.filter(({ members }) => members.length > 0);
+  for (const group of groupBy(withViews, ({ pid }) => pid).values()) {
+    for (const [previous, next] of listPairs(group).filter(
+      ([a, b]) => a.viewNumber < b.viewNumber,
+    )) {
+      for (const key of listKeys(previous).filter((key) => !listKeys(next).includes(key))) {
+        const revival = group.find(
+          (later) => later.sentMs > next.endedMs && listKeys(later).includes(key),
+        );
+        yield [!revival, key, next, revival];
+      }
+    }
+  }
+}
+
 /** @type {Record<string, Check>} */
 export const MEMBERSHIP_CHECKS = {
   *"crash-detected"({ nodes, faults, statuses }) {
@@ -87,6 +111,7 @@ export const MEMBERSHIP_CHECKS = {
         yield [!revival, verdict, revival];
       }
     }
+    yield* judgeRemovals(statuses);
   },
 
   *"no-false-verdict"(history) {

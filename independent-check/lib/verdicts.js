@@ -45,7 +45,6 @@ function selectChecks({ faults, policy, hasStreams, delivery }) {
   const kinds = new Set(faults.map(({ kind }) => kind));
   if (delivery && !kinds.has("kill")) {
     delete commonChecks["crash-detected"];
-    delete commonChecks["death-final"];
   }
   return {
     ...commonChecks,

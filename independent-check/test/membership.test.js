@@ -54,6 +54,7 @@ const CORRUPTIONS = [
     (f) => Object.assign(f.rejoined[0] ?? {}, { generation: 1 }),
   ],
   ["death-final", "a revived incarnation", (f) => f.addRound(6_000, [1], 1, "ALIVE")],
+  ["death-final", "a removed generation that returns", (f) => f.addRound(21_000, [1], 1, "LEFT")],
   [
     "no-false-verdict",
     "a verdict on a healthy node",
