@@ -45,7 +45,7 @@ class SocketRunTest {
             """
         duration: 9s
         cluster: {nodes: 4, machines: 4}
-        workload: {actors: 200, rate: 100, lookup_rate: 10}
+        workload: {actors: 200, rate: 100, lookup_rate: 10, relay: {pairs: 10, rate: 50, stop_share: 0.1}}
         faults:
           - {at: 0s, for: 4s, type: loss, rate: 0.03}
           - {at: 0s, for: 4s, type: corrupt, rate: 0.01}
@@ -74,6 +74,7 @@ class SocketRunTest {
     assertThat(result.failures()).isEmpty();
     assertThat(report.violations()).isEmpty();
     assertThat(report.requests().ok()).isGreaterThan(1_000);
+    assertThat(report.oneWayMessages().handled()).isGreaterThan(1_000);
     assertThat(report.cpuSeconds()).isPositive();
     assertThat(events)
         .containsExactlyInAnyOrder(

@@ -53,7 +53,13 @@ public final class SeedExplorer {
   }
 
   static Scenario generateSchedule(SearchSpace space, long seed, Draws draws) {
-    return new ScheduleGenerator(SetupGenerator.generateSetup(space, seed, draws), draws)
-        .generateSchedule();
+    Scenario scenario =
+        new ScheduleGenerator(SetupGenerator.generateSetup(space, seed, draws), draws)
+            .generateSchedule();
+    // These draws have their own stream, so that they leave the seed's other choices alone.
+    return SetupGenerator.isWorkloadOpen(space.base())
+        ? RelayGenerator.addRelaysAndStalls(
+            scenario, space.base().durationNanos(), new Draws(~seed))
+        : scenario;
   }
 }

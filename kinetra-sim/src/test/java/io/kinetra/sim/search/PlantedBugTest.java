@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -77,6 +78,24 @@ class PlantedBugTest {
               + " "
               + failure.lines().findFirst().orElseThrow());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "mailbox-lost-at-stop, S10, 'relay: {pairs: 3, rate: 300, stop_share: 0.2, parallel: true}'",
+    "mailbox-lost-at-stop, S10, 'traced_share: 0, relay: {pairs: 3, rate: 300, stop_share: 0.2, parallel: true}'",
+    "move-ends-timers, S6, 'relay: {pairs: 20, rate: 100}'"
+  })
+  void findsASilentLossWithoutAnyFault(String patchName, String invariant, String workload)
+      throws Exception {
+    String scenario = "{duration: 14s, cluster: {nodes: 3}, workload: {" + workload + "}}";
+    try (PatchedBuild build = new PatchedBuild(PATCHES.resolve(patchName + ".patch"), directory)) {
+      assertThat(build.call("listViolatedInvariants", scenario, 1))
+          .asInstanceOf(InstanceOfAssertFactories.LIST)
+          .containsOnly(invariant);
+    }
+    assertThat(Trial.run(ScenarioReader.readText(scenario), List.of()).getVerdict())
+        .isEqualTo(Verdict.PASS);
   }
 
   @Test

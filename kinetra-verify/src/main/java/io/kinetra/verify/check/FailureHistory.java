@@ -22,6 +22,7 @@ final class FailureHistory {
     long startNanos;
     long endNanos = Limits.NEVER;
     private int removingViewNumber = Integer.MAX_VALUE;
+    private long firstRemovalNanos = Limits.NEVER;
     private boolean hasLeft;
     private boolean hasCrashed;
 
@@ -51,13 +52,18 @@ final class FailureHistory {
       Failure failure =
           getFailure(nowNanos, view.removed().getInt(i), view.removed().getInt(i + 1));
       failure.endNanos = nowNanos;
+      failure.firstRemovalNanos = Math.min(failure.firstRemovalNanos, nowNanos);
       failure.removingViewNumber = Math.min(failure.removingViewNumber, view.number());
     }
   }
 
-  /** Notes that the generation has left gracefully, which is no failure. */
+  /**
+   * Notes that the generation has left gracefully, which is no failure unless another side of a
+   * split had evicted it.
+   */
   void onLeft(long nowNanos, int node, int generation) {
-    getFailure(nowNanos, node, generation).hasLeft = true;
+    Failure failure = getFailure(nowNanos, node, generation);
+    failure.hasLeft |= nowNanos <= failure.firstRemovalNanos;
   }
 
   /** Notes the end of a process whose {@code generation} is 0 if it never joined. */

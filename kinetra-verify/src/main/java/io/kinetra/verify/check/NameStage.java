@@ -51,7 +51,7 @@ final class NameStage {
     settledFailures = new SettledFailures(context, truth, names);
     checkpoints = new CheckpointChecker(context.getLimits(), violations);
     moves = new MoveChecker(context, truth, names, violations);
-    oneWayMessages = new OneWayChecker(context, cluster, names, new Violations());
+    oneWayMessages = new OneWayChecker(context, cluster, names, violations);
   }
 
   void process(List<Outbox> outboxes, long endNanos, boolean isFinal) {

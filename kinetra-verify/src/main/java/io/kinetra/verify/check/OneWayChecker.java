@@ -168,10 +168,16 @@ final class OneWayChecker {
     }
   }
 
-  /** A message that a later one has overtaken was lost before that, so no later failure counts. */
+  /**
+   * A message that a later one has overtaken was lost before that, so no later failure counts,
+   * unless it may have waited for a node that the later one was routed around.
+   */
   private void judgeOpenMessage(OpenMessage message, TransitBounds bounds) {
     long sentNanos = message.acceptance.timeNanos();
     NameEvent.OneWay overtaker = message.overtaker;
+    if (overtaker != null && !bounds.isConnected(sentNanos, overtaker.timeNanos())) {
+      overtaker = null;
+    }
     long lastNanos = overtaker == null ? bounds.findDeadline(sentNanos) : overtaker.timeNanos();
     if (bounds.hasFailure(
         sentNanos, lastNanos, failure -> mayBeOnPath(failure, message.acceptance, lastNanos))) {

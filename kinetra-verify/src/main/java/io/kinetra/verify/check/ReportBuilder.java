@@ -76,6 +76,11 @@ final class ReportBuilder {
             calls.getViolations()),
         traffic.getCalls(),
         runEndNanos);
+    if (hasAllNodes) {
+      Violations imbalances = new Violations();
+      ledger.forEach(row -> row.findViolations().forEach(imbalances::add));
+      violations.add(imbalances);
+    }
   }
 
   List<Violation> listViolations() {

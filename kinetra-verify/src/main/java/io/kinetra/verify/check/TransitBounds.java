@@ -17,6 +17,7 @@ final class TransitBounds {
   private static final long MAX_STALL_NANOS = 4 * Limits.SECOND;
 
   private final Measurement measurement;
+  private final GroundTruth truth;
   private final long loadEndNanos;
   private final long slackNanos;
   private final List<FailureHistory.Failure> failures;
@@ -24,19 +25,14 @@ final class TransitBounds {
 
   TransitBounds(CheckContext context, ClusterStage cluster, long runEndNanos) {
     measurement = context.getMeasurement();
+    truth = cluster.getTruth();
     loadEndNanos = measurement.getLoadEndNanos(runEndNanos);
     slackNanos = context.getLimits().clockErrorNanos() + context.getLimits().timerSlackNanos();
     failures = cluster.getFailures().listFailures();
     for (int second = 0; second < getSecondCount(); second++) {
       long startNanos = measurement.getSecondNanos(second);
       disturbedSeconds.set(
-          second,
-          !cluster
-              .getTruth()
-              .holdsThroughout(
-                  startNanos,
-                  Math.min(loadEndNanos, startNanos + Limits.SECOND) - 1,
-                  TransitBounds::isHealthy));
+          second, !isConnected(startNanos, Math.min(loadEndNanos, startNanos + Limits.SECOND) - 1));
     }
     failures.forEach(failure -> markDisturbed(failure.startNanos, failure.endNanos));
     for (FailureHistory.Stall stall : cluster.getFailures().getStalls()) {
@@ -74,6 +70,11 @@ final class TransitBounds {
     return isObserved(endNanos)
         && disturbedSeconds.previousSetBit(toSecond(endNanos))
             < toSecond(startNanos - Limits.CONVERGENCE_NANOS);
+  }
+
+  /** Returns whether all running nodes served and had good links between the two times. */
+  boolean isConnected(long startNanos, long endNanos) {
+    return truth.holdsThroughout(startNanos, endNanos, TransitBounds::isHealthy);
   }
 
   /** Returns whether {@code test} accepts a failure that overlaps the two times. */

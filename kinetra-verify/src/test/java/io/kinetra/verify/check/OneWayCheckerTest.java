@@ -1,0 +1,209 @@
+package io.kinetra.verify.check;
+
+import static io.kinetra.verify.check.ScriptedHistory.toNanos;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.DeadLetter;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.MemberCause;
+import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.model.View;
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.trace.EventType;
+import io.kinetra.trace.LoadSample;
+import io.kinetra.trace.NodeAddresses;
+import io.kinetra.trace.ProcessEvent;
+import io.kinetra.verify.report.OneWayMessages;
+import io.kinetra.verify.report.Verdict;
+import io.kinetra.verify.report.Violation;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 0 tells an actor on node 1. */
+class OneWayCheckerTest {
+  private static final ActorKey KEY = findKeyOutsideLastNode();
+
+  private final ScriptedHistory history =
+      new ScriptedHistory().actor(1, 1, KEY, 1, ActorEvent.STARTED);
+  private final View firstView = history.getView();
+
+  @Test
+  void countsEachFate() {
+    accept(2, 1);
+    handle(2.1, 1);
+    accept(3, 2);
+    drop(3.1, 2, Refusal.OVERLOADED);
+    accept(19, 3);
+    assertThat(history.assertAccepted(20).oneWayMessages())
+        .isEqualTo(new OneWayMessages(3, 1, new TreeMap<>(Map.of("overloaded", 1L)), 0, 1, 0));
+  }
+
+  @Test
+  void rejectsALossInAShortPause() {
+    accept(2, 1);
+    history
+        .pause(1.9, 3.9, 1)
+        .assertRejected(
+            20,
+            "S10",
+            "message_id=0-0-1 to name=" + KEY.getName() + " was neither handled nor dropped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void acceptsALossIfAnEndCrashed(int node) {
+    accept(2, 1);
+    assertThat(
+            history
+                .process(2.1, node, ProcessEvent.CRASH)
+                .assertAccepted(14)
+                .oneWayMessages()
+                .unknown())
+        .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 1", "6.5, 0"})
+  void countsALeaveAsAFailureOnlyAfterAnEviction(double leftSeconds, int expectedLostCount) {
+    history.atNode(5, 4, trace -> trace.recordOneWayAccepted(toNanos(5), KEY, 1));
+    history.evictLastNode(6).member(leftSeconds, 0, 4, 1, 0, MemberStatus.LEFT, MemberCause.VIEW);
+    assertThat(history.process(7, 4, ProcessEvent.STOP).check(20).oneWayMessages().lost())
+        .isEqualTo(expectedLostCount);
+  }
+
+  @Test
+  void rejectsALossIfOnlyABystanderCrashed() {
+    accept(3, 1);
+    history
+        .process(2, 4, ProcessEvent.CRASH)
+        .evictLastNode(6)
+        .assertRejected(40, "S10", "no node on its path had failed");
+  }
+
+  @Test
+  void rejectsALossBeforeTheCrashOfItsHost() {
+    accept(2, 1);
+    accept(2.1, 2);
+    handle(2.2, 2);
+    history
+        .process(4, 1, ProcessEvent.CRASH)
+        .assertRejected(14, "S10", "the later message_id=0-0-2 was handled");
+  }
+
+  @Test
+  void acceptsAnOvertakenMessageThatMayHaveWaitedBehindABadLink() {
+    accept(2, 1);
+    accept(2.1, 2);
+    handle(2.2, 2);
+    history.lose(1.5, 3, 0.9).process(4, 1, ProcessEvent.CRASH).assertAccepted(14);
+  }
+
+  @Test
+  void rejectsAMessageThatIsHandledAndDropped() {
+    accept(2, 1);
+    handle(2.1, 1);
+    drop(2.2, 1, Refusal.OVERLOADED);
+    history.assertRejected(20, "S10", "ended twice");
+  }
+
+  @Test
+  void rejectsReorderedMessages() {
+    accept(2, 1);
+    accept(2.1, 2);
+    handle(2.2, 2);
+    handle(2.3, 1);
+    history.assertRejected(20, "S3", "was handled after the later message_id=0-0-2");
+  }
+
+  @Test
+  void acceptsAnEndThatAnotherClockPutsFirst() {
+    handle(2, 1);
+    accept(2.01, 1);
+    history.useSockets(0.02).assertAccepted(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.2, FAIL", "6, PASS"})
+  void acceptsADropOnlyIfTheStoreHasFailed(double stallSeconds, Verdict expected) {
+    for (double seconds : List.of(2.0, 2 + stallSeconds)) {
+      history.add(
+          seconds,
+          NodeAddresses.NO_NODE,
+          writer ->
+              writer.recordFault(toNanos(seconds), 0, seconds == 2, FaultEffect.StoreStall.TYPE));
+    }
+    accept(2.1, 1);
+    drop(3, 1, Refusal.UNAVAILABLE);
+    assertThat(history.check(20).verdict()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'accepted=2 message_hash=5', 'handled=2 message_hash=-5', ",
+    "'accepted=2 message_hash=5', 'handled=1 dropped_overloaded=1 message_hash=-5', ",
+    "'accepted=2 message_hash=5', 'handled=1 message_hash=-3', S10",
+    "'accepted=2 message_hash=5', 'handled=2 message_hash=-6', S10",
+    "'accepted=2 message_hash=5', 'handled=1 dropped_unavailable=1 message_hash=-5', S10",
+    "'handed_over=1 state_hash=5', 'inherited=1 state_hash=-5', ",
+    "'handed_over=2 state_hash=5', 'inherited=1 state_hash=-3', S6",
+    "'handed_over=1 state_hash=5', 'inherited=1 state_hash=-4', S6"
+  })
+  void balancesTheLedger(String sent, String ended, String expectedInvariant) {
+    count(0, sent);
+    count(1, ended);
+    assertThat(history.check(20).violations().stream().map(Violation::invariant).findAny())
+        .isEqualTo(Optional.ofNullable(expectedInvariant));
+    history.process(3.5, 1, ProcessEvent.CRASH).assertAccepted(16);
+  }
+
+  /** Returns a name whose primary and backup are not on node 4. */
+  private static ActorKey findKeyOutsideLastNode() {
+    ShardTable shards = ShardTable.EMPTY.advanceTo(new ScriptedHistory().getView());
+    return IntStream.range(0, 100)
+        .mapToObj(index -> ActorKey.of("relay", "relay-" + index))
+        .filter(
+            key ->
+                shards.getPrimary(ShardTable.getShard(key)) != 4
+                    && shards.findBackup(ShardTable.getShard(key)) != 4)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void accept(double seconds, long id) {
+    history.atNode(
+        seconds,
+        0,
+        trace -> {
+          trace.setViewSource(() -> firstView);
+          trace.recordOneWayAccepted(toNanos(seconds), KEY, id);
+        });
+  }
+
+  private void handle(double seconds, long id) {
+    history.atNode(seconds, 1, trace -> trace.recordOneWayHandled(toNanos(seconds), KEY, 0, id, 1));
+  }
+
+  private void drop(double seconds, long id, Refusal reason) {
+    DeadLetter letter = new DeadLetter("relay", KEY, new byte[0], reason, "");
+    history.atNode(seconds, 1, trace -> trace.recordOneWayDropped(toNanos(seconds), 0, id, letter));
+  }
+
+  private void count(int node, String assignments) {
+    LoadSample sample = new LoadSample(2, new TreeMap<>(), new TreeMap<>());
+    for (String assignment : assignments.split(" ")) {
+      String[] parts = assignment.split("=");
+      sample.counters().put(parts[0], Long.parseLong(parts[1]));
+    }
+    history.atNode(3.2, node, trace -> trace.recordSample(EventType.LEDGER, toNanos(3.2), sample));
+  }
+}
