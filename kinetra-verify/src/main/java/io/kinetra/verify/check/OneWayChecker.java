@@ -33,6 +33,14 @@ final class OneWayChecker {
     }
   }
 
+  /** The open messages of one stream that none has overtaken, oldest first. */
+  private static final class Backlog {
+    final ArrayDeque<OpenMessage> messages = new ArrayDeque<>(1);
+
+    /** When the message before them was handled. Until then they waited for their turn. */
+    long progressNanos = Limits.LONG_AGO;
+  }
+
   /** An accepted message without an end. */
   private static final class OpenMessage {
     final NameEvent.OneWay acceptance;
@@ -52,7 +60,7 @@ final class OneWayChecker {
   private final NameTable names;
   private final Violations violations;
   private final Map<MessageKey, OpenMessage> openMessages = new LinkedHashMap<>();
-  private final Map<StreamKey, ArrayDeque<OpenMessage>> openMessagesByStream = new HashMap<>();
+  private final Map<StreamKey, Backlog> backlogs = new HashMap<>();
   private final Map<MessageKey, NameEvent.OneWay> unmatchedEnds = new LinkedHashMap<>();
   private final List<Drop> drops = new ArrayList<>();
 
@@ -89,9 +97,7 @@ final class OneWayChecker {
       acceptedCount++;
       OpenMessage message = new OpenMessage(event);
       openMessages.put(key, message);
-      openMessagesByStream
-          .computeIfAbsent(StreamKey.of(step), unused -> new ArrayDeque<>(1))
-          .add(message);
+      backlogs.computeIfAbsent(StreamKey.of(step), unused -> new Backlog()).messages.add(message);
       NameEvent.OneWay earlyEnd = unmatchedEnds.remove(key);
       if (earlyEnd != null) {
         endMessage(key, earlyEnd);
@@ -158,13 +164,16 @@ final class OneWayChecker {
 
   private void removeFromStream(OpenMessage message, NameEvent.OneWay end) {
     StreamKey key = StreamKey.of(message.acceptance.step());
-    ArrayDeque<OpenMessage> stream = Objects.requireNonNull(openMessagesByStream.get(key));
-    while (end.step().detail() instanceof OneWayStep.Handled && stream.getFirst() != message) {
-      stream.removeFirst().overtaker = end;
+    Backlog backlog = Objects.requireNonNull(backlogs.get(key));
+    if (end.step().detail() instanceof OneWayStep.Handled) {
+      backlog.progressNanos = end.timeNanos();
+      while (backlog.messages.getFirst() != message) {
+        backlog.messages.removeFirst().overtaker = end;
+      }
     }
-    stream.remove(message);
-    if (stream.isEmpty()) {
-      openMessagesByStream.remove(key);
+    backlog.messages.remove(message);
+    if (backlog.messages.isEmpty()) {
+      backlogs.remove(key);
     }
   }
 
@@ -178,7 +187,8 @@ final class OneWayChecker {
     if (overtaker != null && !bounds.isConnected(sentNanos, overtaker.timeNanos())) {
       overtaker = null;
     }
-    long lastNanos = overtaker == null ? bounds.findDeadline(sentNanos) : overtaker.timeNanos();
+    long lastNanos =
+        overtaker == null ? bounds.findDeadline(findWaitEnd(message)) : overtaker.timeNanos();
     if (bounds.hasFailure(
         sentNanos, lastNanos, failure -> mayBeOnPath(failure, message.acceptance, lastNanos))) {
       unknownCount++;
@@ -196,6 +206,14 @@ final class OneWayChecker {
                   ? ""
                   : ", when the later message_id=" + overtaker.step().formatId() + " was handled"));
     }
+  }
+
+  /** Returns the time from which no earlier message of its stream has held {@code message} back. */
+  private long findWaitEnd(OpenMessage message) {
+    Backlog backlog =
+        message.overtaker == null ? backlogs.get(StreamKey.of(message.acceptance.step())) : null;
+    return Math.max(
+        message.acceptance.timeNanos(), backlog == null ? Limits.LONG_AGO : backlog.progressNanos);
   }
 
   /**

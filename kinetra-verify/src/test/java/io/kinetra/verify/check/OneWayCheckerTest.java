@@ -49,6 +49,15 @@ class OneWayCheckerTest {
   }
 
   @Test
+  void countsAMessageBehindAMovingBacklogAsPending() {
+    accept(2, 1);
+    accept(2.1, 2);
+    handle(15, 1);
+    assertThat(history.assertAccepted(20).oneWayMessages().pending()).isEqualTo(1);
+    history.assertRejected(26, "S10", "message_id=0-0-2");
+  }
+
+  @Test
   void rejectsALossInAShortPause() {
     accept(2, 1);
     history
