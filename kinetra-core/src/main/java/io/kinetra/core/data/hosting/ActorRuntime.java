@@ -272,7 +272,6 @@ public final class ActorRuntime extends DataComponent {
 
   /** Advances moves and stops. */
   public void poll() {
-
     moves.poll();
   }
 

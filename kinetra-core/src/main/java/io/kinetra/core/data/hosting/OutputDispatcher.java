@@ -156,7 +156,6 @@ final class OutputDispatcher extends DataComponent {
     if (output instanceof Output.Cancel cancel) {
       cancel.subscription().cancelRegistration();
     } else if (output instanceof Watch<?> watch) {
-
       watches.start(source, watch, canSend);
     } else if (output instanceof Output.Drop drop) {
       router.getDeadLetters().drop(drop.key(), drop.payload(), drop.refusal());

@@ -289,7 +289,7 @@ final class Scheduler extends DataComponent implements DirectPort {
     long endNanos = time.getNowNanos() + budgetNanos;
     for (int index = 1; index <= count && time.getNowNanos() <= endNanos; index++) {
       nodeScope.runCallback(
-          time.getNowNanos(), recheckLookup(Objects.requireNonNull(mailbox.poll(false))));
+          time.getNowNanos(), recheckAnswer(Objects.requireNonNull(mailbox.poll(false))));
       if (index % CLOCK_STRIDE == 0 || index == count) {
         refreshTime();
       }
@@ -434,20 +434,28 @@ final class Scheduler extends DataComponent implements DirectPort {
             new Outcome.Refused<>(
                 Refusal.OVERLOADED, "the request waited too long in the actor's mailbox"));
       } else {
-        turn.addInput(recheckLookup(input));
+        turn.addInput(recheckAnswer(input));
         expectedNanos += actor.getCostNanos();
       }
     }
   }
 
-  /** Returns {@code input}, or a refusal if it names an owner that has died while it waited. */
-  private Input recheckLookup(Input input) {
-    return input instanceof Input.Result result
-            && result.call.getType() == Call.Type.LOOKUP
-            && result.outcome instanceof Outcome.Ok<?> ok
-            && !(cluster.isLeased() && cluster.isLive((Owner) ok.value()))
-        ? new Input.Result(result.call, new Outcome.Refused<>(Refusal.UNAVAILABLE))
-        : input;
+  /**
+   * Returns {@code input}, unless it is an answer whose owner may have been replaced while it
+   * waited.
+   */
+  private Input recheckAnswer(Input input) {
+    if (!(input instanceof Input.Result result && result.outcome instanceof Outcome.Ok<?> ok)) {
+      return input;
+    }
+    if (result.call.getType() == Call.Type.LOOKUP) {
+      return cluster.isLeased() && cluster.isLive((Owner) ok.value())
+          ? input
+          : new Input.Result(result.call, new Outcome.Refused<>(Refusal.UNAVAILABLE));
+    }
+    return cluster.isLeased() || result.call.getType() == Call.Type.EFFECT
+        ? input
+        : new Input.Result(result.call, new Outcome.Unknown<>("the caller lost its lease"));
   }
 
   /** The lease is checked on the clock reading that followed the last handler. */

@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One move, or one stop, which is a move without a target; {@link Departures} advances it. */
+/** One move, or one stop, which is a move without a state; {@link Departures} advances it. */
 final class Departure {
   /**
    * Transitions follow the declaration order and can skip phases. A stop begins at STOPPED, and a
@@ -41,7 +41,7 @@ final class Departure {
   final ArrayDeque<BufferedMessage> messages = new ArrayDeque<>(0);
   final IntSet rejectingSlots = new IntArraySet(0);
   Phase phase = Phase.PREPARING;
-  int targetSlot = -1;
+  int targetSlot;
   int targetGeneration;
 
   /** The size of all that was added to {@link #messages}. */

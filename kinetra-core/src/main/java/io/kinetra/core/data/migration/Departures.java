@@ -138,9 +138,7 @@ public final class Departures extends DataComponent {
     if (actor.departure != null) {
       throw new IllegalStateException("actor=" + actor + " is already in transit");
     }
-    Departure departure = add(new Departure(actor, cause, request, listener));
-    departure.targetSlot = targetSlot;
-    departure.targetGeneration = cluster.getView().getGeneration(targetSlot);
+    Departure departure = add(new Departure(actor, cause, request, listener), targetSlot);
     departure.rejectingSlots.addAll(failedSlotsByName.getOrDefault(actor.getKey(), IntSet.of()));
     if (cause != MoveCause.DRAIN) {
       outputs.addAnswer(
@@ -172,14 +170,8 @@ public final class Departures extends DataComponent {
       return false;
     }
     Departure departure =
-        add(
-            new Departure(
-                actor,
-                MoveCause.DRAIN,
-                STOP_REQUEST,
-                result -> start.onRefused(Refusal.START_FAILED)));
+        addStop(actor, origin.slot(), result -> start.onRefused(Refusal.START_FAILED));
     departure.isReturn = true;
-    departure.targetSlot = origin.slot();
     departure.targetGeneration = origin.generation();
     return true;
   }
@@ -196,10 +188,9 @@ public final class Departures extends DataComponent {
       byte @Nullable [] state,
       @Nullable String loss,
       List<BufferedMessage> unhandled) {
+    int primary = actor.isRegistered() ? cluster.getPrimary(actor.getKey()) : -1;
     Departure departure =
-        actor.departure == null
-            ? add(new Departure(actor, MoveCause.DRAIN, STOP_REQUEST, result -> {}))
-            : actor.departure;
+        actor.departure == null ? addStop(actor, primary, result -> {}) : actor.departure;
     boolean isActive = departure.phase == Phase.STOPPING;
     if (!isActive) {
       buffers.startBuffering(departure);
@@ -328,7 +319,14 @@ public final class Departures extends DataComponent {
     prepared.clear();
   }
 
-  private Departure add(Departure departure) {
+  /** Adds a stop, whose successor, if it needs one, should start on {@code targetSlot}. */
+  private Departure addStop(MovableActor actor, int targetSlot, Consumer<MoveResult> listener) {
+    return add(new Departure(actor, MoveCause.DRAIN, STOP_REQUEST, listener), targetSlot);
+  }
+
+  private Departure add(Departure departure, int targetSlot) {
+    departure.targetSlot = targetSlot;
+    departure.targetGeneration = cluster.getView().getGeneration(targetSlot);
     departure.actor.departure = departure;
     pending.add(departure);
     return departure;
@@ -442,7 +440,8 @@ public final class Departures extends DataComponent {
   }
 
   private boolean isAvailable(Departure departure, int slot) {
-    return !departure.rejectingSlots.contains(slot)
+    return slot != cluster.getSelfSlot()
+        && !departure.rejectingSlots.contains(slot)
         && !cluster.isUnresponsive(slot)
         && !router.isLeaving(slot);
   }

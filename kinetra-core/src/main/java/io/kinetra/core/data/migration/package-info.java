@@ -7,7 +7,7 @@
  * the buffered messages. The target ({@link io.kinetra.core.data.migration.Arrivals}) claims the
  * name as the source's successor, starts the actor and confirms. The source holds the registration
  * until then, so the name is never free. An actor that no target accepts starts again at its
- * source. A stop is a move without a target: the name is released, unless a buffered message starts
+ * source. A stop is a move without a state: the name is released, unless a buffered message starts
  * a successor.
  */
 package io.kinetra.core.data.migration;

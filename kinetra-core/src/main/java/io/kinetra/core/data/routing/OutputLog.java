@@ -140,8 +140,8 @@ public final class OutputLog extends DataComponent {
   public void startLeaving(Runnable callback) {
     isLeaving = true;
     for (int slot = 0; slot < cluster.getView().getSlotCount(); slot++) {
-      if (cluster.getView().isOccupied(slot)) {
-        addAnswer(null, slot);
+      if (cluster.getView().isOccupied(slot) && slot != cluster.getSelfSlot()) {
+        add(routes.allocateId(), NODE_SOURCE, ONE_WAY | slot); // Only a SYNC confirms this type.
       }
     }
     awaitAllOutput(null, callback);

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * request: one scan ends all requests that are in the last 1/32 of their timeout.
  */
 final class PendingRequests {
-
   private static final int MAX_RING_LENGTH = 65_536;
 
   private final LoopTime time;

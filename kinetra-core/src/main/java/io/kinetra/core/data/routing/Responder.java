@@ -127,7 +127,6 @@ public final class Responder extends DataComponent {
   }
 
   void handleView(ShardTable previous) {
-
     blockedNames
         .keySet()
         .removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));

@@ -216,8 +216,8 @@ final class RouteChanges extends DataComponent {
       return change.oldSlot == slot && change.flushId != 0 ? change : null;
     }
     change = add(key, slot, new ArrayDeque<>(1));
-    if (routes.getLastSentId(slot) == envelope.id()) {
-      // Nothing was sent that way after this message, so no further bounce can follow.
+    if (routes.isLastSent(envelope)) {
+      // Nothing was sent to that name after this message, so no further bounce can follow.
       sendFlush(key, slot, envelope.id(), false);
     } else {
       requestFlush(change);
@@ -258,6 +258,12 @@ final class RouteChanges extends DataComponent {
             && cluster.getView().getGeneration(change.suggestedSlot) == change.suggestedGeneration;
     int slot =
         routes.reroute(change.key, isSuggestionValid ? change.suggestedSlot : -1, change.oldSlot);
+    if (routes.isLeaving(slot) && !cluster.getView().isDraining(slot)) {
+      // A view that this node has yet to install moves the shard.
+      routeChanges.put(change.key, change);
+      time.scheduleAfter(MIN_BACKOFF_NANOS << MAX_BACKOFF_SHIFT, () -> release(change));
+      return;
+    }
     ArrayDeque<Held> queue = change.unsent;
     for (int index = change.bounced.size() - 1; index >= 0; index--) {
       queue.addFirst(change.bounced.get(index));
@@ -283,7 +289,9 @@ final class RouteChanges extends DataComponent {
     Envelope message = take(held);
     Envelope retry = message.createRetry(routes.allocateId(), routes.getFlags(message.key()));
     boolean isOneWay = message.type() == DataMessageType.TELL;
-    if (cluster.isMarkedDead(slot) || (isOneWay && attempt >= MAX_ONE_WAY_ATTEMPT_COUNT)) {
+    if (cluster.isMarkedDead(slot)
+        || routes.isLeaving(slot)
+        || (isOneWay && attempt >= MAX_ONE_WAY_ATTEMPT_COUNT)) {
       refuse(message, UNREACHABLE);
       return false;
     }
@@ -298,7 +306,7 @@ final class RouteChanges extends DataComponent {
       }
       sentSlot = request.slot;
     }
-    routes.noteSent(sentSlot, retry);
+    routes.noteSent(retry);
     outputs.addMessage(held.source(), sentSlot, retry);
     return true;
   }

@@ -11,6 +11,8 @@ import java.util.Arrays;
 
 /** Chooses the node for each message, and knows where earlier messages may still be in flight. */
 final class RouteTable extends DataComponent {
+  private static final int LAST_SENT_ID_COUNT = 2_048;
+
   private final RouteCache cache;
   private final DefaultRoutes defaults;
 
@@ -31,7 +33,9 @@ final class RouteTable extends DataComponent {
   /** For each slot, the id of the last message without a cached route, or 0 once it is flushed. */
   private long[] lastDefaultIds = new long[0];
 
-  private long[] lastSentIds = new long[0];
+  /** For each residue of name hashes, the lower bits of the id of its last message. */
+  private final int[] lastSentIds = new int[LAST_SENT_ID_COUNT];
+
   private long nextId = 1;
 
   RouteTable(DataContext context, PendingRequests requests) {
@@ -66,18 +70,22 @@ final class RouteTable extends DataComponent {
     return nextId++;
   }
 
-  long getLastSentId(int slot) {
-    return lastSentIds[slot];
+  /** Returns true only if no later message was sent to the name of {@code envelope}. */
+  boolean isLastSent(Envelope envelope) {
+    return lastSentIds[getNameIndex(envelope)] == (int) envelope.id();
   }
 
-  void noteSent(int slot, Envelope envelope) {
-    lastSentIds[slot] = envelope.id();
+  void noteSent(Envelope envelope) {
+    lastSentIds[getNameIndex(envelope)] = (int) envelope.id();
+  }
+
+  private static int getNameIndex(Envelope envelope) {
+    return envelope.key().hashCode() & (LAST_SENT_ID_COUNT - 1);
   }
 
   /** Forgets the members that {@code previous} had and the current view lacks. */
   void handleView(ShardTable previous) {
-    lastSentIds = Arrays.copyOf(lastSentIds, cluster.getView().getSlotCount());
-    lastDefaultIds = Arrays.copyOf(lastDefaultIds, lastSentIds.length);
+    lastDefaultIds = Arrays.copyOf(lastDefaultIds, cluster.getView().getSlotCount());
     for (int slot = 0; slot < lastDefaultIds.length; slot++) {
       if (!cluster.getShards().hasSameMember(slot, previous)) {
         lastDefaultIds[slot] = 0; // A successor has none of its predecessor's messages.

@@ -258,11 +258,10 @@ public final class Router extends DataComponent {
       }
     }
     if (refusal == null && slot >= 0) {
-      routes.noteSent(slot, envelope);
+      routes.noteSent(envelope);
       outputs.addMessage(OutputLog.getSourceId(source), slot, envelope);
     }
     if (refusal == null && request != null) {
-
       request.slot = slot;
       requests.add(request, id);
     }
@@ -284,8 +283,8 @@ public final class Router extends DataComponent {
       return Request.NOT_IN_FLIGHT;
     }
     int slot = routes.selectSlot(key, routes.peekId());
-    if (slot < 0) {
-      routeChanges.begin(key, ~slot);
+    if (slot < 0 || routes.isLeaving(slot)) {
+      routeChanges.begin(key, slot < 0 ? ~slot : slot);
       return Request.NOT_IN_FLIGHT;
     }
     return slot;

@@ -177,4 +177,16 @@ class RouterTest {
     fixture.runForMillis(20);
     assertThat(isAccepted).isTrue();
   }
+
+  @Test
+  void leavesOnlyAfterEveryMemberHasAnswered() {
+    router.getOutputs().startLeaving(() -> isAccepted = true);
+    answerSync(PRIMARY);
+    answerSync(HOST);
+
+    fixture.runForMillis(3_000);
+    assertThat(isAccepted).isFalse();
+    answerSync(3);
+    assertThat(isAccepted).isTrue();
+  }
 }
