@@ -1,5 +1,7 @@
 # Forwarding to actors away from their primary
 
+Forwarding was [removed later](endings.md).
+
 ## Problem
 
 With placement, eight of nine actors live away from their primary. A request from a node without a cached route then costs

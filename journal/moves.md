@@ -51,6 +51,8 @@ calls silently or made every drain of an actor that ignores requests fail.
 
 ## An open case
 
+[One way for an activation to end](endings.md) closed it, and replaced the barriers above.
+
 A move waits until the actor's output has been accepted. The release of a finished actor waits only until its output is
 acknowledged. A one-way message that is returned and sent again can therefore arrive after a message of the name's next
 activation. The two activations do not overlap, but the match workload reports it as S1. It was seen with two nodes, lifetimes
