@@ -9,6 +9,9 @@ import io.kinetra.store.CheckpointStore.Writer;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -70,10 +73,11 @@ class ReleasedTableTest {
           Map.of("round", 3),
           new Bag(List.of(new Sword(9, 1.5f), Token.GOLD)));
 
+  @TempDir Path directory;
   private JdbcCheckpointStore store;
 
   @BeforeEach
-  void copyTable(@TempDir Path directory) throws Exception {
+  void copyTable() throws Exception {
     try (InputStream input = getClass().getResourceAsStream("checkpoints-0.1.0.db")) {
       Files.copy(input, directory.resolve("copy.db"));
     }
@@ -129,6 +133,19 @@ class ReleasedTableTest {
     assertThat(store.load(writer).isOwner()).isFalse();
     assertThat(store.save(new Write(writer, 9, new byte[1]))).isFalse();
     assertThat(restore("counter", "c", Codecs.LONG)).isEqualTo(42);
+  }
+
+  @Test
+  void pinsTheRowOfTheStoreId() throws Exception {
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("copy.db"));
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "INSERT INTO kinetra_checkpoint_v1 (kind, name, fencing_token, sequence)"
+              + " VALUES ('kinetra.store_id', x'', 0, 5000000000)");
+    }
+
+    assertThat(store.getStoreId()).isEqualTo(5_000_000_000L);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.kinetra.core.random.SeededRandom;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -110,6 +111,34 @@ class ViewTest {
           .allMatch(slot -> copy.getProfile(slot).equals(expected.getProfile(slot)));
       assertThat(copy.getProfiles()).isEqualTo(expected.getProfiles());
     }
+  }
+
+  /** Datagrams of wire version 4 and data directories of format 2 hold these bytes. */
+  @Test
+  void pinsTheFormatOfShardStepsAndTheStoreId() {
+    View parent = createView(2);
+    ViewDelta delta =
+        new ViewDelta(
+            2,
+            IntList.of(),
+            IntList.of(1),
+            IntList.of(),
+            List.of(new Admission(1, NodeAddress.NONE, 0, 0, 7, 0)),
+            List.of(),
+            4,
+            IntList.of(1),
+            IntList.of(),
+            300);
+    byte[] expected =
+        HexFormat.of()
+            .parseHex("0200010100" + "84ac02" + "01" + "0100" + "0700000000" + "808001" + "010100");
+
+    assertThat(delta.encode()).inHexadecimal().isEqualTo(expected);
+    assertThat(ViewDelta.read(new WireReader().wrap(expected))).isEqualTo(delta);
+    assertThat(HexFormat.of().formatHex(delta.applyTo(parent).encodeSlots(0, 2)))
+        .isEqualTo(
+            "e8070001000000000000000000000000000000000006040400000000"
+                + "e90700020000000000000000000000000700000000");
   }
 
   @Test

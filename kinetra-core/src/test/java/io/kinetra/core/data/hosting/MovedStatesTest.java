@@ -1,0 +1,33 @@
+package io.kinetra.core.data.hosting;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.StartReason;
+import io.kinetra.core.actor.Input;
+import io.kinetra.core.codec.Schema;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+
+/** Pins wire version 4. A change of these bytes needs a new version. */
+class MovedStatesTest {
+  private static final HexFormat HEX = HexFormat.of();
+
+  /** The schema and a value of {@code record Sword(int damage, float weight)}. */
+  private static final String SCHEMA =
+      "030b020664616d616765000100067765696768740002000300" + "0600";
+
+  private static final String STATE = "05000000120000c03f";
+
+  @Test
+  void writesAndReadsTheGoldenBytes() {
+    MovedStates states = new MovedStates(Schema.fromBytes(HEX.parseHex(SCHEMA)));
+    byte[] claim = {0x77};
+    String expected = STATE + "0177" + "1b" + SCHEMA + "00" + "09000000" + "4d4f5645447ec1ff";
+
+    assertThat(HEX.formatHex(states.wrapState(this, HEX.parseHex(STATE), claim)))
+        .isEqualTo(expected);
+    assertThat(states.createStart(this, StartReason.MIGRATED, HEX.parseHex(expected)))
+        .usingRecursiveComparison()
+        .isEqualTo(new Input.Start(StartReason.MIGRATED, HEX.parseHex(STATE), claim));
+  }
+}
