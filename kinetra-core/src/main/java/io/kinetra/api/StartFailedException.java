@@ -5,7 +5,7 @@ package io.kinetra.api;
  * Like an exception from {@code onStart}, it counts as a failed start, and the waiting messages are
  * refused with {@link Refusal#START_FAILED}.
  */
-public final class StartFailedException extends RuntimeException {
+public class StartFailedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public StartFailedException(Throwable cause) {

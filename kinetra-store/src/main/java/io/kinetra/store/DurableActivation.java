@@ -9,6 +9,8 @@ import io.kinetra.api.Reply;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
+import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import java.time.Instant;
 import java.util.Map;
@@ -181,16 +183,22 @@ final class DurableActivation<S, M, R> implements Actor<M, R> {
       holdTimer.cancel();
       inputGate.setClosed(false);
       try {
-        rewriter.checkReadable();
-        rewriter.checkRewritable();
-        restored =
-            new RestoredActor<>(
-                context,
-                definition,
-                new DurableState<>(definition.stateCodec(), definition.initialState(), bytes));
+        restored = new RestoredActor<>(context, definition, decodeState(bytes, rewriter));
         restored.start(reason);
+      } catch (UnreadableStateException e) {
+        throw e;
       } catch (RuntimeException | LinkageError e) {
         throw new StartFailedException(e);
+      }
+    }
+
+    private DurableState<S> decodeState(byte @Nullable [] bytes, StateRewriter rewriter) {
+      try {
+        rewriter.checkReadable();
+        rewriter.checkRewritable();
+        return new DurableState<>(definition.stateCodec(), definition.initialState(), bytes);
+      } catch (IncompatibleSchemaException | MalformedMessageException e) {
+        throw new UnreadableStateException(e);
       }
     }
   }

@@ -1,12 +1,10 @@
 package io.kinetra.testkit;
 
 import io.kinetra.api.Application;
-import io.kinetra.api.StartFailedException;
-import io.kinetra.core.codec.IncompatibleSchemaException;
-import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.sim.ClusterListener;
 import io.kinetra.sim.EventLog;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.UnreadableStateException;
 import io.kinetra.verify.report.Report;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -58,9 +56,10 @@ final class ClusterRun implements ClusterListener {
       return null;
     }
     Report report = cluster.finish();
+    // A durable kind answers an unreadable state with START_FAILED, which a rollback test expects.
     List<EventLog.ApplicationFailure> failures =
         cluster.getEvents().getApplicationFailures().stream()
-            .filter(failure -> !isUnreadableState(failure.failure()))
+            .filter(failure -> !(failure.failure() instanceof UnreadableStateException))
             .toList();
     traceDigest = report.traceDigest();
     cluster = null;
@@ -85,12 +84,5 @@ final class ClusterRun implements ClusterListener {
         + " threw "
         + stackTrace
         + "If that is expected, call SimulationRun.allowApplicationFailures().";
-  }
-
-  /** The callers of such an actor get {@code START_FAILED}, which a test of a rollback expects. */
-  private static boolean isUnreadableState(Throwable failure) {
-    return failure instanceof StartFailedException
-        && (failure.getCause() instanceof IncompatibleSchemaException
-            || failure.getCause() instanceof MalformedMessageException);
   }
 }

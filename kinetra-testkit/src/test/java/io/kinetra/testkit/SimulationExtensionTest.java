@@ -6,6 +6,9 @@ import static org.junit.platform.engine.discovery.DiscoverySelectors.selectMetho
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.CheckpointStore;
+import io.kinetra.store.Checkpoints;
+import io.kinetra.store.InMemoryCheckpointStore;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -51,6 +54,24 @@ class SimulationExtensionTest {
     @SimulationTest(seedCount = 1)
     void throwsInAnActor(SimulationRun run) {
       run.startCluster(3, new Counters()).ask(0, Counters.KIND.getRef("a"), -1L);
+    }
+
+    @SimulationTest(seedCount = 1)
+    void restoresAnUnreadableCheckpoint(SimulationRun run) {
+      InMemoryCheckpointStore store = new InMemoryCheckpointStore();
+      byte[] truncatedLong = {(byte) 0x80};
+      store.save(
+          new CheckpointStore.Write(new CheckpointStore.Writer("score", "a", 1), 1, truncatedLong));
+      ActorKind<Long, Long> kind =
+          ActorKind.<Long, Long>of(
+                  "score",
+                  Codecs.LONG,
+                  Codecs.LONG,
+                  () ->
+                      (context, message, reply) ->
+                          new Checkpoints<>(context, Codecs.LONG).restore(state -> reply.send(0L)))
+              .withActivationOnDemand();
+      run.startCluster(3, store, builder -> builder.addKind(kind)).ask(0, kind.getRef("a"), 1L);
     }
 
     @SimulationTest(firstSeed = 10, seedCount = 4)
@@ -105,6 +126,12 @@ class SimulationExtensionTest {
 
     assertThat(describeOnlyFailure(summary)).contains("amount=-1 must be >= 0", "-Dkinetra.seed=1");
     assertThat(summary.getTestsSkippedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void unreadableCheckpointFailsTheTest(@TempDir Path directory) {
+    assertThat(describeOnlyFailure(execute("restoresAnUnreadableCheckpoint", directory, Map.of())))
+        .contains("score/a", "MalformedMessageException");
   }
 
   @Test
