@@ -160,9 +160,13 @@ final class Prober {
       health.raiseScore(1);
     }
     Probe probe = probes.get(slot);
-    if (probe == null || !isAnswer(slot, nonce)) {
-      return;
+    if (probe != null && isAnswer(slot, nonce)) {
+      completeProbe(nowNanos, slot, probe, nonce, helperSlot, isLate);
     }
+  }
+
+  private void completeProbe(
+      long nowNanos, int slot, Probe probe, long nonce, int helperSlot, boolean isLate) {
     if (helperSlot >= 0 && probe.age > 1) {
       lastSuccessfulHelper = helperSlot;
     }
