@@ -151,9 +151,14 @@ public final class DataLoop implements Loop {
   @Override
   public void poll(long nowNanos) {
     advanceTime(nowNanos);
-    if (progress.recordPoll(nowNanos, links.getInputDelayNanos())) {
+    boolean hasNothingToServe =
+        actors.getActorCount() == 0
+            && cluster.getState().isMember()
+            && cluster.getView().getShardStep(cluster.getSelfSlot()) == 0;
+    if (progress.recordPoll(nowNanos, links.getInputDelayNanos(), hasNothingToServe)) {
       output.sendCommand(new ControlCommand.ReportProgress());
     }
+    links.setTurnNanos(progress.getTurnNanos());
 
     router.poll();
     time.getTimers().runDue(nowNanos);

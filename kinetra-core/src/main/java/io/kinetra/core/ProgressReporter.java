@@ -10,8 +10,13 @@ final class ProgressReporter {
   private static final long LONG_TURN_NANOS = 400_000_000;
   private static final long MAX_INPUT_DELAY_NANOS = 1_500_000_000;
 
+  /** A member that serves no name only has to install each view in time. */
+  private static final long LONG_STARTING_TURN_NANOS = 1_000_000_000;
+
   private long intervalStartNanos;
   private long turnStartNanos;
+  private long turnNanos;
+  private long previousTurnNanos;
   private long longTurnNanos;
 
   ProgressReporter(long nowNanos) {
@@ -28,17 +33,30 @@ final class ProgressReporter {
     turnStartNanos = Math.max(turnStartNanos, deadlineNanos);
   }
 
-  /** Records a poll, and returns whether to report progress. */
-  boolean recordPoll(long nowNanos, long inputDelayNanos) {
-    long turnNanos = nowNanos - turnStartNanos;
-    longTurnNanos += turnNanos >= LONG_TURN_NANOS ? turnNanos : 0;
+  /** Returns the shorter of the last two turns, which one pause does not lengthen. */
+  long getTurnNanos() {
+    return Math.min(turnNanos, previousTurnNanos);
+  }
+
+  /**
+   * Records a poll, and returns whether to report progress.
+   *
+   * @param hasNothingToServe whether the node is a member without shards and actors so far
+   */
+  boolean recordPoll(long nowNanos, long inputDelayNanos, boolean hasNothingToServe) {
+    previousTurnNanos = turnNanos;
+    turnNanos = nowNanos - turnStartNanos;
+    longTurnNanos +=
+        turnNanos >= (hasNothingToServe ? LONG_STARTING_TURN_NANOS : LONG_TURN_NANOS)
+            ? turnNanos
+            : 0;
     turnStartNanos = nowNanos;
     if (nowNanos < getDeadlineNanos()) {
       return false;
     }
     boolean hasProgress =
         2 * longTurnNanos < nowNanos - intervalStartNanos
-            && inputDelayNanos <= MAX_INPUT_DELAY_NANOS;
+            && (hasNothingToServe || inputDelayNanos <= MAX_INPUT_DELAY_NANOS);
     intervalStartNanos = nowNanos;
     longTurnNanos = 0;
     return hasProgress;

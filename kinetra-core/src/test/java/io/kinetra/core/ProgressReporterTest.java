@@ -25,20 +25,31 @@ class ProgressReporterTest {
 
   @Test
   void reportsNothingWhileInputIsTooOldToBeAnswered() {
-    assertThat(new ProgressReporter(0).recordPoll(0, 1_000 * MILLISECOND)).isTrue();
-    assertThat(new ProgressReporter(0).recordPoll(0, 2_000 * MILLISECOND)).isFalse();
+    assertThat(new ProgressReporter(0).recordPoll(0, 1_000 * MILLISECOND, false)).isTrue();
+    assertThat(new ProgressReporter(0).recordPoll(0, 2_000 * MILLISECOND, false)).isFalse();
+  }
+
+  @Test
+  void toleratesLongerTurnsOfAMemberThatServesNothingYet() {
+    ProgressReporter reporter = new ProgressReporter(0);
+    assertThat(reporter.recordPoll(0, 0, true)).isTrue();
+    assertThat(reporter.recordPoll(600 * MILLISECOND, 0, true)).as("too early").isFalse();
+
+    assertThat(reporter.recordPoll(1_200 * MILLISECOND, 0, true)).isTrue();
+    assertThat(reporter.recordPoll(3_000 * MILLISECOND, 0, true)).isFalse();
+    assertThat(reporter.getTurnNanos()).isEqualTo(600 * MILLISECOND);
   }
 
   /** Polls for 10 s at the repeating {@code gapMillis}, of which the loop may sleep a part. */
   private static int countReports(int sleepMillis, int... gapMillis) {
     ProgressReporter reporter = new ProgressReporter(0);
-    assertThat(reporter.recordPoll(0, 0)).isTrue();
+    assertThat(reporter.recordPoll(0, 0, false)).isTrue();
     int reportCount = 0;
     long nowNanos = 0;
     for (int i = 0; nowNanos < 10_000 * MILLISECOND; i++) {
       reporter.recordSleep(nowNanos + sleepMillis * MILLISECOND);
       nowNanos += gapMillis[i % gapMillis.length] * MILLISECOND;
-      reportCount += reporter.recordPoll(nowNanos, 0) ? 1 : 0;
+      reportCount += reporter.recordPoll(nowNanos, 0, false) ? 1 : 0;
     }
     return reportCount;
   }

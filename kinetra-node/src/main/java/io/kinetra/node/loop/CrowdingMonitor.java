@@ -19,12 +19,18 @@ final class CrowdingMonitor {
   /** A third of the default weight. */
   private static final int NICE_OFFSET = 5;
 
+  /**
+   * A new loop does not yield, because its neighbours' starts and first compilers would starve it.
+   */
+  private static final int COLD_CHECK_COUNT = 15;
+
   private final EventLoop eventLoop;
   private int viewNumber;
   private double nodesPerCore;
   private long nextCheckNanos;
   private long routedMessageCount;
   private long forwardedFrameCount;
+  private long checkCount;
   private boolean isYielding;
 
   CrowdingMonitor(EventLoop eventLoop) {
@@ -46,6 +52,7 @@ final class CrowdingMonitor {
     }
     if (viewNumber != 0 && nowNanos >= nextCheckNanos) {
       nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+      checkCount++;
       updatePriority(links);
     }
   }
@@ -55,7 +62,8 @@ final class CrowdingMonitor {
     long forwardedCount = links.forwardedFrameCount() - forwardedFrameCount;
     routedMessageCount = links.routedMessageCount();
     forwardedFrameCount = links.forwardedFrameCount();
-    boolean shouldYield = nodesPerCore > 1 && routedCount > forwardedCount;
+    boolean shouldYield =
+        nodesPerCore > 1 && routedCount > forwardedCount && checkCount > COLD_CHECK_COUNT;
     if (shouldYield != isYielding) {
       isYielding = shouldYield;
       ThreadPriorities.setNiceOffset(

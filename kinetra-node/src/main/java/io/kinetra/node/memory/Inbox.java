@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbox implements AutoCloseable {
   static final int MAX_RING_COUNT = 256;
+
+  /** Writers that allocate their own rings queue for the file's lock, each until it gets a core. */
+  static final int PREALLOCATED_RING_COUNT = 32;
+
   static final int RING_LENGTH = 64 << 10;
   static final int RECORD_HEADER_LENGTH = 2 * Integer.BYTES;
   static final int WRAP_MARKER = -1;
@@ -50,7 +54,7 @@ final class Inbox implements AutoCloseable {
 
   /** Makes the empty file of {@code channel} an inbox of the current process. */
   static Inbox create(FileChannel channel) throws IOException {
-    allocatePages(channel, 0, HEADER_LENGTH);
+    allocatePages(channel, 0, getRingOffset(PREALLOCATED_RING_COUNT));
     Inbox inbox = new Inbox(channel);
     inbox.store(PROCESS_ID_OFFSET, ProcessHandle.current().pid());
     inbox.store(MAGIC_OFFSET, MAGIC);

@@ -132,7 +132,7 @@ final class RingWriter {
         return false;
       }
       tail = found.getTail(ring);
-      if (tail == 0) {
+      if (tail == 0 && ring >= Inbox.PREALLOCATED_RING_COUNT) {
         Inbox.allocatePages(channel, Inbox.getRingOffset(ring), Inbox.RING_LENGTH);
       }
       knownHead = found.getHead(ring);

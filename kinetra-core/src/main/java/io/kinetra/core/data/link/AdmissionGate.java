@@ -24,11 +24,16 @@ final class AdmissionGate {
   /** How long beyond its round trip a busy link may be silent and still take requests. */
   private static final long MAX_SILENCE_NANOS = 250_000_000;
 
+  private static final long TOLERATED_TURN_NANOS = 120_000_000;
+  private static final long TURN_NANOS_PER_LEVEL = 3_000_000;
+  private static final int MAX_TURN_LEVEL = 4 * AdmitShare.LEVELS_PER_HALVING;
+
   private final LinkTable table;
   private final LinkConfig config;
   private final Loopback loopback;
   private final RoutedStreams routed;
   private final RouterSelector selector;
+  private int turnLevel;
 
   AdmissionGate(
       LinkTable table,
@@ -41,6 +46,12 @@ final class AdmissionGate {
     this.loopback = loopback;
     this.routed = routed;
     this.selector = selector;
+  }
+
+  /** Only a node's own requests can lengthen its turns without bound, so long turns limit them. */
+  void setTurnNanos(long turnNanos) {
+    long excessNanos = Math.max(0, turnNanos - TOLERATED_TURN_NANOS);
+    turnLevel = (int) Math.min(excessNanos / TURN_NANOS_PER_LEVEL, MAX_TURN_LEVEL);
   }
 
   boolean tryAdmit(int slot, int length, long flow, boolean isOneWay) {
@@ -107,8 +118,11 @@ final class AdmissionGate {
   private boolean tryAdmitShare(
       int slot, int level, int length, long flow, boolean isOneWay, boolean isLinkQueued) {
     if (!isOneWay) {
-      return (level == 0 && !isLinkQueued && length <= EMPTY_QUEUE_BYTES)
-          || table.getGate(slot).tryAdmitRequest(table.nowNanos, level, length, flow, isLinkQueued);
+      int requestLevel = Math.max(level, turnLevel);
+      return (requestLevel == 0 && !isLinkQueued && length <= EMPTY_QUEUE_BYTES)
+          || table
+              .getGate(slot)
+              .tryAdmitRequest(table.nowNanos, requestLevel, length, flow, isLinkQueued);
     }
     if (level <= ONE_WAY_LEVEL_OFFSET) {
       return true;

@@ -148,6 +148,11 @@ public final class LinkLayer implements Loop {
     return table.isShedding(slot) || selector.isMachineBehind(slot);
   }
 
+  /** Sets how long the data loop's turns take at present. */
+  public void setTurnNanos(long turnNanos) {
+    gate.setTurnNanos(turnNanos);
+  }
+
   /** Notes that a full mailbox has refused a message from the member in {@code slot}. */
   public void noteRefusal(int slot) {
     table.counters.refusedMessageCount += slot == table.getState().selfSlot() ? 0 : 1;
