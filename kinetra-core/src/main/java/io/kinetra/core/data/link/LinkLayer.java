@@ -148,6 +148,11 @@ public final class LinkLayer implements Loop {
     return table.isShedding(slot) || selector.isMachineBehind(slot);
   }
 
+  /** Returns whether this node itself sheds, whatever the rest of its machine does. */
+  public boolean isOverloaded() {
+    return table.isShedding(table.getState().selfSlot());
+  }
+
   /** Sets how long the data loop's turns take at present. */
   public void setTurnNanos(long turnNanos) {
     gate.setTurnNanos(turnNanos);

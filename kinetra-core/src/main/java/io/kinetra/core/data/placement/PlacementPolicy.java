@@ -179,7 +179,9 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     boolean isShedding = cluster.isShedding(cluster.getSelfSlot());
     if (isShedding) {
       balancer.noteShedding(nowNanos);
-    } else {
+    }
+    // Moving an actor spares its machine's routers nothing, because callers ask its primary first.
+    if (!links.isOverloaded()) {
       keptUpNanos = nowNanos;
     }
     lastRoundNanos = nowNanos;
