@@ -9,6 +9,8 @@
   <artifactId>kinetra-gateway</artifactId>
   <description>HTTP and WebSocket access to actors, health endpoints and metrics.</description>
 
+  <properties><skipTests>${skipRealTimeTests}</skipTests></properties>
+
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>

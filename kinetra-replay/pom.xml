@@ -9,6 +9,8 @@
   <artifactId>kinetra-replay</artifactId>
   <description>Re-executes recordings, merges them into a trace and infers a scenario from them.</description>
 
+  <properties><skipTests>${skipRealTimeTests}</skipTests></properties>
+
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-node</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId></dependency>

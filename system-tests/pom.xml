@@ -9,7 +9,10 @@
   <artifactId>system-tests</artifactId>
   <description>Tests with real node processes, a real database and real browsers.</description>
 
-  <properties><maven.install.skip>true</maven.install.skip></properties>
+  <properties>
+    <maven.install.skip>true</maven.install.skip>
+    <skipTests>${skipRealTimeTests}</skipTests>
+  </properties>
 
   <dependencies>
     <dependency><groupId>io.kinetra</groupId><artifactId>match-backend</artifactId><scope>test</scope></dependency>

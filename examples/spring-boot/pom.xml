@@ -13,7 +13,11 @@
   <version>0.2.0</version>
   <description>A node and its gateway as beans of a Spring Boot application.</description>
 
-  <properties><maven.install.skip>true</maven.install.skip></properties>
+  <properties>
+    <maven.install.skip>true</maven.install.skip>
+    <skipRealTimeTests>false</skipRealTimeTests>
+    <skipTests>${skipRealTimeTests}</skipTests>
+  </properties>
 
   <dependencies>
     <dependency><groupId>org.springframework.boot</groupId><artifactId>spring-boot-starter</artifactId></dependency>
