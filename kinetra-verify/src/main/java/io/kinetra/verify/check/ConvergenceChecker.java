@@ -84,13 +84,8 @@ final class ConvergenceChecker {
     String disagreement = core.isEmpty() ? null : findDisagreement(nowNanos, core);
     long disturbanceNanos = truth.findLastDisturbance(nowNanos);
     long quietNanos = nowNanos - disturbanceNanos;
-    if (!isMeasuring || formationStartNanos < 0) {
-      // A fault at scenario time 0 can begin before the sample that first sees the agreement.
-      formationStartNanos = disturbanceNanos;
-    }
-    if (formationNanos < 0 && disagreement == null && core.cardinality() == viewIds.length) {
-      formationNanos = nowNanos - formationStartNanos;
-    }
+    boolean isFormed = disagreement == null && core.cardinality() == viewIds.length;
+    measureFormation(nowNanos, disturbanceNanos, isMeasuring, isFormed);
     boolean isFromFault = disagreementNanos - Limits.CONVERGENCE_NANOS < disturbanceNanos;
     boolean isSpreading = hasSameMembers || (disagreement == null && hadSameMembers);
     if (isMeasuring && isFromFault && !isSpreading && situation.isFaultFree() && !core.isEmpty()) {
@@ -116,6 +111,17 @@ final class ConvergenceChecker {
           quietNanos / 1e9,
           disturbanceNanos,
           disagreement);
+    }
+  }
+
+  private void measureFormation(
+      long nowNanos, long disturbanceNanos, boolean isMeasuring, boolean isFormed) {
+    if (!isMeasuring || formationStartNanos < 0) {
+      // A fault at scenario time 0 can begin before the sample that first sees the agreement.
+      formationStartNanos = disturbanceNanos;
+    }
+    if (formationNanos < 0 && isFormed) {
+      formationNanos = nowNanos - formationStartNanos;
     }
   }
 
