@@ -136,7 +136,7 @@ public final class ControlLoop implements Loop {
   @Override
   public void poll(long nowNanos) {
     bootstrap.poll(nowNanos);
-    membership.poll(nowNanos);
+    membership.poll(nowNanos, lifecycle.getState().isLeased(nowNanos));
     requester.poll(nowNanos, lifecycle.getSession());
     lifecycle.poll(nowNanos);
     memory.getStore().flush();

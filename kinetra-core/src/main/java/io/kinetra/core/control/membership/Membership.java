@@ -191,7 +191,7 @@ public final class Membership {
   }
 
   /** Fires due timers. The caller first delivers the datagrams that wait in the socket. */
-  public void poll(long nowNanos) {
+  public void poll(long nowNanos, boolean isLeased) {
     if (nowNanos - deadlineNanos > latenessThresholdNanos) {
       prober.recordLateTimer();
       markDegraded(nowNanos);
@@ -205,7 +205,7 @@ public final class Membership {
         runRound(nowNanos);
       }
     }
-    prober.poll(nowNanos);
+    prober.poll(nowNanos, isLeased);
     gossiper.poll(nowNanos);
     deadlineNanos =
         Math.min(

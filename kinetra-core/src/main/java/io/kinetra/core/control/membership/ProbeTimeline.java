@@ -38,11 +38,11 @@ final class ProbeTimeline {
             MembershipConfig.getTickCount(config, MembershipConfig.MAX_VERDICT_TIMEOUT));
   }
 
-  /** A node in poor health makes only the first and the final attempts. */
-  boolean isDirectAttemptDue(int age, boolean isHealthPoor) {
+  /** A busy or unhealthy node makes only the first and the final attempts. */
+  boolean isDirectAttemptDue(int age, boolean isReduced) {
     return age == 0
         || isIndirectAttemptDue(age)
-        || (!isHealthPoor && age % SPARSE_ATTEMPT_INTERVAL == INITIAL_ATTEMPT_COUNT - 1);
+        || (!isReduced && age % SPARSE_ATTEMPT_INTERVAL == INITIAL_ATTEMPT_COUNT - 1);
   }
 
   boolean isIndirectAttemptDue(int age) {

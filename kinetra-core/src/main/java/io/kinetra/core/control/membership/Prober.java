@@ -36,6 +36,12 @@ final class Prober {
 
   private static final int MIN_BUDGET = 8;
 
+  /** A lease shows that a leader works, whose view reports a mass failure at far less cost. */
+  private static final int LEASED_BUDGET = 1;
+
+  /** Above this many outstanding probes, each makes only its first and its final attempts. */
+  private static final int MAX_FULL_PROBE_COUNT = 64;
+
   /**
    * An indirect attempt costs up to twelve datagrams, so only this many targets get one per tick.
    */
@@ -60,6 +66,9 @@ final class Prober {
   private long nextTickNanos;
   private int lastSuccessfulHelper = -1;
   private boolean wasLate;
+
+  /** Whether a working leader is expected to report a failure before gossip and sweeps would. */
+  private boolean expectsView;
 
   Prober(
       Config config,
@@ -154,19 +163,14 @@ final class Prober {
 
   /** Handles an ack from {@code slot}; {@code helperSlot} is -1 if it came directly. */
   void handleAck(long nowNanos, int slot, long nonce, int helperSlot) {
-    boolean isLate = nonce != NO_NONCE && !timeline.isTimely(tick - nonce);
-    // A slow peer answers every ping of a probe late, which is still only one symptom.
-    if (isLate && helperSlot < 0 && (isAnswer(slot, nonce) || !table.isAlive(slot))) {
-      health.raiseScore(1);
-    }
+    updateHealth(slot, nonce, /* isDirect= */ helperSlot < 0);
     Probe probe = probes.get(slot);
     if (probe != null && isAnswer(slot, nonce)) {
-      completeProbe(nowNanos, slot, probe, nonce, helperSlot, isLate);
+      completeProbe(nowNanos, slot, probe, helperSlot);
     }
   }
 
-  private void completeProbe(
-      long nowNanos, int slot, Probe probe, long nonce, int helperSlot, boolean isLate) {
+  private void completeProbe(long nowNanos, int slot, Probe probe, int helperSlot) {
     if (helperSlot >= 0 && probe.age > 1) {
       lastSuccessfulHelper = helperSlot;
     }
@@ -176,14 +180,26 @@ final class Prober {
     if (probe.trigger == Trigger.SCHEDULE && table.isAlive(slot)) {
       events.onProbe(nowNanos, table.getView().getAddress(slot), nowNanos - probe.startNanos);
     }
-    if (probe.trigger != Trigger.REPORT && helperSlot < 0 && nonce > probe.firstTick) {
-      health.raiseScore(1);
-    } else if (!isLate && nonce == probe.firstTick) {
-      health.lowerScore();
-    }
     if (!table.isAlive(slot) && table.hasSelf()) {
       // The member answers but has not refuted, so another ping must repeat the accusation.
       scheduleRecontact(slot);
+    }
+  }
+
+  private void updateHealth(int slot, long nonce, boolean isDirect) {
+    boolean isLate = nonce != NO_NONCE && !timeline.isTimely(tick - nonce);
+    Probe probe = isAnswer(slot, nonce) ? probes.get(slot) : null;
+    // A slow peer answers every ping of a probe late, which is still only one symptom.
+    if (isLate && isDirect && (probe != null || !table.isAlive(slot))) {
+      health.raiseScore(1);
+    }
+    if (probe == null) {
+      return;
+    }
+    if (probe.trigger != Trigger.REPORT && isDirect && nonce > probe.firstTick) {
+      health.raiseScore(1);
+    } else if (!isLate && nonce == probe.firstTick) {
+      health.lowerScore();
     }
   }
 
@@ -221,17 +237,25 @@ final class Prober {
     return isIdle ? Long.MAX_VALUE : nextTickNanos;
   }
 
-  void poll(long nowNanos) {
+  void poll(long nowNanos, boolean isLeased) {
     if (nowNanos < getDeadlineNanos()) {
       return;
     }
     tick++;
     nextTickNanos = nowNanos + tickNanos;
+    expectsView = isLeased && health.isEnabled();
     int budget = Math.max(MIN_BUDGET, table.getMemberCount() / passTickCount);
     budget = Math.max(1, budget / health.getMultiplier());
+    // No view revives a member, so the probes of dead ones always have the whole budget.
+    int recontactBudget = expectsView ? budget : 0;
+    budget = expectsView ? LEASED_BUDGET : budget;
     for (Iterator<Probe> iterator = probes.values().iterator(); iterator.hasNext(); ) {
       Probe probe = iterator.next();
-      boolean mayRun = probe.age > 0 || probe.trigger == Trigger.SCHEDULE || budget-- > 0;
+      boolean mayRun =
+          probe.age > 0
+              || probe.trigger == Trigger.SCHEDULE
+              || (table.isDead(probe.slot) && recontactBudget-- > 0)
+              || budget-- > 0;
       if (mayRun && !advanceProbe(nowNanos, probe)) {
         iterator.remove();
       }
@@ -258,7 +282,8 @@ final class Prober {
       declareDead(nowNanos, probe);
       return false;
     }
-    if (timeline.isDirectAttemptDue(probe.age, health.isPoor())) {
+    if (timeline.isDirectAttemptDue(
+        probe.age, health.isPoor() || probes.size() > MAX_FULL_PROBE_COUNT)) {
       sendAttempt(nowNanos, probe, timeline.isIndirectAttemptDue(probe.age));
     }
     probe.age++;
@@ -271,7 +296,7 @@ final class Prober {
     }
     if (!probe.isTimedOut && probe.age >= timeline.getTimeoutAge() && !table.isDead(probe.slot)) {
       probe.isTimedOut = true;
-      extendSweep(sweepFactor);
+      extendSweep(expectsView ? 0 : sweepFactor);
       probe.isGossipPending |= probe.getConfirmationCount() < Probe.MAX_CONFIRMATION_COUNT;
       if (table.isAlive(probe.slot)) {
         probe.isGossipPending = true;
@@ -279,7 +304,7 @@ final class Prober {
       }
     }
     // An accusation is relayed only after the suspect has had one tick to refute it.
-    if (probe.isGossipPending && probe.age > 0 && health.mayAccuse(nowNanos)) {
+    if (probe.isGossipPending && probe.age > 0 && !expectsView && health.mayAccuse(nowNanos)) {
       probe.isGossipPending = false;
       gossipQueue.addAccusation(probe.slot);
     }
@@ -299,6 +324,10 @@ final class Prober {
     }
     if (!table.isDead(probe.slot)) {
       setStatus(nowNanos, probe.slot, MemberStatus.DEAD, MemberCause.SUSPICION_TIMEOUT);
+      if (expectsView) {
+        extendSweep(sweepFactor);
+        gossipQueue.addAccusation(probe.slot);
+      }
     }
     table.markVerified(probe.slot);
   }

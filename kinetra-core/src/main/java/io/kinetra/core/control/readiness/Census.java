@@ -10,14 +10,15 @@ import java.util.List;
 
 /**
  * Tests whether this node reaches a quorum directly. Any two members that do have a neighbour in
- * common, which can relay between them. A sample cannot tell 49% from 51%, so unless two thirds of
- * it answer, a census goes on to ping every peer, repeatedly and for longer than a pause.
+ * common, which can relay between them. A sample cannot tell 49% from 51%, so unless a clear
+ * majority of it answers, a census goes on to ping every peer, repeatedly and for longer than a
+ * pause.
  */
 final class Census {
   /** The peers that are pinged first, for as long as a good link may take to answer. */
   private static final int SAMPLE_SIZE = 6;
 
-  /** Afterwards, a tick has this many pings, or one for every eighth peer if that is more. */
+  /** Afterwards, a tick has this many pings, which rises to one for every eighth peer. */
   private static final int MIN_BATCH_SIZE = 32;
 
   /** Gives each peer of the silent half seven attempts, so a good link is missed once in 10^7. */
@@ -64,7 +65,12 @@ final class Census {
 
   void handleAck(NodeAddress peer) {
     if (pingedPeers.contains(peer) && answeredPeers.add(peer)) {
-      boolean isSampleGood = !isFailing && 3 * answeredPeers.size() > 2 * pingedPeers.size();
+      // A lead of two standard deviations is unlikely for a node that reaches less than half.
+      int lead = 2 * answeredPeers.size() - pingedPeers.size();
+      boolean isSampleGood =
+          !isFailing
+              && lead > 0
+              && (3 * lead > pingedPeers.size() || lead * lead > 4 * pingedPeers.size());
       if (isSampleGood || peers.formsQuorumWith(answeredPeers)) {
         finish(/* hasFailed= */ false);
       }
@@ -84,12 +90,14 @@ final class Census {
       return;
     }
     deadlineNanos = nowNanos + tickNanos;
-    boolean isSample = tickCount++ < timeoutTickCount / 2 && !isFailing;
+    // A large census first waits for the view that usually makes it needless.
+    long sampleTickCount = timeoutTickCount / (peerCount > PINGS_PER_PEER * MIN_BATCH_SIZE ? 1 : 2);
+    boolean isSample = tickCount++ < sampleTickCount && !isFailing;
     int maxPingCount =
         pingCount
             + (isSample
                 ? SAMPLE_SIZE
-                : Math.max(MIN_BATCH_SIZE, Math.min(pingCount, peerCount / 8)));
+                : Math.max(MIN_BATCH_SIZE, Math.min(pingCount / 4, peerCount / 8)));
     List<NodeAddress> sample = isSample ? List.copyOf(pingedPeers) : List.of();
     for (int i = 0;
         i < (sample.isEmpty() ? peerCount : sample.size()) && pingCount < maxPingCount;

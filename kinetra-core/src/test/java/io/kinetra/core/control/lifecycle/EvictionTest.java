@@ -305,6 +305,32 @@ class EvictionTest {
   }
 
   @Test
+  void leavesAMassFailureToTheViewAndRevivesAllAfterTheHeal() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 300);
+    int[] pingCount = new int[1];
+    cluster.rules.add(
+        (from, to, datagram) -> {
+          pingCount[0] +=
+              from == 50 && ControlCluster.describeType(datagram).equals("ping") ? 1 : 0;
+          return 0;
+        });
+    NetworkRule split = cluster.split(index -> index < 190);
+
+    cluster.runFor(15 * SECOND);
+    // The rounds take 30 pings, and verifying the 110 lost members would take three each.
+    assertThat(pingCount[0]).isBetween(30, 30 + 110);
+
+    cluster.rules.remove(split);
+    cluster.waitUntil(
+        "revived",
+        10 * SECOND,
+        () ->
+            cluster.listRunning().stream()
+                .allMatch(
+                    process -> process.isLeased() && process.getState().deadSlots().isEmpty()));
+  }
+
+  @Test
   void leavesWhileItsDataLoopIsStuck() {
     ControlCluster cluster = ControlCluster.startFormed(1, 5);
     cluster.get(0).isDataLoopStuck = true;

@@ -98,10 +98,10 @@ class GossipTest {
     TestNode node = new TestNode(0, 1, Config.DEFAULT, transport);
     node.applyView(SECOND, TestNode.createUniformView(2_000));
     node.receiveGossip(SECOND, 1, createEntries(1_000, 2_000, 0, true));
-    node.membership.poll(SECOND);
+    node.membership.poll(SECOND, /* isLeased= */ false);
     node.receiveGossip(SECOND, 1, createEntries(2, 1_000, 1, false));
 
-    node.membership.poll(SECOND + 125 * MILLISECOND);
+    node.membership.poll(SECOND + 125 * MILLISECOND, /* isLeased= */ false);
 
     List<MemberEntry> entries = transport.findMessages(Gossip.class).get(0).entries();
     long accusationCount = entries.stream().filter(MemberEntry::isAccused).count();
@@ -119,7 +119,7 @@ class GossipTest {
 
     for (int tick = 0; tick < 33; tick++) {
       int previousCount = pingedSlots.size();
-      node.membership.poll(SECOND + tick * 125 * MILLISECOND);
+      node.membership.poll(SECOND + tick * 125 * MILLISECOND, /* isLeased= */ false);
       transport.findMessages(Ping.class).forEach(ping -> pingedSlots.add(ping.target().slot()));
       assertThat(pingedSlots.size() - previousCount).isLessThanOrEqualTo(2_000 / 32 + 1);
     }

@@ -151,9 +151,9 @@ class IncarnationTest {
 
   private void runFor(long durationNanos) {
     long endNanos = nowNanos + durationNanos;
-    membership.poll(nowNanos);
+    membership.poll(nowNanos, /* isLeased= */ false);
     while (membership.getNextDeadlineNanos() <= endNanos) {
-      membership.poll(membership.getNextDeadlineNanos());
+      membership.poll(membership.getNextDeadlineNanos(), /* isLeased= */ false);
     }
     nowNanos = endNanos;
   }

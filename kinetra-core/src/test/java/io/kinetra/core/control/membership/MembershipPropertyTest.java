@@ -80,7 +80,7 @@ class MembershipPropertyTest {
         node.applyView(nowNanos, TestNode.createView(0, 1, 1, 1, 1, 1));
       }
       malformedCount += deliverRandomMessage(node, nowNanos, random) ? 0 : 1;
-      node.membership.poll(nowNanos);
+      node.membership.poll(nowNanos, /* isLeased= */ false);
       assertThat(node.membership.getNextDeadlineNanos()).isGreaterThan(nowNanos);
     }
 

@@ -169,7 +169,7 @@ final class TestNetwork {
 
   void pollNode(int slot) {
     Membership membership = nodes.get(slot).membership;
-    membership.poll(nowNanos);
+    membership.poll(nowNanos, /* isLeased= */ false);
     if (membership.getNextDeadlineNanos() < hosts.get(slot).timerNanos) {
       setTimer(slot, membership.getNextDeadlineNanos());
     }
