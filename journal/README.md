@@ -17,7 +17,10 @@ present.
 | [failure-detection](failure-detection.md) | A node marks a member dead only after its own probes fail | Yes; [membership-rule](membership-rule.md) replaced its lossy and lagged states |
 | [probe-selection](probe-selection.md) | Rounds are permutations, and a silent member starts a sweep | Yes; [membership-rule](membership-rule.md) replaced its pacing |
 | [view-consensus](view-consensus.md) | One single-decree Paxos for each view | Yes; [membership-rule](membership-rule.md) replaced its evidence for evictions, and [automatic-recovery](automatic-recovery.md) its recovery |
-| [membership-rule](membership-rule.md) | Rounds that a quorum echoes decide evictions | Yes; one verdict and one probation have replaced the separate tests of a node's health |
+| [membership-rule](membership-rule.md) | Rounds that a quorum echoes decide evictions | Yes; [readiness](readiness.md) replaced its tests of a node's health |
+| [readiness](readiness.md) | One verdict and one probation, held by the node | Yes |
+| [leader-hand-over](leader-hand-over.md) | Standbys continue the leader's count, and a degraded leader yields | Yes |
+| [mass-failure-traffic](mass-failure-traffic.md) | A node with a lease leaves a failure to the view | Yes |
 | [leases](leases.md) | Leases pass through one issuer | Yes; the next two entries replaced its votes at several ranks |
 | [leader-election](leader-election.md) | The view alone ranks the candidates | Yes; a successor now continues the leader's count |
 | [overlapped-fence](overlapped-fence.md) | The fence runs from the evicted member's last lease | Yes |

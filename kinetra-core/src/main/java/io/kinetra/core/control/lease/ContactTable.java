@@ -111,6 +111,10 @@ final class ContactTable {
     return shift(roundMasks[slot], round - maskRounds[slot]);
   }
 
+  long getLastDirectRound(int slot) {
+    return maskRounds[slot];
+  }
+
   /** Shifts {@code mask} left; unlike the operator, it does not wrap {@code bitCount} around. */
   static long shift(long mask, long bitCount) {
     return bitCount >= Long.SIZE ? 0 : mask << bitCount;

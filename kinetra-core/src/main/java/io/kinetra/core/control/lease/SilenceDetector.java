@@ -260,7 +260,11 @@ public final class SilenceDetector {
         if (silenceNanos >= overdueNanos + roundNanos && (polledRounds & 2) != 0) {
           relayedSlots.add(slot);
         }
-      } else if (sender.isPeer(slot) && nowNanos - contacts.directNanos[slot] < overdueNanos * 3) {
+      }
+      // Whoever can be a witness must be a relay too, however late its echoes are.
+      long directAgeNanos = (round - contacts.getLastDirectRound(slot) - 1) * roundNanos;
+      if (sender.isPeer(slot)
+          && directAgeNanos < overdueNanos * (silenceNanos < overdueNanos ? 3 : 1)) {
         relaySlots.add(slot);
       }
     }
