@@ -42,6 +42,8 @@ public final class AdminServer implements Closeable {
   private final Map<Socket, Long> deadlinesBySocket = new ConcurrentHashMap<>();
   private final ThreadPoolExecutor workers =
       DaemonThreads.createPool("admin", MAX_CONNECTION_COUNT, new SynchronousQueue<>());
+  private final Thread acceptor =
+      DaemonThreads.createFactory("admin-accept").newThread(this::acceptConnections);
 
   /** Binds the port; connections wait until {@link #start}. */
   public AdminServer(NodeAddress bindAddress, Supplier<KeyRing> keyRing) throws IOException {
@@ -59,7 +61,7 @@ public final class AdminServer implements Closeable {
   /** Starts to serve the commands in {@code handlersByCommand}. */
   public void start(Map<String, AdminHandler> handlersByCommand) {
     handlers.putAll(handlersByCommand);
-    DaemonThreads.createFactory("admin-accept").newThread(this::acceptConnections).start();
+    acceptor.start();
   }
 
   /** Adds a command, also while the server runs. */
@@ -150,6 +152,13 @@ public final class AdminServer implements Closeable {
   @Override
   public void close() throws IOException {
     serverSocket.close();
+    // The kernel keeps the port bound until the acceptor's system call has returned.
+    LockSupport.unpark(acceptor);
+    try {
+      acceptor.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     DaemonThreads.shutDown(workers, 1);
     deadlinesBySocket.keySet().forEach(this::closeConnection);
   }

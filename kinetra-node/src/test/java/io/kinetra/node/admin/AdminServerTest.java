@@ -63,6 +63,17 @@ class AdminServerTest {
   }
 
   @Test
+  void releasesItsPortBeforeCloseReturns() throws IOException {
+    server.close();
+    for (int i = 0; i < 200; i++) {
+      try (AdminServer restarted = new AdminServer(address, () -> keys)) {
+        restarted.start(Map.of("ping", (argument, response) -> response.write('a')));
+        assertThat(new AdminClient(keys).call(address, "ping", "")).isEqualTo("a");
+      }
+    }
+  }
+
+  @Test
   void refusesOtherKeys() {
     assertThatThrownBy(() -> new AdminClient(KeyRing.generate()).call(address, "repeat", ""))
         .hasMessageContaining("accepts none of the keys");
