@@ -31,6 +31,17 @@ The gate refuses a few percent before a node counts as shedding. Detouring at th
 A shedding primary also lets new on-demand actors start elsewhere. With four of 16 nodes 300 times slower, that and other changes of the same hour took a crash's failover from 16.0 to 7.0 s in one run.
 Four later seeds gave 3.7 to 28 s, because calls to the slow primaries still timed out.
 
+## Actors follow their shards
+
+Balancing found only some of a joiner's donors, and filled it with other actors. A node now pushes the actors of the shards that it loses, unless they have peers there. Share of the requests that were redirected, in single simulated runs:
+
+| Return | Balancing alone | With the rule |
+|---|---|---|
+| 420 of 1,200 nodes rejoin; 15 and 40 s later | 16 and 12% | 6.9 and 5.2% |
+| 60 of 300 restart; 25 and 55 s later | 6.2 and 4.8% | 4.4 and 3.0% |
+
+The number of moves changed by under 3%.
+
 ## Faults on the way
 
 A joiner without any shard still delayed calls. A caller whose last message for a shard had gone to the joiner's predecessor flushed that slot first. With 20 of 120 nodes 300 times slower, that

@@ -17,6 +17,7 @@ import io.kinetra.verify.report.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,29 @@ class SlowStartTest {
       cluster.runFor(Duration.ofMillis(50));
 
       assertThat(outcomes).hasSameSizeAs(refs).hasOnlyElementsOfType(Outcome.Ok.class);
+    }
+  }
+
+  /** There are too few actors for the load rule. */
+  @Test
+  void movesBusyActorsBackWithTheirShards() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).start()) {
+      Supplier<List<String>> listHosts =
+          () ->
+              IntStream.range(0, 40)
+                  .mapToObj(index -> ledger.onDemandKind.getRef("match-" + index))
+                  .map(ref -> ((Outcome.Ok<Long>) cluster.ask(0, ref, new Append(1))).host())
+                  .toList();
+      List<String> originalHosts = listHosts.get();
+      cluster.crash(3).runUntilConverged(TIMEOUT).restart(3);
+      assertThat(listHosts.get()).isNotEqualTo(originalHosts);
+
+      for (int round = 0; round < 100; round++) {
+        cluster.runFor(Duration.ofMillis(100));
+        listHosts.get();
+      }
+
+      assertThat(listHosts.get()).isEqualTo(originalHosts);
     }
   }
 

@@ -246,7 +246,7 @@ public final class ActorRuntime extends DataComponent {
     if (cluster.getState().isMember()) {
       activations.setGeneration(cluster.getState().generation());
       registrar.handleView(previous, hasLostShards);
-      moves.handleView(previous);
+      moves.handleView(previous, hasLostShards);
       quarantine.handleView(previous);
       if (catalog.hasStore()) {
         ClusterState state = cluster.getState();

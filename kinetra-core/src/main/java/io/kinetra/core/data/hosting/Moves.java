@@ -54,9 +54,9 @@ final class Moves extends DataComponent implements PlacementPolicy.Counters {
     return departures.getMoveCount() + arrivals.getMoveCount();
   }
 
-  void handleView(ShardTable previous) {
+  void handleView(ShardTable previous, boolean hasLostShards) {
     departures.handleView();
-    policy.handleView(previous);
+    policy.handleView(previous, hasLostShards);
   }
 
   void handleGenerationEnd() {

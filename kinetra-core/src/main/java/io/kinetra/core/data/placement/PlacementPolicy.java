@@ -61,6 +61,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
   private final LoadBalancer balancer;
   private final Colocation colocation;
   private final Donor donor;
+  private final ShardFollowers followers;
   private long lastRoundNanos;
   private long keptUpNanos;
   private long lastMoveCount;
@@ -100,6 +101,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
             proposalBudget,
             () -> !cluster.isShedding(cluster.getSelfSlot()) && balancer.hasRoom());
     donor = new Donor(context, random, registrar, meter, mover, colocation::isHeldByMachine);
+    followers = new ShardFollowers(context, registrar, mover, colocation::isHeldByMachine);
   }
 
   /** Observes a message or request that {@code sender} has just sent to {@code target}. */
@@ -156,7 +158,10 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     }
   }
 
-  public void handleView(ShardTable previous) {
+  public void handleView(ShardTable previous, boolean hasLostShards) {
+    if (hasLostShards && isEnabled && !cluster.isDraining()) {
+      followers.addLostShards(previous);
+    }
     exchange.handleView();
     donor.handleView(previous);
     balancer.retainPeers(
@@ -209,6 +214,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     } else {
       balancer.runRound(nowNanos);
     }
+    followers.runRound(meter.isIdle());
     colocation.checkAnchors();
   }
 
