@@ -11,8 +11,8 @@ A restarted process got all its shards while its JVM was cold. Their actors ran 
 - **A limit.** A rolling restart of three nodes would leave all shards to one. Slow starts therefore end when they are no minority. Ending them at every drain was rejected, because a fleet's deploy needs them most.
 - **Few views.** The leader collects the requests for a step for 4 ms per member, and at least a second. With one second throughout, 1,200 nodes had a view every second for 70 s after a return.
 - **The route.** A moved shard keeps its former primary as the route until the view settles. That replaced the callers' timed take-over.
-- **The detour has a price.** A name on the shedding primary costs five messages instead of two. A caller therefore detours only if it has seen that primary's names run elsewhere within a minute, and
-  does not shed itself.
+- **The detour has a price.** A name on the shedding primary costs five messages instead of two. A caller therefore detours only if it does not shed itself, and
+  for a minute after that primary has gained shards or while a budget lasts. Each call to a remote name adds eight needless detours to it. At first one remote name sufficed, and on 40 busy machines 13% of all calls were redirected, partly for that reason.
 - **Leaving a route needs a flush**, which costs the primary as much as a request. One answered flush now covers all its shards. Beside forwarding that reordered calls, because a flush waited only for its own shard's forward; forwarding has been removed.
 
 ## Results

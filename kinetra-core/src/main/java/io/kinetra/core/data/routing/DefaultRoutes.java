@@ -10,8 +10,11 @@ import java.util.Arrays;
  * would delay or refuse calls to the names that run elsewhere.
  */
 final class DefaultRoutes extends DataComponent {
-  /** How long a primary counts as having names that run elsewhere after the last sign of one. */
-  private static final long REMOTE_NAME_TIMEOUT_NANOS = 60_000_000_000L;
+  /** How long the names of shards that a member has gained count as running elsewhere. */
+  private static final long GAIN_TIMEOUT_NANOS = 60_000_000_000L;
+
+  /** Otherwise each call to a name that runs elsewhere pays for this many needless detours. */
+  private static final int DETOURS_PER_REMOTE_NAME = 8;
 
   /** How long a member counts as behind after this node has refused a message for it. */
   private static final long REFUSAL_HOLD_NANOS = 1_000_000_000;
@@ -25,6 +28,7 @@ final class DefaultRoutes extends DataComponent {
   /** For each slot, until when its shards count as having names that run elsewhere. */
   private long[] remoteNameExpiryNanos = new long[0];
 
+  private int[] detourBudgets = new int[0];
   private long[] refusalExpiryNanos = new long[0];
   private long lastRefusalExpiryNanos;
 
@@ -37,22 +41,30 @@ final class DefaultRoutes extends DataComponent {
     formerShards = cluster.getState().isMember() ? previous : ShardTable.EMPTY;
     remoteNameExpiryNanos = Arrays.copyOf(remoteNameExpiryNanos, cluster.getView().getSlotCount());
     refusalExpiryNanos = Arrays.copyOf(refusalExpiryNanos, remoteNameExpiryNanos.length);
+    detourBudgets = Arrays.copyOf(detourBudgets, remoteNameExpiryNanos.length);
     for (int shard = 0; shard < ShardTable.SHARD_COUNT && hasFormerShards(); shard++) {
       int former = previous.getPrimary(shard);
       if (former != shards.getPrimary(shard) && shards.hasSameMember(former, previous)) {
-        noteRemoteName(shards.getPrimary(shard));
+        remoteNameExpiryNanos[shards.getPrimary(shard)] = time.getNowNanos() + GAIN_TIMEOUT_NANOS;
       }
     }
   }
 
   /** Notes that a name in a shard of {@code primary} runs on another member. */
   void noteRemoteName(int primary) {
-    remoteNameExpiryNanos[primary] = time.getNowNanos() + REMOTE_NAME_TIMEOUT_NANOS;
+    addToBudget(primary, DETOURS_PER_REMOTE_NAME);
+  }
+
+  /** Notes that a backup has returned a message that was meant for {@code primary}. */
+  void noteNeedlessDetour(int primary) {
+    addToBudget(primary, -1);
   }
 
   void noteRefusal(int slot) {
     lastRefusalExpiryNanos = time.getNowNanos() + REFUSAL_HOLD_NANOS;
     refusalExpiryNanos[slot] = lastRefusalExpiryNanos;
+    // A detour is free if its call would have been refused anyway.
+    addToBudget(slot, Integer.signum(detourBudgets[slot]));
   }
 
   int selectSlot(int shard) {
@@ -71,9 +83,8 @@ final class DefaultRoutes extends DataComponent {
   /** A name on a shedding primary pays for the detour, so there must be names that gain by it. */
   private int selectBackup(int shard, int primary) {
     boolean isUnresponsive = cluster.isUnresponsive(primary);
-    if (time.getNowNanos() < remoteNameExpiryNanos[primary]
+    if ((detourBudgets[primary] > 0 || time.getNowNanos() < remoteNameExpiryNanos[primary])
         && !cluster.isShedding(cluster.getSelfSlot())) {
-      noteRemoteName(primary);
       for (int rank = 0; rank < MAX_BACKUP_COUNT; rank++) {
         int backup = cluster.getShards().findBackup(shard, rank);
         if (backup >= 0 && !isBehind(backup)) {
@@ -83,6 +94,11 @@ final class DefaultRoutes extends DataComponent {
     }
     int backup = isUnresponsive ? cluster.getShards().findBackup(shard) : -1;
     return backup < 0 || cluster.isUnresponsive(backup) ? primary : backup;
+  }
+
+  private void addToBudget(int slot, int count) {
+    detourBudgets[slot] =
+        Math.max(0, Math.min(detourBudgets[slot] + count, 2 * DETOURS_PER_REMOTE_NAME));
   }
 
   private boolean hasFormerShards() {

@@ -170,6 +170,9 @@ final class RouteTable extends DataComponent {
       defaults.noteRemoteName(primary);
     }
     int defaultSlot = defaults.selectSlot(shard);
+    if (suggestedSlot < 0 && bouncerSlot == defaultSlot && bouncerSlot != primary) {
+      defaults.noteNeedlessDetour(primary);
+    }
     int slot = suggestedSlot;
     if (slot < 0 || isLeaving(slot)) {
       // A backup without a hint implies that the primary hosts the name, if any node does.
