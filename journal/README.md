@@ -39,6 +39,7 @@ present.
 | [slow-start](slow-start.md) | A new process takes its shards in steps | Yes |
 | [rolling-restart](rolling-restart.md) | A former primary hands over its taken names, and a new process warms up | Yes |
 | [message-order](message-order.md) | The caller keeps the order across a route change | Yes |
+| [endings](endings.md) | Moves and stops are one mechanism, which waits for one actor's output | Yes |
 | [forwarding](forwarding.md) | A primary forwards requests to the host | No: removed, with no measured gain in CPU time |
 | [moves](moves.md) | Each actor moves by itself, to any node | Yes; a move now waits for its own actor's output, not the node's |
 | [placement](placement.md) | Sampled traffic and a cost model decide moves | Yes |

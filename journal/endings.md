@@ -20,7 +20,7 @@ Moves and stops had separate code. With a checker that follows each one-way mess
 | A chain through a ring | One stalled peer keeps the whole ring from being trimmed |
 | One log for the node, scanned when somebody waits | Chosen: two sequential stores per remote output, none per local one |
 
-Only the first was built and measured; the others were rejected by calculation. Acknowledgements trim replies, so request traffic causes no further
+The log takes 0.9% of a saturated node's profile, and 4.4% of the simulator's. Of the other options only the first was built; the others were rejected by calculation. Acknowledgements trim replies, so request traffic causes no further
 messages. One-way messages need a `SYNC`: one per 64 messages, or per peer in 8 s. The same log tells whether a stalled node holds a one-way message of
 a shard, which decides whether the caller waits for 4 s or goes around it at once. It also replaced the last barrier of a drain and the timer of abandoned routes.
 
@@ -38,6 +38,8 @@ Forwarding was removed. It had lowered a simulated p99 from 2.7 to 2.0 ms, had n
 - **Letting actors' calls pass a move's buffer**, so that a cycle of calls ends, reordered them against their node's other messages. They now take those along,
   and after 3 s the requests among them are refused. Only every second attempt does this, because an actor that other actors keep busy needs the opposite.
 - With 200 ms of delay, an automatic move paused its actor for 1.2 s and refused requests. It now needs answers from its target and primary within 150 ms.
+- The search with one-way messages also found an old fault of the route cache. A route that was replaced just as the halves rotated survived in the older
+  one, and came back without a flush when its replacement's host was evicted.
 
 ## Product or checker
 

@@ -315,11 +315,13 @@ public final class OutputLog extends DataComponent {
     long delayNanos = SCAN_DELAY_NANOS_PER_ENTRY * (entries.size() + 10L * waiters.size());
     removeAccepted();
     Int2LongOpenHashMap oldestIds = new Int2LongOpenHashMap(waiters.size());
-    waiters.forEach(waiter -> oldestIds.put(waiter.source(), Long.MAX_VALUE));
+    oldestIds.defaultReturnValue(Long.MAX_VALUE);
+    Int2LongOpenHashMap endIds = new Int2LongOpenHashMap(waiters.size());
+    waiters.forEach(waiter -> endIds.mergeLong(waiter.source(), waiter.endId(), Math::max));
     int syncCount = 0;
     for (int index = entries.size() - 1; index >= 0; index--) {
       long entry = entries.getLong(index);
-      if (oldestIds.containsKey(getSource(entry))) {
+      if (ids.getLong(index) < endIds.get(getSource(entry))) {
         oldestIds.put(getSource(entry), ids.getLong(index));
         if ((entry & TYPE_MASK) != TO_REMOVED_MEMBER
             && getPeer(getSlot(entry)).sentSyncId <= ids.getLong(index)

@@ -62,8 +62,8 @@ final class RouteCache extends DataComponent {
   }
 
   void put(ActorKey key, int slot, long nextId) {
-    older.removeLong(key);
     putRoute(key, (long) cluster.getView().getGeneration(slot) << SLOT_BITS | slot, nextId);
+    older.removeLong(key); // The half with the previous route may just have become the older one.
   }
 
   void remove(ActorKey key) {

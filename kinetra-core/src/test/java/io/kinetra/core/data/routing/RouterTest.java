@@ -8,6 +8,8 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.config.Config;
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.LoopFixture;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.ClusterState;
@@ -188,5 +190,19 @@ class RouterTest {
     assertThat(isAccepted).isFalse();
     answerSync(3);
     assertThat(isAccepted).isTrue();
+  }
+
+  @Test
+  void forgetsARouteThatWasReplacedAsTheCacheRotated() {
+    RouteCache cache = new RouteCache(fixture.context);
+    cache.put(SOURCE, PRIMARY, 1);
+    for (int count = Config.DEFAULT.get(DataConfig.ROUTE_CACHE_SIZE) / 2; count > 1; count--) {
+      cache.put(ActorKey.of("kind", "other-" + count), PRIMARY, 1);
+    }
+    fixture.runForMillis(5_000);
+    cache.put(SOURCE, HOST, 1);
+    fixture.installView(2, slot -> slot != HOST, 1, ClusterState.NO_FENCE);
+
+    assertThat(List.of(cache.findSlot(SOURCE, 1), cache.findSlot(SOURCE, 2))).containsOnly(-1);
   }
 }
