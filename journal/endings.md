@@ -44,6 +44,10 @@ Forwarding was removed. It had lowered a simulated p99 from 2.7 to 2.0 ms, had n
 ## Product or checker
 
 - `resumed-beside-its-successor.yaml`: the checker. One slow node resumed an actor, stopped it and started its successor on one clock reading, in that order.
+- Moves that "handed over their state, but no activation began with it" in a gathered run of 40 machines: probably the checker, but that trace was not kept. Three hosts
+  with 15,000 moves and pauses of 2.1 s lost no state. Shifting one host's clock in that trace by 300 ms, within a stated error of 400 ms, gave the same message: the checker ordered
+  a name's activations by their times, so one that lived for less than the error came after its successor. That also gave S1 reports, of which the 40 machines had none on record.
+  Starts within the error are now ordered by token.
 - A lookup that named an evicted owner, and a reply accepted after the caller's eviction: the product. Both had waited in a mailbox, and are now checked when they leave it.
 - Requests that ended unknown in a drain under delay or jitter: mostly the links. With the endings rewritten, 20 of 100 and 7 of 200 seeds still failed, and none
   with an MTU of 1,500 or without relays. None of 300 each fails since a link changes its path and datagram length only on evidence.

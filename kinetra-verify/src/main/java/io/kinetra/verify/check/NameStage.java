@@ -16,7 +16,7 @@ final class NameStage {
   private final int shard;
   private final long clockErrorNanos;
   private final Violations violations = new Violations();
-  private final NameTable names = new NameTable();
+  private final NameTable names;
   private final DuplicateChecker duplicates;
   private final OwnershipChecker ownership;
   private final LookupChecker lookups;
@@ -37,6 +37,7 @@ final class NameStage {
   NameStage(CheckContext context, int shard, ClusterStage cluster) {
     this.shard = shard;
     clockErrorNanos = context.getLimits().clockErrorNanos();
+    names = new NameTable(context.getManifest().isExclusive() ? clockErrorNanos : 0);
     truth = cluster.getTruth();
     duplicates = new DuplicateChecker(truth, violations);
     ownership =

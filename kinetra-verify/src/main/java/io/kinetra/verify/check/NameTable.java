@@ -12,6 +12,13 @@ final class NameTable {
   private final Long2ObjectOpenHashMap<Activation> newestByName = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Activation> endedActivations = new ArrayDeque<>();
 
+  /** Two starts that are closer than this are ordered by their fencing tokens. */
+  final long orderErrorNanos;
+
+  NameTable(long orderErrorNanos) {
+    this.orderErrorNanos = orderErrorNanos;
+  }
+
   @Nullable Activation findNewest(long nameId) {
     return newestByName.get(nameId);
   }
@@ -34,7 +41,7 @@ final class NameTable {
     activation.generation = activation.hasEnded() ? activation.generation : transition.generation();
     if (transition.event() == ActorEvent.STARTED) {
       activation.startNanos = transition.timeNanos();
-      activation.previous = newestByName.put(activation.nameId, activation);
+      insert(activation);
       activation.previousUnended = activation.previous;
       activation.findPreviousUnended();
       // A name may start thousands of times a second, and this walks all that are remembered.
@@ -43,6 +50,28 @@ final class NameTable {
       }
     } else if (activation.hasEnded()) {
       endedActivations.add(activation);
+    }
+  }
+
+  /** Adds a started activation, before any successor that only another clock puts earlier. */
+  private void insert(Activation activation) {
+    Activation successor = null;
+    Activation older = findNewest(activation.nameId);
+    while (older != null
+        && older.fencingToken > activation.fencingToken
+        && older.getHost() != activation.getHost()
+        && older.startNanos + orderErrorNanos > activation.startNanos) {
+      successor = older;
+      older = older.previous;
+      successor.previousUnended = older;
+    }
+    if (successor == null || (older != null && older.fencingToken >= activation.fencingToken)) {
+      activation.previous = newestByName.put(activation.nameId, activation);
+    } else {
+      activation.previous = older;
+      activation.supersededNanos = successor.startNanos;
+      successor.previous = activation;
+      successor.previousUnended = activation;
     }
   }
 

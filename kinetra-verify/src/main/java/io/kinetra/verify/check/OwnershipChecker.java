@@ -40,6 +40,9 @@ final class OwnershipChecker {
     transitionCounts[transition.event().ordinal()]++;
     if (transition.event() == ActorEvent.STARTED) {
       supersedePredecessors(transition.timeNanos(), activation);
+      if (activation.supersededNanos != Limits.NEVER) {
+        newlySuperseded.add(activation);
+      }
     } else if (transition.event() == ActorEvent.RESUMED
         && isExclusive
         && activation.supersededNanos != Limits.NEVER) {
@@ -76,6 +79,7 @@ final class OwnershipChecker {
       boolean isLaterSuccessor = other.previous == activation && activation.hasEndedBeforeSuccessor;
       if (other != activation
           && !isLaterSuccessor
+          && !isEarlySuccessor(activation, other)
           && !other.hasEnded()
           && other.stateNanos <= transition.timeNanos()) {
         checkPair(transition, other, nowNanos);
@@ -95,6 +99,17 @@ final class OwnershipChecker {
 
   long getLostUntakenCount() {
     return lostUntakenCount;
+  }
+
+  /**
+   * Returns whether the whole life of {@code activation} is within the clock error after {@code
+   * other} began.
+   */
+  private boolean isEarlySuccessor(Activation activation, Activation other) {
+    return other.fencingToken > activation.fencingToken
+        && activation.supersededNanos <= activation.startNanos
+        && activation.hasEnded()
+        && activation.stateNanos < other.startNanos + names.orderErrorNanos;
   }
 
   private void checkPair(NameEvent.Transition transition, Activation other, long nowNanos) {

@@ -149,4 +149,16 @@ class OwnershipCheckerTest {
         .actor(5, 4, 1, ActorEvent.STOPPED)
         .assertRejected(10, "S4", "resumed although");
   }
+
+  @Test
+  void ordersTwoStartsWithinTheClockErrorByTheirTokens() {
+    history
+        .useSockets(0.002)
+        .actor(4, 4, 1, ActorEvent.STOPPED)
+        .actor(5, 2, 3, ActorEvent.STARTED)
+        .actor(5.001, 1, 2, ActorEvent.STARTED)
+        .actor(5.003, 1, 2, ActorEvent.STOPPED)
+        .assertAccepted(10);
+    history.useSockets(0.001).assertRejected(10, "S1", "started while");
+  }
 }
