@@ -16,4 +16,15 @@
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-workload</artifactId></dependency>
     <dependency><groupId>io.kinetra</groupId><artifactId>kinetra-verify</artifactId></dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Each planted bug loads a copy of the product, and eleven copies fill the default code cache. -->
+    <profile>
+      <id>planted-bugs</id>
+      <activation><property><name>plantedBugs</name></property></activation>
+      <properties>
+        <argLine>-XX:ReservedCodeCacheSize=2000m -XX:+UseParallelGC -XX:MaxInlineLevel=5 -XX:InlineSmallCode=1000</argLine>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -61,8 +61,6 @@ final class PatchedBuild implements AutoCloseable {
 
   /** Writes the patched sources below {@code directory} and compiles them there. */
   PatchedBuild(Path patchFile, Path directory) throws IOException {
-    // Unloads the earlier copies, whose compiled methods would otherwise fill the code cache.
-    System.gc();
     String classPath = System.getProperty("java.class.path");
     List<String> arguments =
         new ArrayList<>(
