@@ -82,15 +82,15 @@ export class Deployment {
   }
 
   /**
-   * @param {string} subcommand
+   * @param {string[]} commandArguments
    * @returns {Promise<{exitStatus: number, output: string}>}
    */
-  async tryClusterCommand(subcommand) {
+  async tryClusterCommand(...commandArguments) {
     const {
       code = 0,
       stdout,
       stderr,
-    } = await this.runClusterCommand(subcommand).catch((error) => error);
+    } = await this.runClusterCommand(...commandArguments).catch((error) => error);
     return { exitStatus: code, output: stdout + stderr };
   }
 

@@ -117,6 +117,23 @@ export const OPERATIONS = {
     yield [exitStatuses.toSorted().join() === "0,0,3" && isNamed, { exitStatuses, isNamed }];
   },
 
+  async *"a deploy of misread types"(deployment) {
+    // As a supervisor does, after the release was installed on the first node.
+    const restart = deployment.processes
+      .waitForExit("node-0")
+      .then(() => deployment.startNode(0, {}, { CHECK_VERSION: "3" }));
+    const result = await deployment.tryClusterCommand(
+      "restart",
+      ...NODES.map((node) => deployment.getAddress(node)),
+    );
+    await restart;
+    yield [result.exitStatus === 3 && result.output.includes("durable"), result];
+    for (const node of NODES) {
+      yield [(await deployment.isOk(node, "/health/ready")) === (node !== 0), { node }];
+    }
+    await deployment.restartNode(0, "SIGKILL");
+  },
+
   async *"a release that cannot read the states"(deployment, writers) {
     const { version } = deployment;
     deployment.version = 3;
