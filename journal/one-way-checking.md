@@ -24,11 +24,12 @@ On three hosts with a drain, a pause and a crash, the merged reports and the che
 ## Where the checker was wrong
 
 A later crash would excuse almost any loss in a small cluster, so a message that a later one has overtaken counts as lost from then on.
-Three rules needed correcting, and each has a test on both sides.
+These rules needed correcting.
 
 - A message can wait in the link to a cut-off primary while later ones go around it. Overtaking now counts only while all nodes are connected.
 - Under `available`, one side evicts a node that later leaves its own side gracefully. That is an eviction.
-- An actor that is slower than its input delays messages for over 10 s. The time now counts from its sender's previous message.
+- An actor that is slower than its input delays messages for over 10 s. The time now counts from the handling of those before it.
+- A cut-off node reports that it has left while the others evict it, and a sender tries three backups, not one.
 
 ## Two suspected violations
 

@@ -238,7 +238,7 @@ public final class EventFields {
     }
     OneWayStep.Accepted accepted = (OneWayStep.Accepted) step.detail();
     put("event", "accepted").put("view", accepted.viewNumber());
-    return putNode("primary", accepted.primary()).putNode("backup", accepted.backup());
+    return putNode("primary", accepted.primary()).put("backups", accepted.backups());
   }
 
   private EventFields putLoad(LoadSample sample) {

@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeTrace implements EventSink {
   private static final int MAX_NOTE_LENGTH = 1_000;
+
+  /** The backups of a shard that a sender tries in turn. */
+  private static final int BACKUP_COUNT = 3;
 
   private final TraceWriter writer;
   private final int node;
@@ -150,17 +154,19 @@ public final class NodeTrace implements EventSink {
   /** Records that this node has accepted a one-way message; see {@link OneWayStep}. */
   public void recordOneWayAccepted(long nowNanos, ActorKey target, long id) {
     View view = viewSource.get();
-    int primarySlot = -1;
-    int backupSlot = -1;
-    if (view.getMemberCount() > 0) {
-      shards = shards.advanceTo(view);
-      primarySlot = shards.getPrimary(ShardTable.getShard(target));
-      backupSlot = shards.findBackup(ShardTable.getShard(target));
-    }
     WireWriter body = beginOneWay(nowNanos, target, node, id).writeByte(OneWayStep.ACCEPTED_CODE);
     body.writeVarLong(view.getNumber());
-    for (int slot : new int[] {primarySlot, backupSlot}) {
-      body.writeVarLong(slot < 0 ? 0 : addresses.findIndex(view.getAddress(slot)) + 1L);
+    if (view.getMemberCount() == 0) {
+      writeAddress(body, NodeAddress.NONE);
+    } else {
+      shards = shards.advanceTo(view);
+      int shard = ShardTable.getShard(target);
+      writeAddress(body, view.getAddress(shards.getPrimary(shard)));
+      IntStream.range(0, BACKUP_COUNT)
+          .map(rank -> shards.findBackup(shard, rank))
+          .filter(slot -> slot >= 0)
+          .distinct()
+          .forEach(slot -> writeAddress(body, view.getAddress(slot)));
     }
     writer.commit();
   }

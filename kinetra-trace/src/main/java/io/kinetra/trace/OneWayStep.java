@@ -3,6 +3,7 @@ package io.kinetra.trace;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The start or the end of a traced one-way message, on the event's node. */
@@ -17,7 +18,7 @@ public record OneWayStep(Records.Name target, int sender, long id, Detail detail
   public sealed interface Detail {}
 
   /** {@code tell} returned true. The nodes are those of the target's shard in the sender's view. */
-  public record Accepted(int viewNumber, int primary, int backup) implements Detail {}
+  public record Accepted(int viewNumber, int primary, List<Integer> backups) implements Detail {}
 
   /** The activation with {@code fencingToken} handled the message. */
   public record Handled(long fencingToken) implements Detail {}
@@ -35,11 +36,19 @@ public record OneWayStep(Records.Name target, int sender, long id, Detail detail
     return LedgerIds.formatId(sender, id);
   }
 
+  private static List<Integer> readBackups(WireReader body) {
+    List<Integer> backups = new ArrayList<>();
+    while (body.getRemaining() > 0) {
+      backups.add(body.readVarInt() - 1);
+    }
+    return backups;
+  }
+
   private static Detail readDetail(WireReader body) {
     int code = body.readUnsignedByte();
     return switch (code) {
       case ACCEPTED_CODE ->
-          new Accepted(body.readVarInt(), body.readVarInt() - 1, body.readVarInt() - 1);
+          new Accepted(body.readVarInt(), body.readVarInt() - 1, readBackups(body));
       case HANDLED_CODE -> new Handled(body.readLong());
       case DROPPED_CODE -> new Dropped(body.readChoice(REASONS), body.readString());
       default -> throw new MalformedMessageException("one-way step code=" + code + " is unknown");

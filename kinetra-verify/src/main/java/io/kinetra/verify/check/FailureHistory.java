@@ -52,7 +52,11 @@ final class FailureHistory {
       Failure failure =
           getFailure(nowNanos, view.removed().getInt(i), view.removed().getInt(i + 1));
       failure.endNanos = nowNanos;
-      failure.firstRemovalNanos = Math.min(failure.firstRemovalNanos, nowNanos);
+      if (failure.firstRemovalNanos == Limits.NEVER) {
+        failure.firstRemovalNanos = nowNanos;
+        // A cut-off node reports that it has left, while this view evicts it.
+        failure.hasLeft = false;
+      }
       failure.removingViewNumber = Math.min(failure.removingViewNumber, view.number());
     }
   }

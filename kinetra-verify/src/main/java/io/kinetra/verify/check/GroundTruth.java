@@ -125,10 +125,10 @@ final class GroundTruth {
     return false;
   }
 
-  /** Returns since when a node that is not healthy at {@code timeNanos} has not been. */
+  /** Returns since when a node that is not healthy at {@code timeNanos} has not served. */
   long findUnhealthyStart(int node, long timeNanos) {
     int index = situationTimes.findIndex(timeNanos);
-    while (index > 0 && !situations.get(index - 1).healthy().get(node)) {
+    while (index > 0 && !situations.get(index - 1).canServe(node)) {
       index--;
     }
     return situationTimes.get(index);

@@ -53,6 +53,9 @@ final class OneWayChecker {
     }
   }
 
+  /** The handling of a message that had waited, as in the mailbox of a slow actor. */
+  private record LateHandling(long sentNanos, long handledNanos) {}
+
   private record Drop(long sentNanos, NameEvent.OneWay event, OneWayStep.Dropped detail) {}
 
   private final CheckContext context;
@@ -62,6 +65,7 @@ final class OneWayChecker {
   private final Map<MessageKey, OpenMessage> openMessages = new LinkedHashMap<>();
   private final Map<StreamKey, Backlog> backlogs = new HashMap<>();
   private final Map<MessageKey, NameEvent.OneWay> unmatchedEnds = new LinkedHashMap<>();
+  private final Map<Long, LateHandling> lateHandlingsByName = new HashMap<>();
   private final List<Drop> drops = new ArrayList<>();
 
   /** The hashes of a name and a node that has hosted it, to which a cached route may still lead. */
@@ -167,6 +171,10 @@ final class OneWayChecker {
     Backlog backlog = Objects.requireNonNull(backlogs.get(key));
     if (end.step().detail() instanceof OneWayStep.Handled) {
       backlog.progressNanos = end.timeNanos();
+      long sentNanos = message.acceptance.timeNanos();
+      if (end.timeNanos() - sentNanos > TransitBounds.TRANSIT_NANOS / 2) {
+        lateHandlingsByName.put(key.nameId(), new LateHandling(sentNanos, end.timeNanos()));
+      }
       while (backlog.messages.getFirst() != message) {
         backlog.messages.removeFirst().overtaker = end;
       }
@@ -208,16 +216,25 @@ final class OneWayChecker {
     }
   }
 
-  /** Returns the time from which no earlier message of its stream has held {@code message} back. */
+  /** Returns the time from which no earlier message has held {@code message} back. */
   private long findWaitEnd(OpenMessage message) {
     Backlog backlog =
         message.overtaker == null ? backlogs.get(StreamKey.of(message.acceptance.step())) : null;
-    return Math.max(
-        message.acceptance.timeNanos(), backlog == null ? Limits.LONG_AGO : backlog.progressNanos);
+    long sentNanos = message.acceptance.timeNanos();
+    if (backlog == null) {
+      return sentNanos;
+    }
+    // Another sender's message may have arrived first although it was sent a little later.
+    LateHandling latest = lateHandlingsByName.get(message.acceptance.step().target().id());
+
+    long endNanos = Math.max(sentNanos, backlog.progressNanos);
+    return latest != null && latest.sentNanos() < sentNanos + Limits.REQUEST_TIMEOUT_NANOS
+        ? Math.max(endNanos, latest.handledNanos())
+        : endNanos;
   }
 
   /**
-   * The path holds the sender, the primary and backup of the name, and its present and former
+   * The path holds the sender, the primary and backups of the name, and its present and former
    * hosts. Unless one activation ran throughout, it may also hold any node that was to start one.
    */
   private boolean mayBeOnPath(
@@ -227,7 +244,7 @@ final class OneWayChecker {
     int node = failure.node;
     if (node == acceptance.node()
         || node == route.primary()
-        || node == route.backup()
+        || route.backups().contains(node)
         || formerHosts.contains(hashHost(nameId, node))) {
       return true;
     }

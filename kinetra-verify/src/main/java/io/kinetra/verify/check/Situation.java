@@ -29,6 +29,14 @@ record Situation(
     double timeoutProbability,
     boolean isCoreComplete,
     boolean isFaultFree) {
+  /** Returns whether the node is healthy, or is only too slow for that and reaches a quorum. */
+  boolean canServe(int node) {
+    return healthy.get(node)
+        || (network.isStarved(node)
+            && !frozen.get(node)
+            && quorum.stream().anyMatch(member -> network.canReach(node, member)));
+  }
+
   /** Returns whether some nodes are obliged to serve. */
   boolean hasServingSide() {
     return !core.isEmpty() || !quorum.isEmpty();

@@ -58,6 +58,15 @@ class OneWayCheckerTest {
   }
 
   @Test
+  void countsAMessageBehindAnotherSendersBacklogAsPending() {
+    accept(2, 1);
+    history.atNode(3, 2, trace -> trace.recordOneWayAccepted(toNanos(3), KEY, 1));
+    handle(15, 1);
+    history.assertAccepted(20);
+    history.assertRejected(26, "S10", "message_id=2-0-1");
+  }
+
+  @Test
   void rejectsALossInAShortPause() {
     accept(2, 1);
     history
@@ -82,8 +91,8 @@ class OneWayCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 1", "6.5, 0"})
-  void countsALeaveAsAFailureOnlyAfterAnEviction(double leftSeconds, int expectedLostCount) {
+  @CsvSource({"6, 1", "6.5, 0", "5.5, 0"})
+  void countsALeaveAsAFailureIfAViewEvictsTheNode(double leftSeconds, int expectedLostCount) {
     history.atNode(5, 4, trace -> trace.recordOneWayAccepted(toNanos(5), KEY, 1));
     history.evictLastNode(6).member(leftSeconds, 0, 4, 1, 0, MemberStatus.LEFT, MemberCause.VIEW);
     assertThat(history.process(7, 4, ProcessEvent.STOP).check(20).oneWayMessages().lost())
@@ -175,7 +184,7 @@ class OneWayCheckerTest {
     history.process(3.5, 1, ProcessEvent.CRASH).assertAccepted(16);
   }
 
-  /** Returns a name whose primary and backup are not on node 4. */
+  /** Returns a name whose primary and backups are not on node 4. */
   private static ActorKey findKeyOutsideLastNode() {
     ShardTable shards = ShardTable.EMPTY.advanceTo(new ScriptedHistory().getView());
     return IntStream.range(0, 100)
@@ -183,7 +192,8 @@ class OneWayCheckerTest {
         .filter(
             key ->
                 shards.getPrimary(ShardTable.getShard(key)) != 4
-                    && shards.findBackup(ShardTable.getShard(key)) != 4)
+                    && IntStream.range(0, 3)
+                        .noneMatch(rank -> shards.findBackup(ShardTable.getShard(key), rank) == 4))
         .findFirst()
         .orElseThrow();
   }

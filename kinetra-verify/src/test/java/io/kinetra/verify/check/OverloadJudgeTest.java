@@ -112,6 +112,14 @@ class OverloadJudgeTest {
   }
 
   @Test
+  void datesTheLossOfASlowHostFromTheFaultThatCutItOff() {
+    slowNode(4, 12, 100).actor(1, 4, 1, ActorEvent.STARTED).partition(10, 30, 4).evictLastNode(13);
+
+    assertThat(callHost(4, 10, 14, 0, Refusal.UNAVAILABLE).assertAccepted(20).faults().failovers())
+        .containsExactly(new FaultFigures.Failover(9.999, 1, 3.95));
+  }
+
+  @Test
   void rejectsAJoinerThatMakesANameUnavailable() {
     history.actor(1, 2, 1, ActorEvent.STARTED).process(2, 4, ProcessEvent.CRASH).evictLastNode(5);
     history.process(20, 4, ProcessEvent.START).changeView(21, ALL_NODES, ALL_NODES);
