@@ -46,6 +46,10 @@ record EntryMerger(MemberTable table, Prober prober, GossipQueue gossipQueue) {
       return;
     }
     int slot = entry.slot();
+    if (!isNews && entry.isAccused() && table.isPeer(slot) && table.isAlive(slot)) {
+      // The member may have crashed just after a refutation that few others have seen.
+      prober.startProbe(slot, Trigger.REPORT);
+    }
     if (!table.isDead(slot)) {
       merge(nowNanos, entry, senderSlot, isNews);
     } else if (entry.refutation() > table.getRefutation(slot)) {
