@@ -33,6 +33,8 @@ Forwarding was removed. It had lowered a simulated p99 from 2.7 to 2.0 ms, had n
 - **A restart loop.** A successor starts with the unhandled messages. A durable actor whose claim was rejected stopped without taking them, 3,000 times a second. The
   first message now counts its starts, with a growing delay and a limit.
 - **Restarting in place.** An actor that stopped after every second message, away from its primary, paid a claim for each start and fell behind for good. Its successor now starts on the primary.
+- **A backlog that admission cannot see.** Each restart waits a round trip for its output, while each activation is fast. With 200 ms of delay, messages waited for over 30 s.
+  A restart now drops, as overload, those beyond the last 32 that have waited for 8 s.
 - **An acknowledgement ended a drain.** The entries of the last exchange had the type of replies, so a node left before it had received what a peer sent earlier.
 - **A leaving primary.** While all members drain, the default route can lead to one that has finished its last exchange.
 - **Letting actors' calls pass a move's buffer**, so that a cycle of calls ends, reordered them against their node's other messages. They now take those along,

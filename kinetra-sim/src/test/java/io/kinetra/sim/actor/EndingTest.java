@@ -315,4 +315,25 @@ class EndingTest {
       assertThat(cluster.lookup(0, ref)).isEqualTo(new Outcome.Refused<>(Refusal.NOT_FOUND));
     }
   }
+
+  @Test
+  void boundsTheBacklogOfAnActorThatStopsTooOften() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 3).start()) {
+      ActorRef<Command, Long> ref = ledger.onDemandKind.getRef("slow-start");
+      ledger.startScripts.put(
+          ref.getName(),
+          context -> context.schedule(Duration.ofMillis(700), context.holdMessages()::cancel));
+      startSender(cluster, List.of(ref), 10, true);
+
+      cluster.runFor(Duration.ofSeconds(8));
+      assertThat(ledger.deadLetters).isEmpty();
+      cluster.runFor(Duration.ofSeconds(22));
+
+      assertThat(ledger.deadLetters)
+          .extracting(DeadLetter::reason)
+          .containsOnly(Refusal.OVERLOADED);
+      assertThat(ledger.findActors(ref).stream().flatMap(actor -> actor.values.stream()))
+          .anyMatch(value -> value > 2_000);
+    }
+  }
 }

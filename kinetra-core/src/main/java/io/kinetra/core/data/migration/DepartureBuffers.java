@@ -10,6 +10,7 @@ import io.kinetra.core.data.migration.Departure.Phase;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
+import java.util.ArrayDeque;
 import java.util.List;
 
 /**
@@ -23,6 +24,13 @@ public final class DepartureBuffers extends DataComponent {
   private static final long MAX_BUFFER_BYTES = 4 << 20;
 
   private static final long MAX_TOTAL_BUFFER_BYTES = 32 << 20;
+
+  /** A backlog that is both older and longer than this is no burst, pause or stall of the store. */
+  private static final long MAX_BACKLOG_NANOS = 8_000_000_000L;
+
+  private static final int MIN_BACKLOG_COUNT = 32;
+  private static final Outcome.Refused<?> BACKLOGGED =
+      new Outcome.Refused<>(Refusal.OVERLOADED, "the actor stops too often to keep up");
 
   private final Arrivals arrivals;
   private final long maxRequestWaitNanos;
@@ -40,6 +48,18 @@ public final class DepartureBuffers extends DataComponent {
   void addUnhandled(Departure departure, List<BufferedMessage> unhandled) {
     for (int index = unhandled.size() - 1; index >= 0; index--) {
       departure.messages.addFirst(countBuffered(departure, unhandled.get(index)));
+    }
+  }
+
+  /**
+   * Refuses the oldest messages of an actor that needs more restarts than it has time for.
+   * Admission cannot see that overload, because each activation is fast.
+   */
+  void trimBacklog(Departure departure) {
+    ArrayDeque<BufferedMessage> messages = departure.messages;
+    while (messages.size() > MIN_BACKLOG_COUNT
+        && departure.stopNanos - messages.element().receivedNanos() > MAX_BACKLOG_NANOS) {
+      arrivals.refuse(messages.remove(), BACKLOGGED);
     }
   }
 

@@ -377,6 +377,7 @@ public final class Departures extends DataComponent {
     if (departure.state != null) {
       return null;
     }
+    buffers.trimBacklog(departure);
     Outcome.Refused<?> notFound = new Outcome.Refused<>(Refusal.NOT_FOUND);
     ArrayDeque<BufferedMessage> messages = departure.messages;
     while (!messages.isEmpty() && !host.isStartedBy(messages.element().envelope())) {
