@@ -4,6 +4,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.model.View;
 import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -29,6 +30,9 @@ final class RouteTable extends DataComponent {
   private final AbandonedRoutes abandoned;
 
   private final IntOpenHashSet leavingSlots = new IntOpenHashSet();
+
+  /** The members that drained before this node joined, and so may leave without telling it. */
+  private final IntOpenHashSet earlyDrainingSlots = new IntOpenHashSet(0);
 
   /** For each slot, the id of the last message without a cached route, or 0 once it is flushed. */
   private long[] lastDefaultIds = new long[0];
@@ -92,6 +96,15 @@ final class RouteTable extends DataComponent {
       }
     }
     defaults.handleView(previous);
+    earlyDrainingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
+    View view = cluster.getView();
+    for (int slot = 0;
+        previous.getView().getMemberCount() == 0 && slot < view.getSlotCount();
+        slot++) {
+      if (view.isOccupied(slot) && view.isDraining(slot)) {
+        earlyDrainingSlots.add(slot);
+      }
+    }
     leavingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
   }
 
@@ -201,7 +214,12 @@ final class RouteTable extends DataComponent {
     return abandoned.contains(slot, ShardTable.getShard(key), id) || cache.mayHaveForgotten(id);
   }
 
+  /** Returns whether a message to {@code slot} might arrive after that member's last exchange. */
   boolean isLeaving(int slot) {
-    return !leavingSlots.isEmpty() && leavingSlots.contains(slot);
+    // A draining member gets messages for names that it does not host only while all drain.
+    return (!leavingSlots.isEmpty() && leavingSlots.contains(slot))
+        || (cluster.isDraining()
+            && earlyDrainingSlots.contains(slot)
+            && cluster.getView().isDraining(cluster.getShards().getPrimary(0)));
   }
 }
