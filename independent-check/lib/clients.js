@@ -46,11 +46,11 @@ function drawIndex(count) {
 
 /**
  * @param {Request} request
- * @param {{outcome: string, reason?: string, fencing_token?: string, value?: any}} result
+ * @param {{outcome: string, reason?: string, message?: string, fencing_token?: string, value?: any}} result
  */
-function endRequest(request, { outcome, reason, fencing_token: token, value }) {
+function endRequest(request, { outcome, reason, message, fencing_token: token, value }) {
   if (request.outcome === undefined) {
-    Object.assign(request, { endedMs: getNowMs(), outcome, reason, token, value });
+    Object.assign(request, { endedMs: getNowMs(), outcome, reason, message, token, value });
   }
 }
 

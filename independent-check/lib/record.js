@@ -14,6 +14,7 @@ import { readSegments } from "./streams/record.js";
  * @property {number} [endedMs]
  * @property {string} [outcome] ok, refused, unknown, or disconnected if no answer arrived
  * @property {string} [reason]
+ * @property {string} [message] which explains a failure
  * @property {string} [expectedReason] for which a bad request must be refused
  * @property {string} [token]
  * @property {{id?: number, count?: number, isSaved?: boolean}} [value]
