@@ -69,6 +69,7 @@ present.
 | [data-socket](data-socket.md) | A native socket that batches system calls | Yes |
 | [sparse-traffic](sparse-traffic.md) | A loop with sparse traffic wakes once per interval | Yes |
 | [saturated-throughput](saturated-throughput.md) | A batch's cache misses overlap | Yes, with one prefetcher |
+| [request-path](request-path.md) | One prefetcher, and where a request spends its time | Yes; the speed target was missed |
 | [node-footprint](node-footprint.md) | Small JVM options, and a warm-up before joining | Yes; [cold-start](cold-start.md) added a class archive |
 | [fleet-cpu-time](fleet-cpu-time.md) | Cheaper compilation and lower priorities on crowded machines | Yes, only where nodes outnumber cores |
 | [cold-start](cold-start.md) | An automatic class archive, and compilers at a lower priority | Yes |

@@ -33,7 +33,7 @@ final class BatchPolicy {
   /** Stays below {@code link.ack_delay}, so that a sleeping loop causes no retransmission. */
   private static final long MAX_CROWDED_INTERVAL_NANOS = 3_000_000;
 
-  /** Up to here, longer intervals double the latency to save a tenth of the CPU time. */
+  /** Up to here, longer intervals double the latency to save a fifth of the CPU time. */
   private static final double MAX_UNCROWDED_NODES_PER_CORE = 2;
 
   private final long configuredIntervalNanos;
