@@ -16,14 +16,14 @@ final class SlotTable {
 
   private static final int STEP_MASK = 3 << STEP_SHIFT;
 
-  private final NodeAddress[] addresses;
+  final NodeAddress[] addresses;
   private final byte[] flags;
-  private final int[] generations;
-  private final int[] machineIds;
-  private final long[] memberIds;
+  final int[] generations;
+  final int[] machineIds;
+  final long[] memberIds;
 
   /** The join id of an occupied slot, or the number of the view that vacated it. */
-  private final int[] tags;
+  final int[] tags;
 
   SlotTable(int slotCount) {
     addresses = new NodeAddress[slotCount];
@@ -63,28 +63,8 @@ final class SlotTable {
     return generations.length;
   }
 
-  NodeAddress getLastAddress(int slot) {
-    return addresses[slot];
-  }
-
-  int getLastGeneration(int slot) {
-    return generations[slot];
-  }
-
   int getGeneration(int slot) {
     return hasFlag(slot, VACANT_FLAG) ? 0 : generations[slot];
-  }
-
-  int getMachineId(int slot) {
-    return machineIds[slot];
-  }
-
-  long getMemberId(int slot) {
-    return memberIds[slot];
-  }
-
-  int getJoinId(int slot) {
-    return tags[slot];
   }
 
   int getRemovalViewNumber(int slot) {
@@ -103,7 +83,7 @@ final class SlotTable {
     int slot = admission.slot();
     boolean isReturning = admission.address().isNone();
     flags[slot] = 0;
-    addresses[slot] = isReturning ? getLastAddress(slot) : admission.address();
+    addresses[slot] = isReturning ? addresses[slot] : admission.address();
     generations[slot] = generation;
     machineIds[slot] = isReturning ? machineIds[slot] : admission.machineId();
     memberIds[slot] = isReturning ? memberIds[slot] : admission.memberId();

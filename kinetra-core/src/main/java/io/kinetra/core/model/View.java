@@ -184,21 +184,21 @@ public final class View {
 
   /** Returns the address in {@code slot}, or {@link Addresses#NONE} if the slot is vacant. */
   public NodeAddress getAddress(int slot) {
-    return slots.getGeneration(slot) == 0 ? NodeAddress.NONE : slots.getLastAddress(slot);
+    return slots.getGeneration(slot) == 0 ? NodeAddress.NONE : slots.addresses[slot];
   }
 
   /** Returns the address that occupies {@code slot} or was the last to occupy it. */
   public NodeAddress getLastAddress(int slot) {
-    return slots.getLastAddress(slot);
+    return slots.addresses[slot];
   }
 
   public int getMachineId(int slot) {
-    return slots.getMachineId(slot);
+    return slots.machineIds[slot];
   }
 
   /** Returns the id in the data directory of the last member in {@code slot}. */
   public long getMemberId(int slot) {
-    return slots.getMemberId(slot);
+    return slots.memberIds[slot];
   }
 
   public boolean isDraining(int slot) {
@@ -227,7 +227,7 @@ public final class View {
 
   /** Returns the random number of the join request that admitted the occupant of {@code slot}. */
   public int getJoinId(int slot) {
-    return slots.getJoinId(slot);
+    return slots.tags[slot];
   }
 
   /** Returns the occupant of {@code slot}, which must be occupied. */
@@ -243,7 +243,7 @@ public final class View {
 
   /** Returns the generation that occupies {@code slot} or was the last to occupy it. */
   public int getLastGeneration(int slot) {
-    return slots.getLastGeneration(slot);
+    return slots.generations[slot];
   }
 
   /** Returns the number of the view that vacated {@code slot}, or 0 if it is occupied. */
@@ -253,7 +253,7 @@ public final class View {
 
   /** Returns the address that was evicted from the vacant {@code slot}, or {@code NONE}. */
   public NodeAddress getEvictedAddress(int slot) {
-    return isOccupied(slot) || slots.hasLeft(slot) ? NodeAddress.NONE : slots.getLastAddress(slot);
+    return isOccupied(slot) || slots.hasLeft(slot) ? NodeAddress.NONE : slots.addresses[slot];
   }
 
   /** Returns this view as a node that has lost its membership in {@code slot} sees it. */
@@ -284,7 +284,7 @@ public final class View {
   }
 
   private void indexSlot(int slot) {
-    NodeAddress address = slots.getLastAddress(slot);
+    NodeAddress address = slots.addresses[slot];
     if (address.isNone()) {
       return;
     }
@@ -300,7 +300,7 @@ public final class View {
     int mask = addressIndex.length - 1;
     int position = address.hashCode() & mask;
     while (addressIndex[position] != 0
-        && !slots.getLastAddress(addressIndex[position] - 1).equals(address)) {
+        && !slots.addresses[addressIndex[position] - 1].equals(address)) {
       position = (position + 1) & mask;
     }
     return position;

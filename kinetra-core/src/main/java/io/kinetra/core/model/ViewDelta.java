@@ -156,8 +156,7 @@ public record ViewDelta(
         records.add(new MemberRecord(admission.memberId(), admission.address(), number));
       } else if (slot < parent.getSlotCount() && !parent.isOccupied(slot)) {
         records.add(
-            new MemberRecord(
-                parent.getMemberId(slot), parent.getSlots().getLastAddress(slot), number));
+            new MemberRecord(parent.getMemberId(slot), parent.getLastAddress(slot), number));
       }
     }
     return records;
@@ -196,9 +195,7 @@ public record ViewDelta(
     for (Admission admission : admissions) {
       require(admission.profileIndex() < profiles.size(), "profileIndex", admission.profileIndex());
       NodeAddress address =
-          admission.address().isNone()
-              ? slots.getLastAddress(admission.slot())
-              : admission.address();
+          admission.address().isNone() ? slots.addresses[admission.slot()] : admission.address();
       require(View.isValidAddress(address), "address", address);
       require(slots.getGeneration(admission.slot()) == 0, "admitted slot", admission.slot());
       slots.admit(admission, number);

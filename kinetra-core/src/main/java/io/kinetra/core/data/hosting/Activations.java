@@ -161,7 +161,7 @@ final class Activations extends DataComponent {
         events, actor, reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
     subscriptions.terminate(actor);
     actor.hostedKind.movedStates.forgetActor(actor);
-    actor.hostedKind.listener.onEnded(actor);
+    actor.hostedKind.runtime.scheduleStopHandler(actor);
     boolean hasFailed = reason == StopReason.FAILED;
     ActorMailbox mailbox = mailboxes.getMailbox(actor);
     PendingStart start = mailbox.pendingStart;

@@ -5,13 +5,11 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.Outcome;
-import io.kinetra.api.Owner;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.actor.ExecutorEnvironment;
-import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Turn;
@@ -20,7 +18,6 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
@@ -61,10 +58,10 @@ public final class ActorRuntime extends DataComponent {
   private final Watches watches;
   private final Subscriptions subscriptions;
 
-  private final Activations activations;
+  final Activations activations;
   private final HostedKinds kinds;
   private final Router router;
-  private final Deliveries deliveries;
+  final Deliveries deliveries;
   private final OutputDispatcher outputs;
   private final Moves moves;
   private boolean isRunning;
@@ -100,7 +97,7 @@ public final class ActorRuntime extends DataComponent {
         new HostedKinds(
             cluster, registrar, mailboxes, admission, effects, scheduler.getSerialExecutor());
     for (ActorKind<?, ?> kind : catalog.getKinds()) {
-      kinds.add(new HostedKind(kind, catalog.findStateSchema(kind), callbacks));
+      kinds.add(new HostedKind(kind, catalog.findStateSchema(kind), this));
     }
     moves =
         new Moves(
@@ -336,6 +333,15 @@ public final class ActorRuntime extends DataComponent {
     return scheduler.prefetcher;
   }
 
+  void scheduleStopHandler(HostedActor actor) {
+
+    var handler = catalog.findStopHandler(actor.getKindName());
+    if (handler != null) {
+      ActorRef<?, ?> ref = new ActorRef<>(actor.hostedKind.kind, actor.getKey(), 0);
+      time.defer(() -> execute(system -> handler.accept(system, ref)));
+    }
+  }
+
   private void runStartTasksIfDue() {
     if (isRunning && !hasRunStartTasks) {
       hasRunStartTasks = true;
@@ -344,7 +350,7 @@ public final class ActorRuntime extends DataComponent {
   }
 
   /** The calls from parts that are created before those that handle them. */
-  private final class Callbacks implements Scheduler.Listener, HostedActor.Listener {
+  private final class Callbacks implements Scheduler.Listener {
     @Override
     public void checkLease() {
       ActorRuntime.this.checkLease();
@@ -363,36 +369,6 @@ public final class ActorRuntime extends DataComponent {
     @Override
     public void onLateTurn(HostedActor actor) {
       activations.refuseMessages(actor, DeadLetters.LEASE_LOST);
-    }
-
-    @Override
-    public void onGranted(HostedActor actor) {
-      activations.handleGrant(actor);
-    }
-
-    @Override
-    public void onEnded(HostedActor actor) {
-
-      var handler = catalog.findStopHandler(actor.getKindName());
-      if (handler != null) {
-        ActorRef<?, ?> ref = new ActorRef<>(actor.hostedKind.kind, actor.getKey(), 0);
-        time.defer(() -> execute(system -> handler.accept(system, ref)));
-      }
-    }
-
-    @Override
-    public void onDenied(HostedActor actor, @Nullable Owner winner) {
-      activations.handleDenial(actor, winner);
-    }
-
-    @Override
-    public void requestHandOver(HostedActor actor, HandOverRequest request) {
-      activations.requestHandOver(actor, request);
-    }
-
-    @Override
-    public void deliverBuffered(HostedActor actor, BufferedMessage message) {
-      deliveries.deliverBuffered(actor, message);
     }
   }
 }

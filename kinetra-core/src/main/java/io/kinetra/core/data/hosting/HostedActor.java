@@ -18,18 +18,6 @@ import org.jspecify.annotations.Nullable;
  * lapses; SUSPENDED to RUNNING when registered and leased; any of these to ENDED.
  */
 public final class HostedActor extends PlacedActor implements ActivationRecord {
-  /** Receives the calls of the registry and of moves. */
-  interface Listener {
-    void onGranted(HostedActor actor);
-
-    void onEnded(HostedActor actor);
-
-    void onDenied(HostedActor actor, @Nullable Owner winner);
-
-    void requestHandOver(HostedActor actor, HandOverRequest request);
-
-    void deliverBuffered(HostedActor actor, BufferedMessage message);
-  }
 
   // Bytes, because an idle actor may take only 256 of them.
   static final byte NEW = 0;
@@ -137,22 +125,22 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
 
   @Override
   protected void onGranted() {
-    hostedKind.listener.onGranted(this);
+    hostedKind.runtime.activations.handleGrant(this);
   }
 
   @Override
   protected void onDenied(@Nullable Owner winner) {
-    hostedKind.listener.onDenied(this, winner);
+    hostedKind.runtime.activations.handleDenial(this, winner);
   }
 
   @Override
   protected void requestHandOver(HandOverRequest request) {
-    hostedKind.listener.requestHandOver(this, request);
+    hostedKind.runtime.activations.requestHandOver(this, request);
   }
 
   @Override
   protected void deliverBuffered(BufferedMessage message) {
-    hostedKind.listener.deliverBuffered(this, message);
+    hostedKind.runtime.deliveries.deliverBuffered(this, message);
   }
 
   /**

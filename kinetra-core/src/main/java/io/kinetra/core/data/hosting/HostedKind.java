@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One kind's run queues and counters on this node. */
 final class HostedKind {
   final ActorKind<?, ?> kind;
-  final HostedActor.Listener listener;
+  final ActorRuntime runtime;
   final boolean isParallel;
   final MovedStates movedStates;
   final @Nullable RunQueue[] queues = new RunQueue[RunQueues.QUEUES_PER_KIND];
@@ -31,10 +31,10 @@ final class HostedKind {
   private final DurationHistogram mailboxDelays = new DurationHistogram();
   private final DurationHistogram tickLateness = new DurationHistogram();
 
-  HostedKind(ActorKind<?, ?> kind, @Nullable Schema stateSchema, HostedActor.Listener listener) {
+  HostedKind(ActorKind<?, ?> kind, @Nullable Schema stateSchema, ActorRuntime runtime) {
     movedStates = new MovedStates(stateSchema);
     this.kind = kind;
-    this.listener = listener;
+    this.runtime = runtime;
     isParallel = kind.isParallel();
   }
 
