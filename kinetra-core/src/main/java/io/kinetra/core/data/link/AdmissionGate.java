@@ -29,20 +29,13 @@ final class AdmissionGate {
   private static final int MAX_TURN_LEVEL = 4 * AdmitShare.LEVELS_PER_HALVING;
 
   private final LinkTable table;
-  private final LinkConfig config;
   private final Loopback loopback;
   private final RoutedStreams routed;
   private final RouterSelector selector;
   private int turnLevel;
 
-  AdmissionGate(
-      LinkTable table,
-      LinkConfig config,
-      Loopback loopback,
-      RoutedStreams routed,
-      RouterSelector selector) {
+  AdmissionGate(LinkTable table, Loopback loopback, RoutedStreams routed, RouterSelector selector) {
     this.table = table;
-    this.config = config;
     this.loopback = loopback;
     this.routed = routed;
     this.selector = selector;
@@ -93,15 +86,16 @@ final class AdmissionGate {
     if (queuedBytes <= EMPTY_QUEUE_BYTES) {
       return length <= EMPTY_QUEUE_BYTES || !isNodeBacklogged();
     }
-    long reservedBytes = length <= EMPTY_QUEUE_BYTES ? 0 : config.peerQueueBytes() / 8;
-    return queuedBytes + length + reservedBytes <= config.peerQueueBytes()
-        && table.counters.queuedBytes + length + reservedBytes <= config.totalQueueBytes();
+    long reservedBytes = length <= EMPTY_QUEUE_BYTES ? 0 : table.config.peerQueueBytes() / 8;
+    return queuedBytes + length + reservedBytes <= table.config.peerQueueBytes()
+        && table.counters.queuedBytes + length + reservedBytes <= table.config.totalQueueBytes();
   }
 
   boolean isBacklogged(int slot) {
     long queuedBytes = getQueuedBytes(slot);
     return queuedBytes > EMPTY_QUEUE_BYTES
-        && (queuedBytes > PEER_BACKLOG_FACTOR * config.peerQueueBytes() || isNodeBacklogged());
+        && (queuedBytes > PEER_BACKLOG_FACTOR * table.config.peerQueueBytes()
+            || isNodeBacklogged());
   }
 
   private int getLevel(int slot, @Nullable Link firstLink) {
@@ -127,7 +121,7 @@ final class AdmissionGate {
     if (level <= ONE_WAY_LEVEL_OFFSET) {
       return true;
     }
-    long burstBytes = config.peerQueueBytes() / table.getState().view().getMemberCount();
+    long burstBytes = table.config.peerQueueBytes() / table.getState().view().getMemberCount();
     return table
         .getGate(slot)
         .tryAdmitOneWay(table.nowNanos, level - ONE_WAY_LEVEL_OFFSET, length, burstBytes);
@@ -154,6 +148,6 @@ final class AdmissionGate {
   }
 
   private boolean isNodeBacklogged() {
-    return table.counters.queuedBytes > TOTAL_BACKLOG_FACTOR * config.totalQueueBytes();
+    return table.counters.queuedBytes > TOTAL_BACKLOG_FACTOR * table.config.totalQueueBytes();
   }
 }

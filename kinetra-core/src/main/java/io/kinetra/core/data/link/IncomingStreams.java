@@ -18,19 +18,15 @@ final class IncomingStreams {
   private static final int SEGMENT_OVERHEAD_BYTES = 32;
 
   private final LinkTable table;
-  private final LinkConfig config;
-  private final LinkListener listener;
   private final MachineRouter router;
   private final WireReader segmentReader = new WireReader();
   private final WireReader messageReader = new WireReader();
   private long bufferedBytes;
   private long partialMessageBytes;
 
-  IncomingStreams(LinkTable table, LinkConfig config, LinkListener listener, MachineRouter router) {
+  IncomingStreams(LinkTable table, MachineRouter router) {
     this.router = router;
     this.table = table;
-    this.config = config;
-    this.listener = listener;
   }
 
   /**
@@ -101,12 +97,12 @@ final class IncomingStreams {
 
   private long getAckDelayNanos(Link link, AckMode ackMode) {
     if (ackMode == AckMode.LAZY) {
-      return config.lazyAckDelayNanos();
+      return table.config.lazyAckDelayNanos();
     }
     if (ackMode == AckMode.IMMEDIATE && link.trunk != null) {
-      return config.routerFlushDelayNanos(); // Frames in the other direction will carry it.
+      return table.config.routerFlushDelayNanos(); // Frames in the other direction will carry it.
     }
-    return ackMode == AckMode.DELAYED ? config.ackDelayNanos() : 0;
+    return ackMode == AckMode.DELAYED ? table.config.ackDelayNanos() : 0;
   }
 
   private void handleSegment(Link link, int sequence, byte[] buffer, int offset, int length) {
@@ -123,7 +119,7 @@ final class IncomingStreams {
   }
 
   private void bufferSegment(Link link, int sequence, byte[] buffer, int offset, int length) {
-    if (bufferedBytes + length + SEGMENT_OVERHEAD_BYTES > config.receiveBufferBytes()) {
+    if (bufferedBytes + length + SEGMENT_OVERHEAD_BYTES > table.config.receiveBufferBytes()) {
       return;
     }
     if (link.bufferedSegments == null) {
@@ -172,7 +168,7 @@ final class IncomingStreams {
   /** One message is always admitted, so that a limit below its length cannot block it for ever. */
   private boolean hasReassemblyCapacity(int messageLength) {
     return partialMessageBytes == 0
-        || partialMessageBytes + messageLength <= config.receiveBufferBytes();
+        || partialMessageBytes + messageLength <= table.config.receiveBufferBytes();
   }
 
   private void startMessage(Link link, byte[] buffer, int recordOffset) {
@@ -221,6 +217,7 @@ final class IncomingStreams {
 
   private void deliverMessage(Link link, byte[] buffer, int offset, int length) {
     table.counters.receivedMessageCount++;
-    listener.onMessage(link.slot, link.peerRefutation, messageReader.wrap(buffer, offset, length));
+    table.listener.onMessage(
+        link.slot, link.peerRefutation, messageReader.wrap(buffer, offset, length));
   }
 }

@@ -25,8 +25,8 @@ public final class LinkLayer implements Loop {
 
   private static final long RANDOM_STREAM_LABEL = 0x6C696E6BL;
 
-  private final LinkTable table = new LinkTable();
-  private final Transport transport;
+  private final LinkTable table;
+
   private final EventSink events;
   private final Loopback loopback;
   private final OutgoingStreams outgoing;
@@ -43,26 +43,23 @@ public final class LinkLayer implements Loop {
       Transport transport,
       LinkListener listener,
       EventSink events) {
-    this.transport = transport;
-    LinkConfig linkConfig = LinkConfig.from(config);
+    table = new LinkTable(LinkConfig.from(config), transport, listener);
     this.events = events;
     SeededRandom random = identity.createRandom(RANDOM_STREAM_LABEL);
-    PathRouter router =
-        new PathRouter(table, transport, events, random, linkConfig.isRelayEnabled());
+    PathRouter router = new PathRouter(table, events, random);
     loopback = new Loopback(listener);
     outgoing =
         new OutgoingStreams(
             table,
-            linkConfig,
             slot -> {
               if (isStalled(slot)) {
                 listener.onStalled(slot);
               }
             });
-    selector = new RouterSelector(table, outgoing, transport, linkConfig);
-    routed = new RoutedStreams(table, outgoing, selector, linkConfig, listener);
-    gate = new AdmissionGate(table, linkConfig, loopback, routed, selector);
-    incoming = new IncomingStreams(table, linkConfig, listener, routed.getRouter());
+    selector = new RouterSelector(table, outgoing);
+    routed = new RoutedStreams(table, outgoing, selector);
+    gate = new AdmissionGate(table, loopback, routed, selector);
+    incoming = new IncomingStreams(table, routed.getRouter());
     assembler = new DatagramAssembler(table, outgoing, router);
     receiver = new DatagramReceiver(table, incoming, outgoing, router);
   }
@@ -209,7 +206,7 @@ public final class LinkLayer implements Loop {
   @Override
   public void poll(long nowNanos) {
     table.nowNanos = nowNanos;
-    table.backlog.addTurn(nowNanos, transport.hasUnreadInput());
+    table.backlog.addTurn(nowNanos, table.transport.hasUnreadInput());
     if (!table.getState().isLeased(nowNanos)) {
       return;
     }

@@ -3,6 +3,7 @@ package io.kinetra.core.data.link;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
 import io.kinetra.core.timer.DeadlineHeap;
+import io.kinetra.core.transport.Transport;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -14,6 +15,9 @@ final class LinkTable {
   /** Separates retransmission timers and prompt acks from lazy acks and backed-off probes. */
   private static final long NEAR_HORIZON_NANOS = 64_000_000;
 
+  final LinkConfig config;
+  final Transport transport;
+  final LinkListener listener;
   final LinkCounters counters = new LinkCounters();
 
   final BufferPool pool = new BufferPool();
@@ -41,6 +45,12 @@ final class LinkTable {
 
   private final Int2ObjectOpenHashMap<RetryBudget> budgetsByMachine = new Int2ObjectOpenHashMap<>();
   private ClusterState state = ClusterState.INITIAL;
+
+  LinkTable(LinkConfig config, Transport transport, LinkListener listener) {
+    this.config = config;
+    this.transport = transport;
+    this.listener = listener;
+  }
 
   ClusterState getState() {
     return state;

@@ -12,13 +12,12 @@ import java.util.List;
 final class MachineTable {
   static final int NO_MACHINE = -1;
 
-  private final Int2IntOpenHashMap machinesById = new Int2IntOpenHashMap();
   private final List<IntArrayList> slotsByMachine = new ArrayList<>();
   private final short[] machinesBySlot;
   private final byte[] aliasesBySlot;
 
   MachineTable(View view) {
-    machinesById.defaultReturnValue(NO_MACHINE);
+    Int2IntOpenHashMap machinesById = new Int2IntOpenHashMap();
     machinesBySlot = new short[view.getSlotCount()];
     aliasesBySlot = new byte[view.getSlotCount()];
     Arrays.fill(machinesBySlot, (short) NO_MACHINE);
@@ -26,10 +25,10 @@ final class MachineTable {
       if (!view.isOccupied(slot)) {
         continue;
       }
-      if (machinesById.putIfAbsent(view.getMachineId(slot), slotsByMachine.size()) == NO_MACHINE) {
+      int machine = machinesById.computeIfAbsent(view.getMachineId(slot), id -> getMachineCount());
+      if (machine == getMachineCount()) {
         slotsByMachine.add(new IntArrayList());
       }
-      int machine = findMachineById(view.getMachineId(slot));
       machinesBySlot[slot] = (short) machine;
       aliasesBySlot[slot] = (byte) (slotsByMachine.get(machine).size() % Frames.ALIAS_COUNT);
       slotsByMachine.get(machine).add(slot);
@@ -38,10 +37,6 @@ final class MachineTable {
 
   int getMachineCount() {
     return slotsByMachine.size();
-  }
-
-  int findMachineById(int machineId) {
-    return machinesById.get(machineId);
   }
 
   /**

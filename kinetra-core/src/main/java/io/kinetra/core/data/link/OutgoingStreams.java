@@ -35,15 +35,13 @@ final class OutgoingStreams {
   private static final int SHARED_WINDOW_BYTES = 2 << 20;
 
   private final LinkTable table;
-  private final LinkConfig config;
   private final IntConsumer stallHandler;
   private final ArrayDeque<SendQueue> spareQueues = new ArrayDeque<>();
   private final BitSet queuedSlots = new BitSet();
   private int windowLimitedLinkCount;
 
-  OutgoingStreams(LinkTable table, LinkConfig config, IntConsumer stallHandler) {
+  OutgoingStreams(LinkTable table, IntConsumer stallHandler) {
     this.table = table;
-    this.config = config;
     this.stallHandler = stallHandler;
   }
 
@@ -58,7 +56,7 @@ final class OutgoingStreams {
 
   /** Large messages leave part of a link's queue free, so they do not displace frames. */
   boolean hasRoomForFrame(Link hop) {
-    return hop.getQueuedBytes() < config.peerQueueBytes();
+    return hop.getQueuedBytes() < table.config.peerQueueBytes();
   }
 
   /** Queues a frame, which on a trunk may wait for others to fill its datagram. */
@@ -82,7 +80,7 @@ final class OutgoingStreams {
 
   /** Notes a new segment. A trunk's next datagram is then either full or a flush delay later. */
   void startHold(Link link) {
-    link.holdEndNanos = table.nowNanos + config.routerFlushDelayNanos();
+    link.holdEndNanos = table.nowNanos + table.config.routerFlushDelayNanos();
   }
 
   private SendQueue getOrCreateQueue(Link link) {
@@ -189,14 +187,14 @@ final class OutgoingStreams {
       return Link.NEVER;
     }
     if (queue.urgentSegmentCount == 0) {
-      return queue.timerStartNanos + config.lazyAckDelayNanos() + getTimeoutNanos(link);
+      return queue.timerStartNanos + table.config.lazyAckDelayNanos() + getTimeoutNanos(link);
     }
     long deadlineNanos = queue.timerStartNanos + getProbeIntervalNanos(link, queue);
     if (isSilent(queue) && !link.isStalled) {
       long earliestNanos = queue.timerStartNanos + getTimeoutNanos(link);
       return Math.min(
           deadlineNanos,
-          Math.max(earliestNanos, queue.waitStartNanos + config.stallTimeoutNanos()));
+          Math.max(earliestNanos, queue.waitStartNanos + table.config.stallTimeoutNanos()));
     }
     return deadlineNanos;
   }
@@ -205,7 +203,7 @@ final class OutgoingStreams {
   void handleTimeout(long nowNanos, Link link, SendQueue queue) {
     markUrgent(nowNanos, queue);
     boolean isStalled =
-        isSilent(queue) && nowNanos - queue.waitStartNanos >= config.stallTimeoutNanos();
+        isSilent(queue) && nowNanos - queue.waitStartNanos >= table.config.stallTimeoutNanos();
     queue.timerStartNanos = nowNanos;
     queue.isBackoffSuspended = false;
     queue.probeCount++;
@@ -246,7 +244,7 @@ final class OutgoingStreams {
   }
 
   private long getTimeoutNanos(Link link) {
-    long timeoutNanos = link.path.getRetransmissionTimeoutNanos(config.ackDelayNanos());
+    long timeoutNanos = link.path.getRetransmissionTimeoutNanos(table.config.ackDelayNanos());
     if (table.isEitherEndSlow(link.slot)) {
       return Math.max(timeoutNanos, MIN_SHEDDING_TIMEOUT_NANOS);
     }

@@ -37,31 +37,22 @@ final class PathRouter {
   private static final int RELAY_STRIDE = 1_000_003;
 
   private final LinkTable table;
-  private final Transport transport;
   private final EventSink events;
   private final SeededRandom random;
-  private final boolean isRelayEnabled;
   private final WireWriter streamWriter = new WireWriter(Transport.MAX_DATAGRAM_LENGTH);
   private final WireWriter routingWriter = new WireWriter(0);
   private final WireWriter halfWriter = new WireWriter(0);
   private long halfCount;
   private int lastAdoptedRelaySlot = -1;
 
-  PathRouter(
-      LinkTable table,
-      Transport transport,
-      EventSink events,
-      SeededRandom random,
-      boolean isRelayEnabled) {
+  PathRouter(LinkTable table, EventSink events, SeededRandom random) {
     this.table = table;
-    this.transport = transport;
     this.events = events;
     this.random = random;
-    this.isRelayEnabled = isRelayEnabled;
   }
 
   boolean isSharingMemory(Link link) {
-    return transport.isSharingMemory(table.getState().view().getAddress(link.slot));
+    return table.transport.isSharingMemory(table.getState().view().getAddress(link.slot));
   }
 
   /** Returns the writer, after the envelope, whose content {@link #sendStream} sends. */
@@ -182,7 +173,7 @@ final class PathRouter {
   private int chooseRelay(Link link, SendQueue queue) {
     ClusterState state = table.getState();
     // The failure detector has already tried indirect paths to a peer that it marks dead.
-    if (!isRelayEnabled || state.deadSlots().contains(link.slot)) {
+    if (!table.config.isRelayEnabled() || state.deadSlots().contains(link.slot)) {
       return -1;
     }
     if (queue.triedRelaySlot != lastAdoptedRelaySlot && isRelayCandidate(lastAdoptedRelaySlot)) {
@@ -240,6 +231,6 @@ final class PathRouter {
   private void transmit(int slot, WireWriter writer) {
     View view = table.getState().view();
     table.counters.sentDatagramCount++;
-    transport.send(view.getAddress(slot), writer.getBuffer(), 0, writer.getLength());
+    table.transport.send(view.getAddress(slot), writer.getBuffer(), 0, writer.getLength());
   }
 }

@@ -46,7 +46,6 @@ final class RoutedStreams implements MachineRouter.Listener {
   private static final long DIRECT_NANOS = 10_000_000_000L;
 
   private final LinkTable table;
-  private final LinkListener listener;
   private final RouterSelector selector;
   private final ShareRelay shares;
   private final RouterDemand demand;
@@ -58,17 +57,11 @@ final class RoutedStreams implements MachineRouter.Listener {
   private long tickCount;
   private long nextLinkTestTick;
 
-  RoutedStreams(
-      LinkTable table,
-      OutgoingStreams outgoing,
-      RouterSelector selector,
-      LinkConfig config,
-      LinkListener listener) {
+  RoutedStreams(LinkTable table, OutgoingStreams outgoing, RouterSelector selector) {
     this.table = table;
-    this.listener = listener;
     this.selector = selector;
     shares = new ShareRelay(table, outgoing, selector);
-    demand = new RouterDemand(table, selector, config);
+    demand = new RouterDemand(table, selector);
     router = new MachineRouter(table, outgoing, selector, shares, this);
     sender = new RoutedSender(table, outgoing, selector, router, this::startTicks);
   }
@@ -246,7 +239,7 @@ final class RoutedStreams implements MachineRouter.Listener {
       stream.nextReceiveSequence++;
       stream.isRepeatRequested = false;
       table.counters.receivedMessageCount++;
-      listener.onMessage(stream.getSlot(), refutation, message);
+      table.listener.onMessage(stream.getSlot(), refutation, message);
     }
   }
 
@@ -294,7 +287,7 @@ final class RoutedStreams implements MachineRouter.Listener {
     }
     if (recovery.tickCount++ % TICKS_PER_SECOND == STALL_TICK_COUNT) {
       recovery.isStalled = true;
-      listener.onStalled(stream.getSlot());
+      table.listener.onStalled(stream.getSlot());
     }
     if (recovery.isStalled
         && recovery.testEndPosition == 0

@@ -28,10 +28,10 @@ final class RouterDemand {
   /** The count at which this epoch's demand is next examined. */
   private int decisionCount;
 
-  RouterDemand(LinkTable table, RouterSelector selector, LinkConfig config) {
+  RouterDemand(LinkTable table, RouterSelector selector) {
     this.table = table;
     this.selector = selector;
-    threshold = config.routerThreshold();
+    threshold = table.config.routerThreshold();
   }
 
   boolean isActive() {

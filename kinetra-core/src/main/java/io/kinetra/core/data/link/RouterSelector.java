@@ -2,7 +2,6 @@ package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.View;
-import io.kinetra.core.transport.Transport;
 import io.kinetra.core.wire.link.Frames;
 import io.kinetra.core.wire.link.StreamHeader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -44,8 +43,6 @@ final class RouterSelector {
 
   private final LinkTable table;
   private final OutgoingStreams outgoing;
-  private final Transport transport;
-  private final LinkConfig config;
   private final WireWriter testFrame = new WireWriter(1).writeByte(Frames.NODE_SHARES);
   private View view = View.EMPTY;
   private @Nullable MachineTable machines;
@@ -57,12 +54,9 @@ final class RouterSelector {
   private long nextReviewNanos;
   private long ownMachineBehindEndNanos;
 
-  RouterSelector(
-      LinkTable table, OutgoingStreams outgoing, Transport transport, LinkConfig config) {
+  RouterSelector(LinkTable table, OutgoingStreams outgoing) {
     this.table = table;
     this.outgoing = outgoing;
-    this.transport = transport;
-    this.config = config;
   }
 
   /**
@@ -223,7 +217,7 @@ final class RouterSelector {
       long promptNanos =
           StreamHeader.toNanos(router.path.getMinRttTicks()) * 3 / 2
               + SLACK_NANOS
-              + (candidate.trunk == null ? 0 : config.routerFlushDelayNanos());
+              + (candidate.trunk == null ? 0 : table.config.routerFlushDelayNanos());
       router.trial = null;
       router.nextTrialNanos = table.nowNanos + TRIAL_INTERVAL_NANOS;
       return router.isStalled
@@ -276,7 +270,7 @@ final class RouterSelector {
   /** Returns the router that is dealt to {@code otherMachine}, and then the other members. */
   private int getCandidate(int machine, int otherMachine, int attempt) {
     IntArrayList slots = getMachines().getSlots(machine);
-    int routerCount = (slots.size() - 1) / config.nodesPerRouter() + 1;
+    int routerCount = (slots.size() - 1) / table.config.nodesPerRouter() + 1;
     int firstIndex = (machine + otherMachine) % routerCount;
     return slots.getInt(
         attempt == 0 ? firstIndex : (routerCount + firstIndex + attempt - 1) % slots.size());
@@ -294,6 +288,7 @@ final class RouterSelector {
   }
 
   private boolean isLocal(int slot) {
-    return slot == table.getState().selfSlot() || transport.isSharingMemory(view.getAddress(slot));
+    return slot == table.getState().selfSlot()
+        || table.transport.isSharingMemory(view.getAddress(slot));
   }
 }
