@@ -22,11 +22,9 @@ import it.unimi.dsi.fastutil.objects.ObjectArrayList;
  * layer acts as if paused: it accepts, sends and delivers nothing, and its queues stay intact.
  */
 public final class LinkLayer implements Loop {
-
   private static final long RANDOM_STREAM_LABEL = 0x6C696E6BL;
 
   private final LinkTable table;
-
   private final EventSink events;
   private final Loopback loopback;
   private final OutgoingStreams outgoing;

@@ -19,7 +19,6 @@ final class LinkTable {
   final Transport transport;
   final LinkListener listener;
   final LinkCounters counters = new LinkCounters();
-
   final BufferPool pool = new BufferPool();
   final BacklogMonitor backlog = new BacklogMonitor(counters);
 
@@ -81,18 +80,12 @@ final class LinkTable {
   }
 
   private RetryBudget getBudget(int slot) {
-    View view = state.view();
-    int machineId = view.getMachineId(slot);
-    RetryBudget budget = budgetsByMachine.get(machineId);
-    if (budget == null) {
-      budget = new RetryBudget();
-      for (int other = 0; other < view.getSlotCount(); other++) {
-        budget.nodeCount += view.isOccupied(other) && view.getMachineId(other) == machineId ? 1 : 0;
-      }
-      budget.updateRate(view.getMemberCount());
-      budgetsByMachine.put(machineId, budget);
+    int machineId = state.view().getMachineId(slot);
+    if (!budgetsByMachine.containsKey(machineId)) {
+      budgetsByMachine.put(machineId, new RetryBudget());
+      updateBudgets();
     }
-    return budget;
+    return budgetsByMachine.get(machineId);
   }
 
   /** Makes {@code link} wait for its retry budget, or ends the wait and wakes the next link. */

@@ -5,8 +5,6 @@ import io.kinetra.core.wire.link.AckMode;
 import io.kinetra.core.wire.link.Records;
 import io.kinetra.core.wire.link.StreamHeader;
 import java.util.ArrayDeque;
-import java.util.BitSet;
-import java.util.Objects;
 import java.util.function.IntConsumer;
 
 /**
@@ -37,7 +35,6 @@ final class OutgoingStreams {
   private final LinkTable table;
   private final IntConsumer stallHandler;
   private final ArrayDeque<SendQueue> spareQueues = new ArrayDeque<>();
-  private final BitSet queuedSlots = new BitSet();
   private int windowLimitedLinkCount;
 
   OutgoingStreams(LinkTable table, IntConsumer stallHandler) {
@@ -88,7 +85,6 @@ final class OutgoingStreams {
     if (queue == null) {
       queue = spareQueues.isEmpty() ? new SendQueue(table.pool) : spareQueues.pop();
       link.queue = queue;
-      queuedSlots.set(link.slot);
     }
     return queue;
   }
@@ -119,10 +115,12 @@ final class OutgoingStreams {
 
   /** Makes the next probe of every link follow its last one after a single timeout. */
   void suspendBackoffs() {
-    for (int slot = queuedSlots.nextSetBit(0); slot >= 0; slot = queuedSlots.nextSetBit(slot + 1)) {
-      Link link = table.getOrCreateLink(slot);
-      Objects.requireNonNull(link.queue).isBackoffSuspended = true;
-      table.scheduleFlush(link);
+    for (int slot = 0; slot < table.getSlotCount(); slot++) {
+      Link link = table.findLink(slot);
+      if (link != null && link.queue != null) {
+        link.queue.isBackoffSuspended = true;
+        table.scheduleFlush(link);
+      }
     }
   }
 
@@ -156,7 +154,6 @@ final class OutgoingStreams {
     if (queue != null) {
       table.counters.queuedBytes -= queue.getQueuedBytes();
       link.queue = null;
-      queuedSlots.clear(link.slot);
       queue.reset();
       if (spareQueues.size() < MAX_SPARE_QUEUE_COUNT) {
         spareQueues.push(queue);
