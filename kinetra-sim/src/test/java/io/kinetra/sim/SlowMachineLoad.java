@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  */
 final class SlowMachineLoad {
   static final int NODE_COUNT = 16;
-  private static final ActorKind<byte[], Long> KIND = createKind(false);
+  private static final ActorKind<byte[], Long> KIND = createKind(false, () -> {});
 
   private static final int CALLER_COUNT = 8;
   private static final int ACTORS_PER_NODE = 50;
@@ -60,7 +60,7 @@ final class SlowMachineLoad {
     }
   }
 
-  static ActorKind<byte[], Long> createKind(boolean isMovable) {
+  static ActorKind<byte[], Long> createKind(boolean isMovable, Runnable handlerWork) {
     return ActorKind.of(
         "echo",
         Codecs.BYTES,
@@ -70,6 +70,7 @@ final class SlowMachineLoad {
               @Override
               public void onMessage(
                   ActorContext<byte[], Long> context, byte[] message, Reply<Long> reply) {
+                handlerWork.run();
                 reply.send((long) message.length);
               }
 

@@ -18,13 +18,15 @@ class SlowMachineTest {
 
   private SimulatedCluster cluster;
   private boolean isMovable;
+  private Runnable handlerWork = () -> {};
 
   private void startCluster(boolean isRouted) {
     cluster =
         SimulatedCluster.builder(1, SlowMachineLoad.NODE_COUNT)
             .setMachineCount(4)
             .setConfig("link.router_threshold", isRouted ? "0" : "1000000000")
-            .addApplication(builder -> builder.addKind(SlowMachineLoad.createKind(isMovable)))
+            .addApplication(
+                builder -> builder.addKind(SlowMachineLoad.createKind(isMovable, handlerWork)))
             .start();
   }
 
@@ -54,6 +56,25 @@ class SlowMachineTest {
     Report report = cluster.finish();
     assertThat(report.violations()).isEmpty();
     assertThat(report.membership().evictionCount() + report.falseDeathCount()).isZero();
+  }
+
+  /** Such a node reads requests faster than it handles them, so its input does not back up. */
+  @ParameterizedTest(name = "handlerNanos={0}, cpuFactor={1}, excess={2}")
+  @CsvSource({"10000, 20, 3", "10000, 20, 10", "200000, 1, 3", "200000, 1, 10", "50000, 20, 10"})
+  void answersMostOfItsCapacityIfHandlersAreTheLoad(long handlerNanos, int cpuFactor, int excess) {
+    handlerWork = () -> cluster.getProcess(12).spendCpu(handlerNanos);
+    startCluster(false);
+    SlowMachineLoad load = new SlowMachineLoad(cluster, 100, 12);
+    cluster.setCpuFactor(12, cpuFactor);
+    double capacity = load.measureCapacity(64);
+
+    load.setRate(excess * capacity);
+    double answeredPerSecond = load.measure(Duration.ofSeconds(8)).answeredPerSecond();
+    load.setRate(capacity / 3);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(answeredPerSecond).isGreaterThan(0.7 * capacity);
+    assertThat(load.measure(Duration.ofSeconds(1)).answeredShare()).isGreaterThan(0.999);
   }
 
   @ParameterizedTest(name = "hotNode={0}")

@@ -54,6 +54,10 @@ public class Mailbox {
         : !(head instanceof Input.Expiry || head instanceof Input.Update);
   }
 
+  public final boolean isFirstRequest() {
+    return head instanceof Input.Message message && message.isRequest();
+  }
+
   /** Removes the messages and passes each to {@code consumer}. */
   public final void removeMessages(Consumer<Input> consumer) {
     removeMessages(message -> true, consumer);

@@ -58,7 +58,6 @@ final class Admission extends DataComponent {
             && (message.isRequest() ? canAnswerInTime(actor, message) : !hasStandingQueue(actor));
     if (!isAdmitted) {
       actor.hostedKind.overloadedCount++;
-      links.noteRefusal(message.callerSlot);
     }
     return isAdmitted;
   }

@@ -11,6 +11,9 @@ final class Mailboxes extends DataComponent {
   final Mailbox nodeMailbox = new Mailbox();
   final RunQueues runQueues;
 
+  /** The size of all the actors' inputs that were ever released. */
+  long releasedBytes;
+
   /** The size of the actors' inputs that wait or are in a turn. */
   private long byteCount;
 
@@ -57,6 +60,7 @@ final class Mailboxes extends DataComponent {
   /** Stops counting an input that was taken from the mailbox of {@code actor} for good. */
   void release(HostedActor actor, Input input) {
     byteCount -= input.getSize();
+    releasedBytes += input.getSize();
     actor.hostedKind.queuedCount--;
   }
 

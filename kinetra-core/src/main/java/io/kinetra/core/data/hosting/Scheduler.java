@@ -73,6 +73,7 @@ final class Scheduler extends DataComponent implements DirectPort {
   private final Object2ObjectOpenHashMap<Turn, Assignment> assignments =
       new Object2ObjectOpenHashMap<>(0);
   private final ObjectArrayList<Turn> spareTurns = new ObjectArrayList<>(0);
+  private final HandlerBacklog backlog = new HandlerBacklog();
   private final Listener listener;
   final ActorPrefetcher prefetcher;
 
@@ -88,6 +89,7 @@ final class Scheduler extends DataComponent implements DirectPort {
   private boolean hasSerialThread = true;
   private long assignedNanos;
   private long spentNanos;
+  private long owedNanos;
   private long spentMediumNanos;
   private long wallOffsetNanos;
   private long nextWallClockNanos;
@@ -150,12 +152,16 @@ final class Scheduler extends DataComponent implements DirectPort {
   void poll() {
     spentNanos = 0;
     spentMediumNanos = 0;
+    owedNanos =
+        Math.min(backlog.startPoll(time.getNowNanos(), mailboxes.releasedBytes), POLL_BUDGET_NANOS);
     runNodeCallbacks(POLL_BUDGET_NANOS);
     boolean hasBudget = true;
     for (int round = 0; round < MAX_ROUND_COUNT && hasBudget && hasWork(); round++) {
       hasBudget = runTurns(false);
       runNodeCallbacks(POLL_BUDGET_NANOS);
     }
+    links.setHandlerDelay(
+        backlog.finishPoll(spentNanos, runQueues.getMailboxCount(), mailboxes.getByteCount()));
   }
 
   /**
@@ -310,7 +316,7 @@ final class Scheduler extends DataComponent implements DirectPort {
       }
       if (queue.speed != RunQueue.Speed.FAST && queue.isParallel && needsWorker(queue)) {
         startOnWorker(queue);
-      } else if (hasBudget(queue.speed)) {
+      } else if (spentNanos < owedNanos || hasBudget(queue.speed)) {
         runInline(queue);
       } else {
         return false;
@@ -350,6 +356,9 @@ final class Scheduler extends DataComponent implements DirectPort {
       refreshTime();
     }
     ActorMailbox mailbox = runQueues.removeFirst(queue);
+    if (mailbox.isFirstRequest()) {
+      backlog.addWait(mailbox.getDelayNanos(time.getNowNanos()));
+    }
     Turn turn = inlineTurn;
     if (!tryFillTurn(mailbox, turn)) {
       return;

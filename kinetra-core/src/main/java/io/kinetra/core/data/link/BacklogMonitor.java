@@ -28,8 +28,10 @@ final class BacklogMonitor {
   final ShareController node = new ShareController();
   final ShareController network = new ShareController();
 
+  /** The further wait of the node's input in the mailboxes. */
+  long handlerDelayNanos;
+
   private final LinkCounters counters;
-  private final RefusalCost refusals = new RefusalCost();
   private boolean hadUnreadInput;
   private long emptyNanos;
   private long delayNanos;
@@ -51,7 +53,6 @@ final class BacklogMonitor {
   }
 
   void addRoundTrip(long nowNanos, long rttNanos, boolean isRemote, boolean isPeerShedding) {
-    refusals.addDatagram(nowNanos);
     if (!isRemote) {
       localRttNanos = rttNanos;
       return;
@@ -77,7 +78,7 @@ final class BacklogMonitor {
       emptyReceivedCount = counters.receivedMessageCount;
     }
     delayNanos = Math.min(nowNanos - emptyNanos, Math.max(localRttNanos, remoteRttNanos));
-    node.addDelay(nowNanos, Math.max(delayNanos, refusals.finishTurn(nowNanos, counters)));
+    node.addDelay(nowNanos, Math.max(delayNanos, handlerDelayNanos));
     if (isBehind) {
       // A hot node must not close its machine, so it limits others only if they are its load.
       network.addDelay(

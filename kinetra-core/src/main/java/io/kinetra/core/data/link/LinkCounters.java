@@ -18,7 +18,6 @@ final class LinkCounters {
   long forwardedFrameCount;
   long droppedFrameCount;
   long stallChangeCount;
-  long refusedMessageCount;
 
   LinkStatus toStatus(double admitShare) {
     return new LinkStatus(

@@ -153,9 +153,9 @@ public final class LinkLayer implements Loop {
     gate.setTurnNanos(turnNanos);
   }
 
-  /** Notes that a full mailbox has refused a message from the member in {@code slot}. */
-  public void noteRefusal(int slot) {
-    table.counters.refusedMessageCount += slot == table.getState().selfSlot() ? 0 : 1;
+  /** Sets how long requests wait for their handlers after this layer has delivered them. */
+  public void setHandlerDelay(long delayNanos) {
+    table.backlog.handlerDelayNanos = delayNanos;
   }
 
   /** Returns how long all of this node's recent input has waited to be read. */

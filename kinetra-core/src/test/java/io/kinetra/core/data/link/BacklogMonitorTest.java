@@ -52,19 +52,14 @@ class BacklogMonitorTest {
     assertThat(maxNetworkLevel).isGreaterThan(AdmitShare.LEVELS_PER_HALVING);
   }
 
-  @ParameterizedTest(name = "readMicros={0}, isShedding={1}")
-  @CsvSource({"20, false", "800, true"})
-  void shedsOnlyIfTheMailboxesRefusalsTakeMuchOfItsTime(int readMicros, boolean isShedding) {
-    for (int millis = 0; millis < 1_000; millis++) {
-      nowNanos += MILLISECOND;
-      monitor.addRoundTrip(nowNanos - readMicros * 1_000L, MILLISECOND, true, false);
-      monitor.addRoundTrip(nowNanos, MILLISECOND, true, false);
-      counters.receivedMessageCount += 10;
-      counters.refusedMessageCount += 9;
-      monitor.addTurn(nowNanos, false);
-    }
+  @ParameterizedTest(name = "delayMillis={0}, isShedding={1}")
+  @CsvSource({"10, false", "400, true"})
+  void shedsWithAnEmptyInputOnlyIfTheHandlersAreBehind(int delayMillis, boolean isShedding) {
+    monitor.handlerDelayNanos = delayMillis * MILLISECOND;
+    runTurns(1_000, false, millis -> 1);
 
     assertThat(monitor.node.share.getLevel(nowNanos) > 0).isEqualTo(isShedding);
+    assertThat(maxNetworkLevel).as("the share of others' frames").isZero();
   }
 
   @Test
