@@ -1,8 +1,8 @@
 package io.kinetra.core.data.link;
 
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Recycles byte arrays whose lengths are powers of two, and retains a bounded number of bytes. */
 final class BufferPool {
@@ -10,14 +10,9 @@ final class BufferPool {
   private static final int MAX_RETAINED_BYTES = 8 << 20;
   private static final int MAX_RETAINED_COUNT_PER_LENGTH = 64;
 
-  private final List<ObjectArrayList<byte[]>> buffersByShift = new ArrayList<>();
+  private final List<ObjectArrayList<byte[]>> buffersByShift =
+      Stream.generate(ObjectArrayList<byte[]>::new).limit(Integer.SIZE).toList();
   private long retainedBytes;
-
-  BufferPool() {
-    for (int shift = 0; shift < Integer.SIZE; shift++) {
-      buffersByShift.add(new ObjectArrayList<>());
-    }
-  }
 
   /** Returns an array of at least {@code length} bytes, with arbitrary content. */
   byte[] acquire(int length) {

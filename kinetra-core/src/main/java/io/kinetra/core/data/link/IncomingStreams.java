@@ -50,7 +50,6 @@ final class IncomingStreams {
       if (age < 1 || age > StreamHeader.MAX_WINDOW_SEGMENT_COUNT) {
         throw new MalformedMessageException("segment age=" + age + " is outside the window");
       }
-
       Records.validate(reader.getBuffer(), segmentReader.skip(length), length);
     }
   }
@@ -209,9 +208,8 @@ final class IncomingStreams {
     try {
       router.handleFrame(link, messageReader.wrap(buffer, offset, length));
     } catch (MalformedMessageException e) {
-      table
-          .counters
-          .droppedFrameCount++; // No conforming sender produces this; the stream continues.
+      // No conforming sender produces this; the stream continues.
+      table.counters.droppedFrameCount++;
     }
   }
 

@@ -57,7 +57,7 @@ public final class LinkLayer implements Loop {
     selector = new RouterSelector(table, outgoing);
     routed = new RoutedStreams(table, outgoing, selector);
     gate = new AdmissionGate(table, loopback, routed, selector);
-    incoming = new IncomingStreams(table, routed.getRouter());
+    incoming = new IncomingStreams(table, routed.router);
     assembler = new DatagramAssembler(table, outgoing, router);
     receiver = new DatagramReceiver(table, incoming, outgoing, router);
   }

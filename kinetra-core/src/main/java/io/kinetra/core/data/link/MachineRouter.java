@@ -14,17 +14,12 @@ import org.jspecify.annotations.Nullable;
  * cannot go on is dropped, and {@link RoutedStreams} repeats it.
  */
 final class MachineRouter {
-  /** Receives the frames that end at this node. */
-  interface Listener {
-    void onFrame(Link lastHop, long source, WireReader body);
-  }
 
   private final LinkTable table;
   private final OutgoingStreams outgoing;
   private final RouterSelector selector;
   private final ShareRelay shares;
-  private final Listener listener;
-
+  private final RoutedStreams streams;
   private final WireWriter header = new WireWriter(64);
 
   MachineRouter(
@@ -32,13 +27,12 @@ final class MachineRouter {
       OutgoingStreams outgoing,
       RouterSelector selector,
       ShareRelay shares,
-      Listener listener) {
+      RoutedStreams streams) {
     this.shares = shares;
-
     this.table = table;
     this.outgoing = outgoing;
     this.selector = selector;
-    this.listener = listener;
+    this.streams = streams;
   }
 
   /** Handles one frame that {@code link} has delivered. */
@@ -95,7 +89,7 @@ final class MachineRouter {
     if (generation == 0 || generation != state.view().getGeneration(slot)) {
       table.counters.droppedFrameCount++;
     } else if (slot == state.selfSlot()) {
-      listener.onFrame(link, source, body);
+      streams.handleFrame(link, source, body);
     } else {
       shares.subscribe(link);
       forwardFrame(findNextHop(link, slot), source, destination, body);

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * returns to the routers only when that link has delivered everything.
  */
 final class RoutedSender {
-
   /** A stream that retains more messages can fill datagrams by itself, and needs a window. */
   private static final int MAX_RETAINED_COUNT = 128;
 

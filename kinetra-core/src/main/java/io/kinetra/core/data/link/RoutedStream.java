@@ -23,7 +23,7 @@ final class RoutedStream {
   long nextReceiveSequence;
 
   /** Whether messages go over the peer's own link; they do so until that has delivered them all. */
-  boolean isDirect;
+  boolean isDirect = true;
 
   /** Whether a gap at {@link #nextReceiveSequence} has been reported. */
   boolean isRepeatRequested;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A stream whose ack is overdue probes, and repeats only what the answer shows to be missing. If
  * its own link works while the routers stay silent, it continues there.
  */
-final class RoutedStreams implements MachineRouter.Listener {
+final class RoutedStreams {
   private static final long TICK_NANOS = 25_000_000;
 
   /** An ack waits for a message in the other direction for one to two of these periods. */
@@ -45,11 +45,11 @@ final class RoutedStreams implements MachineRouter.Listener {
   /** How long a stream that the routers have failed stays on its own link. */
   private static final long DIRECT_NANOS = 10_000_000_000L;
 
+  final MachineRouter router;
   private final LinkTable table;
   private final RouterSelector selector;
   private final ShareRelay shares;
   private final RouterDemand demand;
-  private final MachineRouter router;
   private final RoutedSender sender;
   private final BitSet recoveringSlots = new BitSet();
   private @Nullable RoutedStream[] streams = new RoutedStream[0];
@@ -64,10 +64,6 @@ final class RoutedStreams implements MachineRouter.Listener {
     demand = new RouterDemand(table, selector);
     router = new MachineRouter(table, outgoing, selector, shares, this);
     sender = new RoutedSender(table, outgoing, selector, router, this::startTicks);
-  }
-
-  MachineRouter getRouter() {
-    return router;
   }
 
   /** Asks at once which messages were lost with a member that has left {@code machineIds}. */
@@ -178,8 +174,8 @@ final class RoutedStreams implements MachineRouter.Listener {
     nextTickNanos = isIdle ? Link.NEVER : table.nowNanos + TICK_NANOS;
   }
 
-  @Override
-  public void onFrame(Link lastHop, long source, WireReader body) {
+  /** Handles a frame that ends at this node. */
+  void handleFrame(Link lastHop, long source, WireReader body) {
     ClusterState state = table.getState();
     int slot = Frames.getSlot(source);
     int generation = Frames.getGeneration(source);
@@ -325,7 +321,6 @@ final class RoutedStreams implements MachineRouter.Listener {
     RoutedStream stream =
         new RoutedStream(
             Frames.createEndpoint(slot, table.getState().view().getGeneration(slot), 0));
-    stream.isDirect = true;
     streams[slot] = stream;
     return stream;
   }

@@ -102,12 +102,7 @@ final class RouterSelector {
 
   /** Returns the number of this machine's members that share memory with this one, itself too. */
   int countLocalMembers() {
-    IntArrayList slots = getLocalSlots();
-    int count = 0;
-    for (int index = 0; index < slots.size(); index++) {
-      count += isLocal(slots.getInt(index)) ? 1 : 0;
-    }
-    return count;
+    return (int) getLocalSlots().intStream().filter(this::isLocal).count();
   }
 
   /** Returns the link for this node's own frames to the member in {@code slot}, if there is one. */
