@@ -2,9 +2,15 @@ package io.kinetra.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
 import io.kinetra.verify.report.Report;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +21,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Overload stays on the host that has it, and ends with the excess. */
 class SlowMachineTest {
   private static final int[] SLOW_NODES = {12, 13, 14, 15};
+  private static final ActorKind<byte[], Long> ON_DEMAND_KIND =
+      ActorKind.of(
+              "on-demand",
+              Codecs.BYTES,
+              Codecs.LONG,
+              () -> (context, message, reply) -> reply.send(0L))
+          .withActivationOnDemand();
 
   private SimulatedCluster cluster;
   private boolean isMovable;
@@ -26,7 +39,10 @@ class SlowMachineTest {
             .setMachineCount(4)
             .setConfig("link.router_threshold", isRouted ? "0" : "1000000000")
             .addApplication(
-                builder -> builder.addKind(SlowMachineLoad.createKind(isMovable, handlerWork)))
+                builder ->
+                    builder
+                        .addKind(SlowMachineLoad.createKind(isMovable, handlerWork))
+                        .addKind(ON_DEMAND_KIND))
             .start();
   }
 
@@ -75,6 +91,43 @@ class SlowMachineTest {
 
     assertThat(answeredPerSecond).isGreaterThan(0.7 * capacity);
     assertThat(load.measure(Duration.ofSeconds(1)).answeredShare()).isGreaterThan(0.999);
+  }
+
+  @Test
+  void restartsTheNamesThatAnOverloadedNodeInheritsWithinSixSeconds() {
+    handlerWork = () -> cluster.getProcess(12).spendCpu(200_000);
+    startCluster(false);
+    List<ActorRef<byte[], Long>> lostRefs = new ArrayList<>();
+    for (int index = 0; index < 2_000; index++) {
+      ActorRef<byte[], Long> ref = ON_DEMAND_KIND.getRef("lost-" + index);
+      if (cluster.ask(0, ref, new byte[100]) instanceof Outcome.Ok<Long> ok
+          && cluster.findNode(ok.host()) == 11) {
+        lostRefs.add(ref);
+      }
+    }
+    assertThat(lostRefs).hasSizeGreaterThan(100);
+    new SlowMachineLoad(cluster, 100, 12).setRate(50_000);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    cluster.crash(11);
+    for (int round = 0; round < 24; round++) {
+      for (ActorRef<byte[], Long> ref : List.copyOf(lostRefs)) {
+        cluster.execute(
+            0,
+            system ->
+                system.ask(
+                    ref,
+                    new byte[100],
+                    outcome -> {
+                      if (outcome instanceof Outcome.Ok) {
+                        lostRefs.remove(ref);
+                      }
+                    }));
+      }
+      cluster.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat(lostRefs).isEmpty();
   }
 
   @ParameterizedTest(name = "hotNode={0}")

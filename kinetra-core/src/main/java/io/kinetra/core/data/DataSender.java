@@ -25,11 +25,15 @@ public final class DataSender {
     return length;
   }
 
-  /** Queues a new message to a name if the link admits it. */
-  public boolean trySendRequest(int slot, Envelope envelope) {
+  /**
+   * Queues a new message to a name if the link admits it.
+   *
+   * @param hasPriority whether a request gets the larger admit share of one-way messages
+   */
+  public boolean trySendRequest(int slot, Envelope envelope, boolean hasPriority) {
     int length = encode(envelope);
     boolean isAdmitted =
-        envelope.type() == DataMessageType.TELL
+        hasPriority || envelope.type() == DataMessageType.TELL
             ? links.tryAdmitOneWay(slot, length)
             : links.tryAdmitRequest(slot, length, envelope.key().getHash());
     if (isAdmitted) {

@@ -1,9 +1,11 @@
 package io.kinetra.core.data.routing;
 
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Chooses the member for a name without a cached route. That is the shard's primary, unless it
@@ -21,6 +23,17 @@ final class DefaultRoutes extends DataComponent {
 
   /** The backups that are tried in turn. Each hosts names that failed over from those before it. */
   private static final int MAX_BACKUP_COUNT = 3;
+
+  /** How long after a view the names of its removed members have priority. */
+  private static final long FAILOVER_NANOS = 3_000_000_000L;
+
+  /** After a larger loss, those names' calls would themselves overload their new primaries. */
+  private static final int MAX_ORPHANED_SHARD_COUNT = ShardTable.SHARD_COUNT / 8;
+
+  /** The shards whose primaries the last such view removed. */
+  private BitSet orphanedShards = new BitSet(0);
+
+  private long failoverEndNanos;
 
   /** The table of the previous view until the current one has settled, and then the empty one. */
   private ShardTable formerShards = ShardTable.EMPTY;
@@ -42,12 +55,34 @@ final class DefaultRoutes extends DataComponent {
     remoteNameExpiryNanos = Arrays.copyOf(remoteNameExpiryNanos, cluster.getView().getSlotCount());
     refusalExpiryNanos = Arrays.copyOf(refusalExpiryNanos, remoteNameExpiryNanos.length);
     detourBudgets = Arrays.copyOf(detourBudgets, remoteNameExpiryNanos.length);
+    BitSet orphaned = new BitSet(0);
     for (int shard = 0; shard < ShardTable.SHARD_COUNT && hasFormerShards(); shard++) {
       int former = previous.getPrimary(shard);
-      if (former != shards.getPrimary(shard) && shards.hasSameMember(former, previous)) {
+      if (!shards.hasSameMember(former, previous)) {
+        orphaned.set(shard);
+      } else if (former != shards.getPrimary(shard)) {
         remoteNameExpiryNanos[shards.getPrimary(shard)] = time.getNowNanos() + GAIN_TIMEOUT_NANOS;
       }
     }
+    if (!orphaned.isEmpty()) {
+      orphanedShards = orphaned;
+      failoverEndNanos =
+          orphaned.cardinality() > MAX_ORPHANED_SHARD_COUNT
+              ? 0
+              : time.getNowNanos() + FAILOVER_NANOS;
+    }
+  }
+
+  /**
+   * Returns whether {@code key} may wait for the shedding member in {@code slot} to restart it. At
+   * that member's admit share, the last such name would wait for seconds.
+   */
+  boolean isFailingOver(ActorKey key, int slot) {
+    return time.getNowNanos() < failoverEndNanos
+        && orphanedShards.get(ShardTable.getShard(key))
+        && slot == cluster.getPrimary(key)
+        && cluster.isShedding(slot)
+        && !cluster.isUnresponsive(slot);
   }
 
   /** Notes that a name in a shard of {@code primary} runs on another member. */

@@ -319,7 +319,7 @@ final class RouteChanges extends DataComponent {
       requests.refuse(request, Refusal.UNAVAILABLE);
       return false;
     }
-    if (!sender.trySendRequest(slot, retry)) {
+    if (!routes.trySend(slot, retry)) {
       if (routes.tryDivert(retry.key(), slot) && isAlone) {
         return tryResendRequest(request, routes.reroute(retry.key(), -1, slot), retry, isAlone);
       }

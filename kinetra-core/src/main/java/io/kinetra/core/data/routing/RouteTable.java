@@ -146,6 +146,11 @@ final class RouteTable extends DataComponent {
     return slot == (cached >= 0 ? cached : defaults.selectSlot(ShardTable.getShard(key)));
   }
 
+  /** Queues a new message for {@code slot} if the link admits it. */
+  boolean trySend(int slot, Envelope envelope) {
+    return sender.trySendRequest(slot, envelope, defaults.isFailingOver(envelope.key(), slot));
+  }
+
   /** Notes that {@code slot} did not admit a message; returns whether that has another route. */
   boolean tryDivert(ActorKey key, int slot) {
     defaults.noteRefusal(slot);

@@ -269,7 +269,7 @@ public final class Router extends DataComponent {
   }
 
   private @Nullable Refusal transmit(int slot, Envelope envelope) {
-    if (sender.trySendRequest(slot, envelope)) {
+    if (routes.trySend(slot, envelope)) {
       return null;
     }
     return cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
