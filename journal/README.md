@@ -22,7 +22,7 @@ present.
 | [leader-hand-over](leader-hand-over.md) | Standbys continue the leader's count, and a degraded leader yields | Yes |
 | [mass-failure-traffic](mass-failure-traffic.md) | A node with a lease leaves a failure to the view | Yes |
 | [leases](leases.md) | Leases pass through one issuer | Yes; the next two entries replaced its votes at several ranks |
-| [leader-election](leader-election.md) | The view alone ranks the candidates | Yes; a successor now continues the leader's count |
+| [leader-election](leader-election.md) | The view alone ranks the candidates | Yes; [leader-hand-over](leader-hand-over.md) extends it |
 | [overlapped-fence](overlapped-fence.md) | The fence runs from the evicted member's last lease | Yes |
 | [available-policy](available-policy.md) | Both policies share one protocol | Yes |
 | [heal-pacing](heal-pacing.md) | The traffic of a split and its heal is paced | Yes, except for the pacing of join requests |
@@ -41,7 +41,7 @@ present.
 | [message-order](message-order.md) | The caller keeps the order across a route change | Yes |
 | [endings](endings.md) | Moves and stops are one mechanism, which waits for one actor's output | Yes |
 | [forwarding](forwarding.md) | A primary forwards requests to the host | No: removed, with no measured gain in CPU time |
-| [moves](moves.md) | Each actor moves by itself, to any node | Yes; a move now waits for its own actor's output, not the node's |
+| [moves](moves.md) | Each actor moves by itself, to any node | Yes; [endings](endings.md) replaced its wait for the whole node's output |
 | [placement](placement.md) | Sampled traffic and a cost model decide moves | Yes |
 | [actor-executors](actor-executors.md) | The data loop owns the mailboxes, and slow turns run on workers | Yes |
 | [derived-codecs](derived-codecs.md) | Derived codecs are compiled, not interpreted | Yes |
