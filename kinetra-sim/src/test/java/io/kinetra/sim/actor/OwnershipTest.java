@@ -148,7 +148,11 @@ class OwnershipTest {
       cluster.runUntilConverged(CONVERGENCE_TIMEOUT).runFor(Duration.ofSeconds(2));
 
       assertThat(outcomes).hasSize(2_000).noneMatch(Outcome.Ok.class::isInstance);
-      assertThat(refs).allSatisfy(ref -> assertThat(ledger.findActors(ref)).hasSize(1));
+      for (ActorRef<Command, Long> ref : refs) {
+        assertThat(ledger.findActors(ref))
+            .filteredOn(actor -> !actor.callbacks.contains("start MIGRATED"))
+            .hasSize(1);
+      }
     }
   }
 

@@ -143,6 +143,7 @@ final class Deliveries extends DataComponent implements LocalReceiver {
     if (envelope.hasFlag(Envelope.NAME_FREE)
         && !mustWait
         && !isPrimary(envelope)
+        && !cluster.isDraining()
         && kinds.canHost(envelope.key())) {
       Refusal refusal = checkStart(envelope);
       if (refusal == null) {

@@ -14,6 +14,7 @@ import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.HostingMessages.Answer;
 import io.kinetra.core.wire.Predecessor;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Further messages bounce until the name is granted, because a claim can be denied.
  */
 public final class Arrivals extends DataComponent {
-  /** From this attempt on, a one-way message waits for its claim, to learn why the start fails. */
-  private static final int MIN_KEPT_ATTEMPT = 8;
+  private static final int MAX_FAILED_NAME_COUNT = 4_096;
 
   /** One activation that waits for its name. */
   private final class Arrival implements PendingStart {
@@ -97,6 +97,10 @@ public final class Arrivals extends DataComponent {
   private final Directory directory;
   private final Registrar<? extends MovableActor> registrar;
   private final Responder responder;
+
+  /** The names whose last delegated start failed. Their next message stays, to learn the reason. */
+  private final ObjectOpenHashSet<ActorKey> failedNames = new ObjectOpenHashSet<>(0);
+
   private long moveCount;
 
   public Arrivals(
@@ -159,7 +163,7 @@ public final class Arrivals extends DataComponent {
   public void startDelegated(BufferedMessage message) {
     Envelope envelope = message.envelope();
     ArrayDeque<BufferedMessage> messages = new ArrayDeque<>(1);
-    if (envelope.type() == DataMessageType.TELL && envelope.attempt() < MIN_KEPT_ATTEMPT) {
+    if (!failedNames.remove(envelope.key()) && envelope.type() == DataMessageType.TELL) {
       responder.bounce(message.slot(), envelope, cluster.getSelfSlot());
     } else {
       messages.add(message);
@@ -167,6 +171,12 @@ public final class Arrivals extends DataComponent {
     boolean isCreation = envelope.type() == DataMessageType.CREATE;
     Consumer<@Nullable Refusal> listener =
         refusal -> {
+          if (failedNames.size() >= MAX_FAILED_NAME_COUNT) {
+            failedNames.clear();
+          }
+          if (refusal == Refusal.START_FAILED) {
+            failedNames.add(envelope.key());
+          }
           if (refusal != null) {
             refuseAll(messages, new Outcome.Refused<>(isCreation ? refusal : Refusal.UNAVAILABLE));
           }
