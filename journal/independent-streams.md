@@ -51,3 +51,10 @@ The nodes ran with only the first compiler and two processors. They now have the
 
 Before their fixes, the new checks found one-way messages dropped in a stall of 1.2 s, 15 confirmed saves lost to a node with another database,
 and an overloaded node that answered 31% of its capacity.
+
+## Open failures
+
+- `routers` with the default compilers saturates 8 cores, and 37 of 11,997 and 60 of 15,230 calls were refused without an evicting fault. With
+  only the first compiler, on an earlier build, none was.
+- Behind PgBouncer a crash of the store lasts 30 s. One or two nodes then reconnected 5 s after the others, and dropped 28 and 10 messages later
+  than the check's 5 s allow. Two earlier runs were clean.
