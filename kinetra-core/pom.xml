@@ -9,6 +9,9 @@
   <artifactId>kinetra-core</artifactId>
   <description>The actor API and the sans-I/O protocol.</description>
 
+  <!-- These tests share no resource, so classes run side by side: one JVM for each 8 cores. -->
+  <properties><forkCount>0.125C</forkCount></properties>
+
   <dependencies>
     <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId></dependency>
     <dependency><groupId>com.dynatrace.hash4j</groupId><artifactId>hash4j</artifactId></dependency>
