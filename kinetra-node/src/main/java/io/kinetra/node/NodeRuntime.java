@@ -425,13 +425,15 @@ final class NodeRuntime {
 
   private final class DataOwner implements DataDriver.Owner {
     @Override
-    public void submitCommand(ControlCommand command) {
-      if (command instanceof ControlCommand.SetStoreId request
-          && request.storeId() > StoreIds.UNIDENTIFIED) {
-        ownStoreId = request.storeId();
-        checkStoreId();
+    public void submitCommands(List<ControlCommand> commands) {
+      for (ControlCommand command : commands) {
+        if (command instanceof ControlCommand.SetStoreId request
+            && request.storeId() > StoreIds.UNIDENTIFIED) {
+          ownStoreId = request.storeId();
+          checkStoreId();
+        }
       }
-      control.submitCommand(command);
+      control.submitCommands(commands);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeIdentity;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Constructs the {@link ControlLoop} and passes other threads' inputs to it. */
@@ -46,12 +47,19 @@ public final class ControlDriver {
 
   /** Queues {@code command} from any thread. */
   public void submitCommand(ControlCommand command) {
+    submitCommands(List.of(command));
+  }
+
+  /** Queues {@code commands} from any thread, and wakes the loop at most once. */
+  public void submitCommands(List<ControlCommand> commands) {
     stack
         .getEventLoop()
         .submitProtocolInput(
             nowNanos -> {
-              observer.onCommand(nowNanos, command);
-              loop.handleCommand(nowNanos, command);
+              for (ControlCommand command : commands) {
+                observer.onCommand(nowNanos, command);
+                loop.handleCommand(nowNanos, command);
+              }
             });
   }
 

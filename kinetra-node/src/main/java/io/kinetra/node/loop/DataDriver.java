@@ -37,7 +37,7 @@ public final class DataDriver {
 
   /** The node around the loop; any thread may call it. */
   public interface Owner {
-    void submitCommand(ControlCommand command);
+    void submitCommands(List<ControlCommand> commands);
 
     /** Stops the node as in a crash. */
     void fail(Throwable failure);
@@ -204,9 +204,12 @@ public final class DataDriver {
   }
 
   private final class Output implements DataOutput, ActorThreads.Listener, HeapMonitor.Listener {
+    private final CommandBatcher commands =
+        new CommandBatcher(DataDriver.this::submitInput, owner::submitCommands);
+
     @Override
     public void sendCommand(ControlCommand command) {
-      owner.submitCommand(command);
+      commands.add(command);
     }
 
     @Override

@@ -99,7 +99,7 @@ public final class JvmLauncher implements AutoCloseable {
    * overrides}.
    */
   public static List<String> chooseNodeOptions(int nodeCount, List<String> overrides) {
-    boolean isCrowded = nodeCount > Runtime.getRuntime().availableProcessors();
+    boolean isCrowded = nodeCount > 2 * Runtime.getRuntime().availableProcessors();
     return Stream.concat(isCrowded ? CROWDED_OPTIONS.stream() : Stream.empty(), overrides.stream())
         .toList();
   }
