@@ -167,10 +167,11 @@ final class Deliveries extends DataComponent implements LocalReceiver {
 
   /**
    * Has a name that starts on demand start elsewhere if this node sheds load and another does not.
+   * Routers that are behind are no reason: every later redirect would pass through them.
    */
   private boolean tryShedStart(Delivery message) {
     Envelope envelope = message.envelope;
-    if (!cluster.isShedding(cluster.getSelfSlot())
+    if (!links.isOverloaded()
         || envelope.type() == DataMessageType.CREATE
         || checkStart(envelope) != null) {
       return false;
