@@ -28,6 +28,7 @@ present.
 | [heal-pacing](heal-pacing.md) | The traffic of a split and its heal is paced | Yes, except for the pacing of join requests |
 | [automatic-recovery](automatic-recovery.md) | Member ids on disk let a cluster recover by itself | Yes |
 | [restart-without-lease-wait](restart-without-lease-wait.md) | A file lock proves that a predecessor has ended | Yes |
+| [wire-layouts](wire-layouts.md) | A message's record defines its bytes | Yes |
 | [wire-versions](wire-versions.md) | The view holds the active wire version | Yes |
 
 ## Names, actors and moves
@@ -57,6 +58,7 @@ present.
 | [retry-budget](retry-budget.md) | Probes are budgeted for each machine | Yes |
 | [load-shedding](load-shedding.md) | Senders shed load by their round trips | No: replaced by [admit-share](admit-share.md) |
 | [admit-share](admit-share.md) | The receiver measures its backlog, and the senders refuse | Yes |
+| [slow-machine](slow-machine.md) | A backlog in the mailboxes also lowers the admit share | Yes |
 | [shared-datagrams](shared-datagrams.md) | A separate process bundles a machine's datagrams | No: replaced by [machine-routers](machine-routers.md) |
 | [machine-routers](machine-routers.md) | Some nodes of a machine forward for the others | Yes; [admit-share](admit-share.md) changed when one is replaced |
 | [shared-memory](shared-memory.md) | A ring for each pair of nodes on a machine | Yes |
