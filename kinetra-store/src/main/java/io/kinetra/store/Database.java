@@ -6,6 +6,7 @@ import io.kinetra.api.Service;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -52,7 +53,7 @@ final class Database implements Service, AutoCloseable {
 
   <T> T execute(Operation<T> operation) throws SQLException {
     long startNanos = System.nanoTime();
-    try (Connection connection = getDataSource().getConnection()) {
+    try (Connection connection = getConnection()) {
       T result = executeOn(connection, operation);
       monitor.recordSuccess(System.nanoTime() - startNanos);
       return result;
@@ -123,6 +124,27 @@ final class Database implements Service, AutoCloseable {
     }
   }
 
+  private Connection getConnection() throws Exception {
+    DataSource source = getDataSource();
+    try {
+      return source.getConnection();
+    } catch (SQLTransientConnectionException timeout) {
+      discardIfEmpty(source);
+      throw timeout;
+    }
+  }
+
+  /** Only a new pool restarts HikariCP's backoff, which otherwise grows to 5 s in an outage. */
+  private synchronized void discardIfEmpty(DataSource source) {
+    if (ownsPool
+        && source.equals(dataSource)
+        && source instanceof HikariDataSource pool
+        && pool.getHikariPoolMXBean().getTotalConnections() == 0) {
+      dataSource = null;
+      startDaemon(pool::close);
+    }
+  }
+
   private synchronized DataSource getDataSource() throws Exception {
     if (isClosed) {
       throw new IllegalStateException("the store is closed");
@@ -161,7 +183,7 @@ final class Database implements Service, AutoCloseable {
   }
 
   private static void startDaemon(Runnable task) {
-    Thread thread = new Thread(task, "kinetra-store-probe");
+    Thread thread = new Thread(task, "kinetra-store-recovery");
     thread.setDaemon(true);
     thread.start();
   }

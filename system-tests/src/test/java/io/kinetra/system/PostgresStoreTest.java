@@ -13,6 +13,8 @@ import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
 import io.kinetra.store.CheckpointStore.Writer;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.sql.Connection;
@@ -160,6 +162,30 @@ class PostgresStoreTest {
                 .executeQuery("SELECT count(*) FROM pg_prepared_statements")) {
       rows.next();
       return rows.getInt(1);
+    }
+  }
+
+  /** The pool's own backoff would make one attempt after 5.1 s, and the next after 10.1 s. */
+  @Test
+  void triesToConnectEveryTwoSecondsThroughALongOutage() throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        JdbcCheckpointStore store =
+            JdbcCheckpointStore.open(
+                "jdbc:postgresql://127.0.0.1:" + server.getLocalPort() + "/test")) {
+      executor.submit(
+          () -> {
+            while (!server.isClosed()) {
+              catchThrowableOfType(SQLException.class, () -> save(store, "a", 1));
+            }
+          });
+      server.accept().close();
+      long startNanos = System.nanoTime();
+      for (long lastNanos = startNanos;
+          lastNanos - startNanos < 8_000_000_000L;
+          lastNanos = System.nanoTime()) {
+        server.accept().close();
+        assertThat(System.nanoTime() - lastNanos).isLessThan(3_500_000_000L);
+      }
     }
   }
 
