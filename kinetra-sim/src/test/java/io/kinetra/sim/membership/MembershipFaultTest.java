@@ -9,6 +9,7 @@ import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.report.Report;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,18 +18,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MembershipFaultTest {
   private static final String LIGHT_LOAD = "{actors: 600, rate: 20, lookup_rate: 2}";
 
+  /** Whether an evicted node has paused recently, and so does not count as healthy, is random. */
   @Test
   void naiveSettingsEvictLiveNodes() {
-    Report report = runShortCascade("cascade-naive.yaml");
+    List<Report> reports =
+        Stream.of(1, 2, 3)
+            .parallel()
+            .map(seed -> runShortCascade("cascade-naive.yaml", seed))
+            .toList();
 
-    assertThat(report.falseDeathCount()).isPositive();
-    assertThat(report.membership().healthyEvictionCount()).isPositive();
-    assertThat(report.overlapCount()).isZero();
+    for (Report report : reports) {
+      assertThat(report.falseDeathCount()).isPositive();
+      assertThat(report.membership().evictionCount()).isPositive();
+      assertThat(report.overlapCount()).isZero();
+    }
+    assertThat(reports)
+        .map(report -> report.membership().healthyEvictionCount())
+        .anyMatch(count -> count > 0);
   }
 
   @Test
   void defaultSettingsSurviveTheCascade() {
-    assertEvictionCount(runShortCascade("cascade-5-percent.yaml"), 0);
+    assertEvictionCount(runShortCascade("cascade-5-percent.yaml", 1), 0);
   }
 
   @Test
@@ -99,9 +110,10 @@ class MembershipFaultTest {
   }
 
   /** With 200 nodes, the pauses of the fleet-size scenario are five times as frequent per node. */
-  private static Report runShortCascade(String fileName) {
+  private static Report runShortCascade(String fileName, long seed) {
     List<String> assignments =
         List.of(
+            "seed=" + seed,
             "cluster.nodes=200",
             "workload.actors=2000",
             "duration=62s",
