@@ -257,7 +257,7 @@ final class Colocation extends DataComponent {
       return;
     }
     int target = slot;
-    if (!hasTargetRoom || !mover.canMove(actor, slot)) {
+    if (!hasTargetRoom || !mover.canMoveToPeer(actor, slot)) {
       target =
           isOnThisMachine(slot) || cluster.isUnresponsive(slot) ? -1 : findSibling(actor, slot);
     }

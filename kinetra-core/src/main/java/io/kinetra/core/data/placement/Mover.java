@@ -69,6 +69,14 @@ final class Mover extends DataComponent {
 
   /** Returns whether {@code actor} may move to {@code slot}; states never cross versions. */
   boolean canMove(PlacedActor actor, int slot) {
+    return canMoveToPeer(actor, slot) && !cluster.isShedding(slot);
+  }
+
+  /**
+   * Like {@link #canMove}, for the host of a peer of {@code actor}. That host may be shedding: a
+   * local message costs it less than a remote one, so such moves are what ends its overload.
+   */
+  boolean canMoveToPeer(PlacedActor actor, int slot) {
     View view = cluster.getView();
     return canMoveToAnyVersion(actor, slot)
         && view.getProfile(slot)
@@ -85,8 +93,7 @@ final class Mover extends DataComponent {
         && isKindMovable(actor)
         && slot != cluster.getSelfSlot()
         && hosts.canHost(slot, kindId)
-        && !cluster.isUnresponsive(slot)
-        && !cluster.isShedding(slot);
+        && !cluster.isUnresponsive(slot);
   }
 
   boolean isKindMovable(PlacedActor actor) {

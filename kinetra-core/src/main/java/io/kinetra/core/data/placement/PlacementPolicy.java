@@ -93,13 +93,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     balancer = new LoadBalancer(meter, exchange);
     colocation =
         new Colocation(
-            context,
-            router,
-            registrar,
-            tracker,
-            mover,
-            proposalBudget,
-            () -> !cluster.isShedding(cluster.getSelfSlot()) && balancer.hasRoom());
+            context, router, registrar, tracker, mover, proposalBudget, balancer::hasRoom);
     donor = new Donor(context, random, registrar, meter, mover, colocation::isHeldByMachine);
     followers = new ShardFollowers(context, registrar, mover, colocation::isHeldByMachine);
   }
