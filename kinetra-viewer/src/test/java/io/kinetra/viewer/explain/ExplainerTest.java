@@ -272,6 +272,7 @@ class ExplainerTest {
     return IntStream.range(0, index.getBucketCount())
         .mapToObj(index::readBucket)
         .flatMap(List::stream)
+        .filter(event -> event.getType() == EventType.ACTOR)
         .map(event -> Records.ActorChange.read(event).name().format())
         .distinct()
         .map(name -> ActorHistory.read(index, name));
