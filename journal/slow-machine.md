@@ -49,3 +49,8 @@ probably because the compiler shares the slowed core. Against the best rate of i
 
 `benchmarks/run large_messages` offers 2.5 to 3 times the capacity in 1 MiB requests. Four runs, two of them before this change,
 answered 66% to 78% of that capacity and all small requests. The cause of that loss was not investigated.
+
+## Cost
+
+Cold processes refuse more while they warm up. With `cold-start-at-full-load.yaml` on sockets, 30 processes on 8 cores answered 86% and
+90% of the requests of their first 90 s, against 93% and 95% without these two changes. No run had a violation or an eviction.

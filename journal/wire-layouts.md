@@ -13,3 +13,9 @@ The messages of the request path keep their handwritten code, because a derived 
 tools, so their 230 lines moved to the trace module.
 
 Fourteen scenarios and generated schedules gave the same trace digests before and after.
+
+## Cost
+
+`kinetra run scenarios/cascade.yaml --set duration=40s` has 1,000 nodes. It took 22.1 to 22.6 s after this change and 20.4 to 20.9 s
+before, in three alternating runs on 8 cores with JDK 17. A profile shows only 1.7% of its samples in the layouts, so most of that
+8% is unexplained.
