@@ -36,7 +36,8 @@ Forwarding was removed. It had lowered a simulated p99 from 2.7 to 2.0 ms, had n
 - **A backlog that admission cannot see.** Each restart waits a round trip for its output, while each activation is fast. With 200 ms of delay, messages waited for over 30 s.
   A restart now drops, as overload, those beyond the last 32 that have waited for 8 s.
 - **An acknowledgement ended a drain.** The entries of the last exchange had the type of replies, so a node left before it had received what a peer sent earlier.
-- **A leaving primary.** While all members drain, the default route can lead to one that has finished its last exchange.
+- **A leaving primary.** While all members drain, the default route can lead to one that has finished its last exchange. A joiner has missed that exchange,
+  so it avoids the members that drained before it came: while all drain, and until its view has settled.
 - **Letting actors' calls pass a move's buffer**, so that a cycle of calls ends, reordered them against their node's other messages. They now take those along,
   and after 3 s the requests among them are refused. Only every second attempt does this, because an actor that other actors keep busy needs the opposite.
 - With 200 ms of delay, an automatic move paused its actor for 1.2 s and refused requests. It now needs answers from its target and primary within 150 ms.

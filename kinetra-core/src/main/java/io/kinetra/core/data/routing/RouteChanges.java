@@ -137,7 +137,8 @@ final class RouteChanges extends DataComponent {
       return;
     }
     change.suggestedSlot = bounce.suggestedSlot();
-    change.suggestedGeneration = bounce.suggestedGeneration();
+    change.suggestedGeneration =
+        routes.isLeaving(bounce.suggestedSlot()) ? 0 : bounce.suggestedGeneration();
     if (!tryAdd(change.bounced, new Held(envelope, source))) {
       refuse(envelope, OVERLOADED);
     }
@@ -185,7 +186,6 @@ final class RouteChanges extends DataComponent {
   private boolean canAbandon(RouteChange change) {
     return time.getNowNanos() - change.startNanos >= ONE_WAY_FLUSH_TIMEOUT_NANOS
         || cluster.isMarkedDead(change.oldSlot)
-        || routes.getAbandoned().contains(change.oldSlot, ShardTable.getShard(change.key), 0)
         || !outputs.hasOneWayMessage(change.oldSlot, change.key);
   }
 

@@ -221,10 +221,14 @@ final class RouteTable extends DataComponent {
 
   /** Returns whether a message to {@code slot} might arrive after that member's last exchange. */
   boolean isLeaving(int slot) {
-    // A draining member gets messages for names that it does not host only while all drain.
-    return (!leavingSlots.isEmpty() && leavingSlots.contains(slot))
-        || (cluster.isDraining()
-            && earlyDrainingSlots.contains(slot)
-            && cluster.getView().isDraining(cluster.getShards().getPrimary(0)));
+    if (!leavingSlots.isEmpty() && leavingSlots.contains(slot)) {
+      return true;
+    }
+    // A draining member gets messages for names that it does not host only as a primary, while all
+    // drain, or as the former primary of a joiner's shards.
+    return !earlyDrainingSlots.isEmpty()
+        && earlyDrainingSlots.contains(slot)
+        && (cluster.getView().isDraining(cluster.getShards().getPrimary(0))
+            || cluster.getState().settledViewNumber() < cluster.getState().generation());
   }
 }
