@@ -91,7 +91,11 @@ test("plays on while every gateway is replaced, and says plainly when the cluste
   );
   await waitForNextSave(page);
 
-  // The page's own gateway goes last, so that no new connection tells the page of the replacements.
+  // No new connection may tell the page of the replacements. So its own gateway goes last, and it
+  // does not follow the match, which placement may move to a new node.
+  await page.evaluate(`import("/kinetra/index.js").then(({ KinetraClient }) => {
+    KinetraClient.prototype.moveNear = async () => false;
+  })`);
   const ownPort = nodePort;
   const oldPorts = [...FIRST_PORTS.filter((port) => port !== ownPort), ownPort];
   const processes = [];
