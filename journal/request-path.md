@@ -76,6 +76,20 @@ and its request (2%), and a cipher that works in the socket's buffer (3%). These
 On 12 nodes a message takes about 4 µs, on cold caches: 13% in the route and name tables, 12% in sleeping and waking, 17% in the random requests beside it and their links,
 15% in other threads, 11% in the workload, 9% in the scheduler and 8% in codecs. No part can halve it. Default inlining gave 8% in one pair.
 
+`scenarios/matches.yaml` on sockets, with 120 nodes, 300,000 actors and a ramp of 55 s, showed a collapse. Remote match traffic made nodes shed, and a shedding node refused
+the moves that make that traffic local. Such moves now ignore shedding. No automated test covers this yet.
+
+| Build | Runs | Handled | On one node | Cores | Lateness p99, ms | Move pause p99, ms |
+|---|---|---|---|---|---|---|
+| 5c0f94f | 3 | 100% | 98.5% | 21 to 22 | 6 to 10 | 45 to 67 |
+| Before the fix | 4 | 48 to 60% | 13 to 18% | 32 | Unbounded | 5,600 to 27,000 |
+| The same, with the compiler at normal priority | 1 | 61% | 20% | 32 | Unbounded | 10,900 |
+| That, and moves ignore shedding | 2 | 100% | 98.5% | 24 | 4.4 to 4.5 | 30 to 31 |
+| 52fa893: the fix, with the first compiler alone | 2 | 99.2 to 99.8% | 98.6% | 32 | 220 to 510 | 560 |
+
+So this load no longer fits the machine without the optimizing compiler. The last build's second run violated S10: it dropped three messages as `unavailable` during the ramp, without a fault.
+One run of the row above it had six violations, whose kind was not recorded.
+
 ## The simulator
 
 Wall seconds on 32 threads for 1,200 nodes with 1.2 million actors:
