@@ -57,4 +57,6 @@ and an overloaded node that answered 31% of its capacity.
 - `routers` with the default compilers saturates 8 cores, and 37 of 11,997 and 60 of 15,230 calls were refused without an evicting fault. With
   only the first compiler, on an earlier build, none was.
 - Behind PgBouncer a crash of the store lasts 30 s. One or two nodes then reconnected 5 s after the others, and dropped 28 and 10 messages later
-  than the check's 5 s allow. Two earlier runs were clean.
+  than the check's 5 s allow. Two earlier runs were clean. The cause was the pool's backoff; with a shorter one, both schedules were clean.
+- In one of four runs of `moves`, ten streams had a gap when a frozen host was evicted, of two messages in those examined. The record does not show whether they were counted.
+- One run of `routers` also refused one of 32,326 calls between bystanders as `unavailable`.
