@@ -2,7 +2,8 @@
 name: "<img src=x onerror=alert(1)>"
 duration: 45s
 cluster: { nodes: 9, machines: 3 }
-config: { ownership.policy: available }
+# The eviction follows the verdicts, so that an explanation has every kind of step.
+config: { ownership.policy: available, view.eviction_timeout: 5s }
 workload: { actors: 60, rate: 10, zipf: 0 }
 faults:
   - { at: 5s, for: 20s, type: partition, groups: [["0-5"], ["6-8"]] }
