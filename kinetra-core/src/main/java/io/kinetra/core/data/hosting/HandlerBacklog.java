@@ -14,8 +14,8 @@ final class HandlerBacklog {
   /** The handler time that the loop owes for each further nanosecond of other work. */
   private static final int HANDLER_TIME_RATIO = 4;
 
-  /** A few turns of other actors, which a request may wait for without any overload. */
-  private static final long TOLERATED_WAIT_NANOS = 20_000_000;
+  /** On a crowded machine, a request waits this long for the loop's next time slices. */
+  private static final long TOLERATED_WAIT_NANOS = 100_000_000;
 
   private static final int MAX_WAIT_RATIO = 4;
   private static final long MIN_STEP_NANOS = 1_000_000;
