@@ -7,8 +7,9 @@ import java.util.Map;
  * The activations of an actor at one position, side by side: the latest two that have begun.
  *
  * @param divergenceNanos when the second began, if the two ran at once; otherwise -1
+ * @param divergenceOrdinal the index of that start among the actor's events of the same time
  */
-record ActorComparison(long divergenceNanos, List<Column> columns) {
+record ActorComparison(long divergenceNanos, int divergenceOrdinal, List<Column> columns) {
   /**
    * One activation.
    *

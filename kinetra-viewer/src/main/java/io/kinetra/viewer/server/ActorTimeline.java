@@ -93,8 +93,19 @@ final class ActorTimeline {
     for (int index : shown) {
       columns.add(buildColumn(index, timeNanos, position, states.next(), states.next()));
     }
-    return new ActorComparison(
-        overlapping.isEmpty() ? -1 : activations.get(second).lifetime().startNanos(), columns);
+    return overlapping.isEmpty()
+        ? new ActorComparison(-1, 0, columns)
+        : new ActorComparison(
+            activations.get(second).lifetime().startNanos(), findStartOrdinal(second), columns);
+  }
+
+  private int findStartOrdinal(int activation) {
+    for (int index : eventIndexes.get(activation)) {
+      if (story.events().get(index).getType() == EventType.ACTOR) {
+        return window.findOrdinal(index);
+      }
+    }
+    return 0;
   }
 
   private int countPastEvents(int activation, int position) {

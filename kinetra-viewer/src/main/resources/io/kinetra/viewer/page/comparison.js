@@ -52,7 +52,7 @@ export class ComparisonPanel {
   }
 
   /** @param {Comparison} comparison */
-  #show({ divergenceNanos, columns }) {
+  #show({ divergenceNanos, divergenceOrdinal, columns }) {
     /** @type {(label: string, className: string, createCell: (column: Column) => HTMLElement) => HTMLElement} */
     const createLine = (label, className, createCell) =>
       createElement("tr", className, createElement("th", "", label), ...columns.map(createCell));
@@ -84,7 +84,8 @@ export class ComparisonPanel {
         ? ""
         : createButton(
             "more",
-            () => this.#store.jumpTo(divergenceNanos),
+            () =>
+              this.#store.jumpTo(divergenceNanos, { ordinal: divergenceOrdinal, list: "actor" }),
             `Go to where they diverge, at ${formatTime(this.#store.run, divergenceNanos)}`,
           ),
       table,

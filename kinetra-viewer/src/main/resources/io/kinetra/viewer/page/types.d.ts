@@ -120,6 +120,7 @@ export interface Column {
 }
 export interface Comparison {
   divergenceNanos: number;
+  divergenceOrdinal: number;
   columns: Column[];
 }
 
