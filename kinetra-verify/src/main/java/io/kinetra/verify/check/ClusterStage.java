@@ -279,6 +279,7 @@ final class ClusterStage {
     } else if (event != ProcessEvent.PAUSE && event != ProcessEvent.RESUME && !isShuttingDown) {
       failures.onExit(nowNanos, node, generation, event == ProcessEvent.CRASH);
     }
+    failures.setPaused(nowNanos, node, event == ProcessEvent.PAUSE);
     if (processes.apply(nowNanos, node, event)) {
       truth.invalidate();
     }

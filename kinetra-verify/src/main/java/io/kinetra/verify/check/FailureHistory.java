@@ -42,6 +42,7 @@ final class FailureHistory {
       new Long2ObjectOpenHashMap<>();
   private final Map<Integer, Failure> openGapsByNode = new TreeMap<>();
   private final Map<Long, FirstInstallation> installationsByViewId = new TreeMap<>();
+  private final Map<Integer, Long> pauseStartNanosByNode = new TreeMap<>();
   private final BitSet startedNodes = new BitSet();
   private final List<Stall> stalls = new ArrayList<>();
   private int activeStallCount;
@@ -93,6 +94,15 @@ final class FailureHistory {
     }
   }
 
+  /** A failure during a pause dates from the start of that pause. */
+  void setPaused(long nowNanos, int node, boolean isPaused) {
+    if (isPaused) {
+      pauseStartNanosByNode.putIfAbsent(node, nowNanos);
+    } else {
+      pauseStartNanosByNode.remove(node);
+    }
+  }
+
   void onGap(long nowNanos, int node) {
     openGapsByNode.computeIfAbsent(node, unused -> addFailure(node, nowNanos));
   }
@@ -136,7 +146,7 @@ final class FailureHistory {
   }
 
   private Failure addFailure(int node, long startNanos) {
-    Failure failure = new Failure(node, startNanos);
+    Failure failure = new Failure(node, pauseStartNanosByNode.getOrDefault(node, startNanos));
     failures.add(failure);
     return failure;
   }

@@ -68,7 +68,7 @@ final class OneWayChecker {
   private final Map<Long, LateHandling> lateHandlingsByName = new HashMap<>();
   private final List<Drop> drops = new ArrayList<>();
 
-  /** The hashes of a name and a node that has hosted it, to which a cached route may still lead. */
+  /** The hashes of a name and a former host or primary, to which a cached route may still lead. */
   private final LongOpenHashSet formerHosts = new LongOpenHashSet();
 
   private final SortedMap<String, Long> droppedCounts = new TreeMap<>();
@@ -97,8 +97,9 @@ final class OneWayChecker {
   void onStep(NameEvent.OneWay event) {
     OneWayStep step = event.step();
     MessageKey key = new MessageKey(step.sender(), step.id());
-    if (step.detail() instanceof OneWayStep.Accepted) {
+    if (step.detail() instanceof OneWayStep.Accepted route) {
       acceptedCount++;
+      formerHosts.add(hashHost(step.target().id(), route.primary()));
       OpenMessage message = new OpenMessage(event);
       openMessages.put(key, message);
       backlogs.computeIfAbsent(StreamKey.of(step), unused -> new Backlog()).messages.add(message);

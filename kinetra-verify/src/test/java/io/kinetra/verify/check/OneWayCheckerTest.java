@@ -118,6 +118,18 @@ class OneWayCheckerTest {
         .assertRejected(14, "S10", "the later message_id=0-0-2 was handled");
   }
 
+  @ParameterizedTest
+  @CsvSource({"5.9, 11, 0", "5.9, 7, 1", "6.9, 11, 1"})
+  void datesAFailureFromThePauseThatEndsInIt(
+      double startSeconds, double endSeconds, int expectedLostCount) {
+    int backup = ShardTable.EMPTY.advanceTo(firstView).findBackup(ShardTable.getShard(KEY));
+    accept(6, 1);
+    accept(6.1, 2);
+    handle(6.2, 2);
+    history.pause(startSeconds, endSeconds, backup).process(10, backup, ProcessEvent.CRASH);
+    assertThat(history.check(20).oneWayMessages().lost()).isEqualTo(expectedLostCount);
+  }
+
   @Test
   void acceptsAnOvertakenMessageThatMayHaveWaitedBehindABadLink() {
     accept(2, 1);
