@@ -70,7 +70,12 @@ final class HealthWatch {
               .mapToDouble(signal::computeShare)
               .sorted()
               .toArray();
-      usualShares.put(signal, shares.length == 0 ? 0 : shares[(shares.length - 1) / 2]);
+      int medianIndex = (shares.length - 1) / 2;
+      // Rare exceptions are usual although most members have had none yet.
+      int decidingIndex = signal == Signal.EXCEPTIONS ? shares.length - 1 : medianIndex;
+      if (shares.length > 0 && shares[decidingIndex] > 0) {
+        usualShares.put(signal, shares[medianIndex]);
+      }
     }
   }
 
@@ -89,10 +94,10 @@ final class HealthWatch {
       return Optional.of("a restarted node no longer answers: " + status.path("error").asText());
     }
     for (Signal signal : Signal.values()) {
-      double share = usualShares.getOrDefault(signal, 0.0);
+      Double share = usualShares.get(signal);
       long count = status.at(signal.countPointer).asLong();
       if (count
-          > (share == 0
+          > (share == null
               ? 0
               : TOLERANCE
                   * (share * status.at(signal.totalPointer).asDouble(Double.MAX_VALUE) + 1))) {

@@ -1,0 +1,30 @@
+package io.kinetra.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HealthWatchTest {
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "0, 1, true", "2, 2, false", "2, 4, true", "900, 4, true"})
+  void toleratesAFewExceptionsOnlyIfAMemberHadSomeBefore(
+      int earlierCount, int count, boolean isUnhealthy) {
+    HealthWatch watch =
+        new HealthWatch(
+            null, List.of(createStatus(0), createStatus(0), createStatus(earlierCount)));
+
+    assertThat(watch.findProblem(createStatus(count)).isPresent()).isEqualTo(isUnhealthy);
+  }
+
+  private static JsonNode createStatus(int exceptionCount) {
+    ObjectNode status = JsonNodeFactory.instance.objectNode();
+    status.putObject("failures").put("exception_count", exceptionCount);
+    status.putObject("data").put("handled_count", 1_000);
+    return status;
+  }
+}
