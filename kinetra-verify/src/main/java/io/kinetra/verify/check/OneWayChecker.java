@@ -99,7 +99,7 @@ final class OneWayChecker {
     MessageKey key = new MessageKey(step.sender(), step.id());
     if (step.detail() instanceof OneWayStep.Accepted route) {
       acceptedCount++;
-      formerHosts.add(hashHost(step.target().id(), route.primary()));
+      formerHosts.add(hashPrimary(event, route.primary()));
       OpenMessage message = new OpenMessage(event);
       openMessages.put(key, message);
       backlogs.computeIfAbsent(StreamKey.of(step), unused -> new Backlog()).messages.add(message);
@@ -246,6 +246,7 @@ final class OneWayChecker {
     if (node == acceptance.node()
         || node == route.primary()
         || route.backups().contains(node)
+        || formerHosts.contains(hashPrimary(acceptance, node))
         || formerHosts.contains(hashHost(nameId, node))) {
       return true;
     }
@@ -264,6 +265,11 @@ final class OneWayChecker {
 
   private static long hashHost(long nameId, int host) {
     return HashCommon.murmurHash3(nameId) + host;
+  }
+
+  /** Only a sender that has used a primary can have a cached route to it. */
+  private static long hashPrimary(NameEvent.OneWay acceptance, int primary) {
+    return hashHost(hashHost(acceptance.step().target().id(), acceptance.node()), primary);
   }
 
   private void report(String invariant, NameEvent.OneWay event, String problem) {
