@@ -76,6 +76,7 @@ present.
 | [fleet-cpu-time](fleet-cpu-time.md) | Cheaper compilation and lower priorities on crowded machines | The priorities do; [fleet-first-compiler](fleet-first-compiler.md) replaced the compiler options |
 | [fleet-first-compiler](fleet-first-compiler.md) | Crowded machines run without the optimizing compiler | Yes |
 | [fleet-faults](fleet-faults.md) | What the busy fleet showed, and every run | Yes |
+| [open-failures](open-failures/README.md) | The schedules that still fail | No decision |
 | [cold-start](cold-start.md) | An automatic class archive, and compilers at a lower priority | Yes |
 | [baseline](baseline.md), [fleet](fleet.md), [fleet-prediction](fleet-prediction.md) | Measurements of earlier builds | No decision |
 | [fleet-under-load](fleet-under-load.md) | Why 0.1.0 did not recover on 40 busy machines | Answered by [admit-share](admit-share.md) and [failover-without-bystanders](failover-without-bystanders.md) |

@@ -54,3 +54,9 @@ answered 66% to 78% of that capacity and all small requests. The cause of that l
 
 Cold processes refuse more while they warm up. With `cold-start-at-full-load.yaml` on sockets, 30 processes on 8 cores answered 86% and
 90% of the requests of their first 90 s, against 93% and 95% without these two changes. No run had a violation or an eviction.
+
+## The tolerated wait
+
+With a tolerated wait of 20 ms, `matches-faults` on 40 machines refused a hot name for 15 s, and shed 1.5% of the calls between bystanders after a heal. A loop there
+waits longer than that for its next time slice. With 100 ms, and with moves to a shedding peer allowed, the run passed and shed 0.5%. One run of the benchmark then gave 108%,
+164% and 127% with shared memory, and failovers of 5.4 and 4.7 s. The cold start was not measured again.
