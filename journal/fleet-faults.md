@@ -12,3 +12,35 @@ These faults appeared only on 40 real machines. The simulator has no scheduler, 
 | Requests ended 3.1 s after their start, on the small side of a split | One turn woke the control loop for each stalled link, and each wake-up can cost a yielding thread its time slice | One wake-up for a turn's commands |
 
 Twice, a mechanism answered slowness with more work, although it was written to end just that. Both read the signal of the machine where only the node's applies.
+
+## Every run
+
+All had 30 nodes on each machine, and a build that also logged each node's counters every 2 s. "Both" compilers means the options of 0.1.0. The builds differ from row to
+row, except that the last four rows share the core of bf85b276. `faults` is `faults-under-load`; on 40 machines it had 2,300 requests/s per node.
+
+| Machines | Scenario | Seed | Compilers | Verdict | Failovers in s: a machine, a fifth, a third, a machine | Other results |
+|---|---|---|---|---|---|---|
+| 10 | `faults` | | Both | Fail | | Forwarding reordered two calls (S3). It is gone |
+| 10 | A ramp to 15,000/s | | Both | | | About 14,100/s answered, no false death |
+| 10 | | | Both | Hung | | No process started |
+| 10 | `matches` | | Both | Pass | | 99.97% handled, 139 ms late at p99 |
+| 10 | `faults` | | Both | Fail | | Two late outcomes (S3), from nice 19 |
+| 40 | `faults` | 101 | Both | Fail | 5.7, 10.0, 14.7, 6.7 | 10 healthy nodes evicted, 13 false deaths |
+| 40 | `steady`, 8,500/s | 102 | Both | Fail | | 95.2% or 9.7 million/s answered, p99 230 ms. One healthy node evicted at the start |
+| 40 | `faults` | 103 | Both | Fail | 5.5, 12.8, 9.0, 5.0 | One healthy node evicted |
+| 40 | `faults` | 104 | First | Fail | 4.7, 5.8, 8.4, 4.6 | Ten late outcomes (S3) |
+| 40 | `matches-faults` | 105 | First | Pass | 6.9, 12.6, 24.9, 6.6 | Bystanders 99.91% answered in the worst return |
+| 40 | `faults` | 106 | First | Pass | 4.9, 5.2, 7.0, 4.6 | Bystanders 98.9% |
+| 40 | `matches-faults` | 107 | First | Fail | 6.9, 14.8, 10.4, 7.8 | A hot name was refused for 15 s (S7); see [slow-machine](slow-machine.md). Bystanders 98.5% |
+| 40 | `matches-faults` | 108 | First | Pass | 6.2, 15.1, 14.3, 7.5 | Bystanders 99.5% |
+| 40 | `faults` | 109 | First | Pass | 4.8, 5.1, 6.9, 4.3 | Bystanders 99.0% |
+| 40 | `matches-faults` | 110 | First | Pass | 6.8, 14.6, 27.2, 7.5 | Bystanders 99.2% |
+| 8 | `matches` | 111 | First | Pass | | 93.7% handled. No message was dropped; saturated nodes skipped ticks |
+
+## What is left
+
+- **Bystanders miss 99.9% when hundreds of nodes return.** After the heal of `faults`, most refusals fall in 6 s. The survivors then carry 1.5 times their load, the
+  redirects and the moves, with almost no idle time. Pacing the moves by the admit share is the next thing to try.
+- **Matches recover slowly.** Players start at their primaries and only then move to their match, so the remote ticks and the moves saturate every machine. A player that
+  started on its match's node would need neither. The failovers of 24.9 and 27.2 s end with that of the next crash, so the meter probably joins the two.
+- **The first compiler alone loses the peak rates.** `steady` was not run with it, and 12,000 requests/s were never offered to 40 machines. With both compilers, the routers shed first at 8,500/s.
