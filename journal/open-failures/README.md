@@ -16,3 +16,9 @@ On real processes, one of two runs dropped three one-way messages as `unavailabl
 ```sh
 ./kinetra run scenarios/matches.yaml --transport sockets --set cluster.nodes=120 --set workload.actors=300000 --set duration=70s --set workload.ramp=55s
 ```
+
+The independent check has two open results:
+
+- `routers` refuses 0.2% to 1.5% of its calls on 8 cores, nearly all while its JVMs are cold.
+- `moves` once saw gaps in ten streams as a frozen host was evicted. They were probably counted dead letters: `Deliveries.handleUnavailable` drops one-way messages
+  until the fence. Without that condition, one run had no dead letters. That change has had no search.
