@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class NodeTrace implements EventSink {
   private static final int MAX_NOTE_LENGTH = 1_000;
 
-  /** The backups of a shard that a sender tries in turn. */
-  private static final int BACKUP_COUNT = 3;
-
   private final TraceWriter writer;
   private final int node;
   private final Channel channel;
@@ -162,7 +159,7 @@ public final class NodeTrace implements EventSink {
       shards = shards.advanceTo(view);
       int shard = ShardTable.getShard(target);
       writeAddress(body, view.getAddress(shards.getPrimary(shard)));
-      IntStream.range(0, BACKUP_COUNT)
+      IntStream.range(0, ShardTable.BACKUP_COUNT)
           .map(rank -> shards.findBackup(shard, rank))
           .filter(slot -> slot >= 0)
           .distinct()

@@ -17,6 +17,9 @@ import java.util.function.IntUnaryOperator;
 public final class ShardTable {
   public static final int SHARD_COUNT = 16_384;
 
+  /** The backups that are tried in turn. Each hosts names that failed over from those before it. */
+  public static final int BACKUP_COUNT = 3;
+
   /** The table of a node that is not a member; it must not be queried. */
   public static final ShardTable EMPTY = new ShardTable(View.EMPTY, new short[0]);
 

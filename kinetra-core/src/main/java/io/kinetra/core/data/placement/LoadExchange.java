@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * application version.
  */
 final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
-  /** The first backup of a shard may have been away too. */
-  private static final int BACKUP_COUNT = 3;
-
   private final SeededRandom random;
 
   /** Null until it is needed in the current view. The slots before {@link #drawnCount} are used. */
@@ -88,7 +85,7 @@ final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
     for (int i = 0; i < ShardTable.SHARD_COUNT; i++) {
       int shard = (first + i) % ShardTable.SHARD_COUNT;
       if (shards.getPrimary(shard) == cluster.getSelfSlot()) {
-        return shards.findBackup(shard, random.nextInt(BACKUP_COUNT));
+        return shards.findBackup(shard, random.nextInt(ShardTable.BACKUP_COUNT));
       }
     }
     return -1;

@@ -21,9 +21,6 @@ final class DefaultRoutes extends DataComponent {
   /** How long a member counts as behind after this node has refused a message for it. */
   private static final long REFUSAL_HOLD_NANOS = 1_000_000_000;
 
-  /** The backups that are tried in turn. Each hosts names that failed over from those before it. */
-  private static final int MAX_BACKUP_COUNT = 3;
-
   /** How long after a view the names of its removed members have priority. */
   private static final long FAILOVER_NANOS = 3_000_000_000L;
 
@@ -120,7 +117,7 @@ final class DefaultRoutes extends DataComponent {
     boolean isUnresponsive = cluster.isUnresponsive(primary);
     if ((detourBudgets[primary] > 0 || time.getNowNanos() < remoteNameExpiryNanos[primary])
         && !cluster.isShedding(cluster.getSelfSlot())) {
-      for (int rank = 0; rank < MAX_BACKUP_COUNT; rank++) {
+      for (int rank = 0; rank < ShardTable.BACKUP_COUNT; rank++) {
         int backup = cluster.getShards().findBackup(shard, rank);
         if (backup >= 0 && !isBehind(backup)) {
           return backup;
