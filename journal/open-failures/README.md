@@ -10,6 +10,7 @@ Each schedule here fails with `./kinetra run FILE`. Its first line is the violat
 | 316453 | S7 | Probably the same |
 | 8701401641, 8701703054, 8701502320, 8701604837, 8701402411 | S7, S2, P2 | All under `available`. They were not examined; [readiness](../readiness.md) lists that policy's known causes |
 | 8700005351, 8701503555, 8701504622 | S7 | Not examined |
+| 8800000421 | P2 | A detection took 15.6 s. Not examined |
 
 On real processes, one of two runs dropped three one-way messages as `unavailable` without a fault (S10), while the machine was saturated:
 
