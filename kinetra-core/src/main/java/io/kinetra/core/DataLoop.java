@@ -19,9 +19,9 @@ import io.kinetra.core.data.hosting.ActorLoad;
 import io.kinetra.core.data.hosting.ActorRuntime;
 import io.kinetra.core.data.hosting.ExecutorDriver;
 import io.kinetra.core.data.hosting.ExecutorStatus;
+import io.kinetra.core.data.link.LinkCounters;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.link.LinkListener;
-import io.kinetra.core.data.link.LinkStatus;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.TransferQueue;
 import io.kinetra.core.data.routing.Router;
@@ -161,7 +161,7 @@ public final class DataLoop implements Loop {
     links.setTurnNanos(progress.getTurnNanos());
 
     router.poll();
-    time.getTimers().runDue(nowNanos);
+    time.runDue(nowNanos);
     transfers.sendDue();
     actors.runTurns();
     actors.poll();
@@ -176,7 +176,7 @@ public final class DataLoop implements Loop {
   @Override
   public long getNextDeadlineNanos() {
     long deadline = Math.min(progress.getDeadlineNanos(), links.getNextDeadlineNanos());
-    deadline = Math.min(deadline, time.getTimers().getNextDeadlineNanos(time.getNowNanos()));
+    deadline = Math.min(deadline, time.getNextDeadlineNanos(time.getNowNanos()));
     deadline = Math.min(deadline, router.getNextDeadlineNanos());
     deadline = Math.min(deadline, transfers.getNextDeadlineNanos());
     return Math.min(deadline, actors.getNextDeadlineNanos());
@@ -187,8 +187,8 @@ public final class DataLoop implements Loop {
     actors.reportRunningActors(sink);
   }
 
-  public LinkStatus getLinkStatus() {
-    return links.getStatus();
+  public LinkCounters getLinkCounters() {
+    return links.getCounters();
   }
 
   public DataStatus getStatus() {
@@ -200,7 +200,7 @@ public final class DataLoop implements Loop {
         actors.getPendingEffectCount(),
         router.getStatus(),
         router.getDeadLetters().getCounts(),
-        links.getStatus(),
+        links.getCounters(),
         executors);
   }
 

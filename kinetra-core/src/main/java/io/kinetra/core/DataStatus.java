@@ -1,7 +1,7 @@
 package io.kinetra.core;
 
 import io.kinetra.core.data.hosting.ExecutorStatus;
-import io.kinetra.core.data.link.LinkStatus;
+import io.kinetra.core.data.link.LinkCounters;
 import io.kinetra.core.data.routing.DeadLetterCount;
 import io.kinetra.core.data.routing.RoutingStatus;
 import java.util.List;
@@ -20,5 +20,5 @@ public record DataStatus(
     int pendingEffectCount,
     RoutingStatus routing,
     List<DeadLetterCount> deadLetters,
-    LinkStatus links,
+    LinkCounters links,
     ExecutorStatus executors) {}

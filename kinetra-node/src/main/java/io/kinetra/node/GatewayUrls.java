@@ -112,10 +112,10 @@ public final class GatewayUrls {
   }
 
   private boolean hasGateway(int slot) {
-    return !view.isDraining(slot) && !view.getProfile(slot).getGatewayUrl().isEmpty();
+    return !view.isDraining(slot) && !view.getProfile(slot).gatewayUrl().isEmpty();
   }
 
   private String getUrl(int slot) {
-    return expandTemplate(view.getProfile(slot).getGatewayUrl(), view.getHostName(slot));
+    return expandTemplate(view.getProfile(slot).gatewayUrl(), view.getHostName(slot));
   }
 }

@@ -66,11 +66,11 @@ public record NodeStatus(
       int maxWireVersion) {
     static ProfileInfo of(MemberProfile profile) {
       return new ProfileInfo(
-          profile.getKinds(),
-          profile.getApplicationVersion(),
-          profile.getRoles(),
-          profile.getMinWireVersion(),
-          profile.getMaxWireVersion());
+          profile.kinds(),
+          profile.applicationVersion(),
+          profile.roles(),
+          profile.minWireVersion(),
+          profile.maxWireVersion());
     }
   }
 

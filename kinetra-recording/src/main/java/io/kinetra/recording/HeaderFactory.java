@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 record HeaderFactory(LongSupplier clock, LongSupplier wallClockMillis) {
   SegmentHeader createFirst(
       NodeIdentity identity, Config config, Channel channel, boolean hasInputs, long startNanos) {
-    String version = identity.profile().getApplicationVersion();
+    String version = identity.profile().applicationVersion();
     return createNext(
         new SegmentHeader(
             ProcessHeader.of(identity, config), channel, hasInputs, 0, 0, 0, 0, version),

@@ -10,9 +10,12 @@ final class Primitives {
 
   /** Returns a handle of type {@code (WireWriter, type)void}. */
   static MethodHandle findWriter(Class<?> type) throws ReflectiveOperationException {
+    MethodType signature = MethodType.methodType(void.class, WireWriter.class, type);
+    Class<?> widened =
+        type == byte.class || type == short.class || type == int.class ? long.class : type;
     return MethodHandles.lookup()
-        .findStatic(
-            Primitives.class, "write", MethodType.methodType(void.class, WireWriter.class, type));
+        .findStatic(Primitives.class, "write", signature.changeParameterType(1, widened))
+        .asType(signature);
   }
 
   /** Returns a handle of type {@code (WireReader)type}. */
@@ -27,18 +30,6 @@ final class Primitives {
 
   static void write(WireWriter writer, boolean value) {
     writer.writeBoolean(value);
-  }
-
-  static void write(WireWriter writer, byte value) {
-    writer.writeSignedVarLong(value);
-  }
-
-  static void write(WireWriter writer, short value) {
-    writer.writeSignedVarLong(value);
-  }
-
-  static void write(WireWriter writer, int value) {
-    writer.writeSignedVarLong(value);
   }
 
   static void write(WireWriter writer, long value) {

@@ -132,17 +132,12 @@ public record Schema(List<Node> nodes) {
       Kind kind = reader.readChoice(KINDS);
       List<Member> members = new ArrayList<>();
       for (int count = reader.readVarInt(); count > 0; count--) {
-        Member member =
+        members.add(
             new Member(
                 reader.readString(),
                 reader.readString(),
-                reader.readVarInt(),
-                reader.readBoolean());
-        if (member.nodeIndex() >= nodeCount) {
-          throw new MalformedMessageException(
-              "nodeIndex=" + member.nodeIndex() + " must be < nodeCount=" + nodeCount);
-        }
-        members.add(member);
+                reader.readVarInt("nodeIndex", nodeCount - 1),
+                reader.readBoolean()));
       }
       nodes.add(new Node(kind, members));
     } while (nodes.size() < nodeCount);

@@ -146,6 +146,15 @@ public final class WireReader {
     return (int) value;
   }
 
+  /** Reads a variable-length number up to {@code maxValue}; {@code name} labels it in the error. */
+  public int readVarInt(String name, int maxValue) {
+    int value = readVarInt();
+    if (value > maxValue) {
+      throw new MalformedMessageException(name + "=" + value + " must be <= " + maxValue);
+    }
+    return value;
+  }
+
   public long readSignedVarLong() {
     long value = readVarLong();
     return (value >>> 1) ^ -(value & 1);

@@ -3,6 +3,9 @@ package io.kinetra.core.data;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A consistent assignment of shards to slots that is exactly balanced for every slot count. Each
@@ -29,11 +32,8 @@ final class BalancedSlots {
   private static int[][] computeTakers() {
     IntArrayList[] takers = new IntArrayList[ShardTable.SHARD_COUNT];
     IntArrayList[] shardsBySlot = new IntArrayList[View.MAX_SLOT_COUNT];
-    shardsBySlot[0] = new IntArrayList();
-    for (int shard = 0; shard < takers.length; shard++) {
-      takers[shard] = new IntArrayList();
-      shardsBySlot[0].add(shard);
-    }
+    Arrays.setAll(takers, shard -> new IntArrayList());
+    shardsBySlot[0] = IntArrayList.toList(IntStream.range(0, takers.length));
     // Sorted by descending shard count, which taking from the head and appending preserves.
     IntArrayFIFOQueue donors = new IntArrayFIFOQueue();
     donors.enqueue(0);
@@ -48,10 +48,6 @@ final class BalancedSlots {
       }
       donors.enqueue(slot);
     }
-    int[][] result = new int[takers.length][];
-    for (int shard = 0; shard < takers.length; shard++) {
-      result[shard] = takers[shard].toIntArray();
-    }
-    return result;
+    return Stream.of(takers).map(IntArrayList::toIntArray).toArray(int[][]::new);
   }
 }

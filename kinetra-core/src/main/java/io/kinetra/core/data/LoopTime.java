@@ -4,8 +4,7 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.core.timer.TimerQueue;
 
 /** The data loop's latest clock reading, and its timers. */
-public final class LoopTime {
-  private final TimerQueue timers = new TimerQueue();
+public final class LoopTime extends TimerQueue {
   private long nowNanos;
 
   public LoopTime(long nowNanos) {
@@ -21,20 +20,7 @@ public final class LoopTime {
     nowNanos = Math.max(nowNanos, readingNanos);
   }
 
-  public Cancellable scheduleAt(long deadlineNanos, Runnable task) {
-    return timers.scheduleAt(deadlineNanos, task);
-  }
-
   public Cancellable scheduleAfter(long delayNanos, Runnable task) {
-    return timers.scheduleAt(nowNanos + delayNanos, task);
-  }
-
-  /** Runs {@code task} in the next poll. */
-  public void defer(Runnable task) {
-    timers.defer(task);
-  }
-
-  public TimerQueue getTimers() {
-    return timers;
+    return scheduleAt(nowNanos + delayNanos, task);
   }
 }

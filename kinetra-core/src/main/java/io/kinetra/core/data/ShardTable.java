@@ -41,7 +41,7 @@ public final class ShardTable {
     this.firstCandidates = firstCandidates;
     steps = new byte[view.getSlotCount()];
     IntPredicate isHost =
-        slot -> !view.isDraining(slot) && !view.getProfile(slot).getKinds().isEmpty();
+        slot -> !view.isDraining(slot) && !view.getProfile(slot).kinds().isEmpty();
     assignSteps(isHost, view::getShardStep);
     assignSteps(isHost, slot -> View.LAST_SHARD_STEP);
     assignSteps(slot -> !view.isDraining(slot), slot -> View.LAST_SHARD_STEP);

@@ -39,13 +39,8 @@ public final class ViewGate {
   public void handleView() {
     for (int count = queue.size(); count > 0; count--) {
       Delayed message = queue.remove();
-      if (cluster.getView().getGeneration(message.slot()) != message.generation()) {
-        continue;
-      }
-      if (message.senderView() > cluster.getView().getNumber()) {
-        queue.add(message);
-      } else {
-        handler.handle(message.slot(), message.senderView(), message.body());
+      if (cluster.getView().getGeneration(message.slot()) == message.generation()) {
+        handleMessage(message.slot(), message.senderView(), message.body());
       }
     }
   }

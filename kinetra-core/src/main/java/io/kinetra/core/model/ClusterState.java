@@ -52,6 +52,10 @@ public record ClusterState(
     return nowNanos < leaseExpiryNanos;
   }
 
+  public boolean isOnOwnMachine(int slot) {
+    return view.isSameMachine(slot, selfSlot);
+  }
+
   /** Returns whether this node has marked the given incarnation of {@code slot} dead. */
   public boolean isDead(int slot, int memberRefutation) {
     return !deadRefutations.isEmpty() && memberRefutation <= deadRefutations.getOrDefault(slot, -1);

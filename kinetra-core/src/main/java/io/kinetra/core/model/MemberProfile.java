@@ -1,20 +1,29 @@
 package io.kinetra.core.model;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What a member can run and speak, fixed for its process. It is immutable, and a view stores equal
- * profiles once.
+ * What a member can run and speak, fixed for its process. A view stores equal profiles once.
+ *
+ * @param kinds the sorted names of the kinds that the member hosts
+ * @param applicationVersion the version that the application states, or an empty string
+ * @param roles the sorted roles
+ * @param gatewayUrl the template of the URL at which clients reach the member, or an empty string
+ * @param contractDigest the result of {@link Contract#computeDigest}
  */
-public final class MemberProfile {
+public record MemberProfile(
+    int minWireVersion,
+    int maxWireVersion,
+    String applicationVersion,
+    List<String> kinds,
+    List<String> roles,
+    String gatewayUrl,
+    long contractDigest,
+    boolean hasStore) {
   /** The oldest wire version that this build supports. */
   public static final int OLDEST_WIRE_VERSION = 4;
 
@@ -29,46 +38,9 @@ public final class MemberProfile {
   /** The profile of a process without an application. */
   public static final MemberProfile EMPTY = of(List.of(), "", List.of(), /* hasStore= */ false);
 
-  private final List<String> kinds;
-  private final int[] sortedKindIds;
-  private final String applicationVersion;
-  private final List<String> roles;
-  private final String gatewayUrl;
-  private final int minWireVersion;
-  private final int maxWireVersion;
-  private final long contractDigest;
-  private final boolean hasStore;
-  private final byte[] encoded;
-  private final int hash;
-
-  private MemberProfile(
-      Collection<String> kinds,
-      String applicationVersion,
-      Collection<String> roles,
-      String gatewayUrl,
-      int minWireVersion,
-      int maxWireVersion,
-      long contractDigest,
-      boolean hasStore) {
-    this.hasStore = hasStore;
-    this.contractDigest = contractDigest;
-    this.kinds = List.copyOf(new TreeSet<>(kinds));
-    sortedKindIds = this.kinds.stream().mapToInt(ActorKey::computeKindId).sorted().toArray();
-    this.applicationVersion = applicationVersion;
-    this.roles = List.copyOf(new TreeSet<>(roles));
-    this.gatewayUrl = gatewayUrl;
-    this.minWireVersion = minWireVersion;
-    this.maxWireVersion = maxWireVersion;
-    WireWriter writer = new WireWriter().writeByte(minWireVersion).writeByte(maxWireVersion);
-    writer.writeString(applicationVersion);
-    writer.writeList(this.kinds, (kind, output) -> output.writeString(kind));
-    writer.writeList(this.roles, (role, output) -> output.writeString(role));
-    writer.writeString(gatewayUrl);
-    if (contractDigest != 0 || hasStore) {
-      writer.writeLong(contractDigest);
-    }
-    encoded = (hasStore ? writer.writeBoolean(true) : writer).toByteArray();
-    hash = Arrays.hashCode(encoded);
+  public MemberProfile {
+    kinds = List.copyOf(new TreeSet<>(kinds));
+    roles = List.copyOf(new TreeSet<>(roles));
   }
 
   /**
@@ -78,147 +50,85 @@ public final class MemberProfile {
    * @throws IllegalArgumentException if it exceeds {@link #MAX_ENCODED_LENGTH}
    */
   public static MemberProfile of(
-      Collection<String> kinds,
-      String applicationVersion,
-      Collection<String> roles,
-      boolean hasStore) {
+      List<String> kinds, String applicationVersion, List<String> roles, boolean hasStore) {
+    int version = OLDEST_WIRE_VERSION;
+    List<String> hosted = roles.contains(HOST_ROLE) ? kinds : List.of();
     MemberProfile profile =
-        new MemberProfile(
-            roles.contains(HOST_ROLE) ? kinds : List.of(),
-            applicationVersion,
-            roles,
-            "",
-            OLDEST_WIRE_VERSION,
-            OLDEST_WIRE_VERSION,
-            0,
-            hasStore);
-    if (profile.encoded.length > MAX_ENCODED_LENGTH) {
+        new MemberProfile(version, version, applicationVersion, hosted, roles, "", 0, hasStore);
+    int length = profile.getEncodedLength();
+    if (length > MAX_ENCODED_LENGTH) {
       throw new IllegalArgumentException(
           "the kind names, application version and roles take "
-              + profile.encoded.length
+              + length
               + " bytes; the limit is "
               + MAX_ENCODED_LENGTH);
     }
     return profile;
   }
 
-  /** Returns this profile with a result of {@link Contract#computeDigest} and a newest version. */
   public MemberProfile withProtocol(long digest, int maxVersion) {
     return new MemberProfile(
-        kinds, applicationVersion, roles, gatewayUrl, minWireVersion, maxVersion, digest, hasStore);
+        minWireVersion, maxVersion, applicationVersion, kinds, roles, gatewayUrl, digest, hasStore);
   }
 
-  /** Returns this profile with the template of the URL at which clients reach the member. */
-  public MemberProfile withGatewayUrl(String template) {
+  public MemberProfile withGatewayUrl(String url) {
     return new MemberProfile(
-        kinds,
-        applicationVersion,
-        roles,
-        template,
         minWireVersion,
         maxWireVersion,
+        applicationVersion,
+        kinds,
+        roles,
+        url,
         contractDigest,
         hasStore);
   }
 
   /** Reads a profile, and ignores the fields that a later build has appended to it. */
   public static MemberProfile read(WireReader outer) {
-    byte[] bytes = outer.readBytes();
-    if (bytes.length > MAX_ENCODED_LENGTH) {
-      throw new MalformedMessageException(
-          "profile length=" + bytes.length + " must be <= " + MAX_ENCODED_LENGTH);
-    }
+    byte[] bytes = outer.readRawBytes(outer.readVarInt("profile length", MAX_ENCODED_LENGTH));
     WireReader reader = new WireReader().wrap(bytes);
-    int minWireVersion = reader.readUnsignedByte();
-    int maxWireVersion = reader.readUnsignedByte();
-    String applicationVersion = reader.readString();
     return new MemberProfile(
+        reader.readUnsignedByte(),
+        reader.readUnsignedByte(),
+        reader.readString(),
         reader.readList(WireReader::readString),
-        applicationVersion,
         reader.readList(WireReader::readString),
         reader.readString(),
-        minWireVersion,
-        maxWireVersion,
         reader.getRemaining() == 0 ? 0 : reader.readLong(),
         reader.getRemaining() > 0 && reader.readBoolean());
   }
 
   public WireWriter write(WireWriter writer) {
-    return writer.writeBytes(encoded);
+    return writer.writeBytes(encode());
   }
 
   public int getEncodedLength() {
-    return encoded.length;
-  }
-
-  /** Returns the sorted names of the kinds that the member hosts. */
-  public List<String> getKinds() {
-    return kinds;
+    return encode().length;
   }
 
   /** Returns whether the member hosts the kind with {@link ActorKey#getKindId} {@code kindId}. */
   public boolean canHost(int kindId) {
-    return Arrays.binarySearch(sortedKindIds, kindId) >= 0;
-  }
-
-  /** Returns the version that the application states, or an empty string. */
-  public String getApplicationVersion() {
-    return applicationVersion;
-  }
-
-  /** Returns the sorted roles. */
-  public List<String> getRoles() {
-    return roles;
-  }
-
-  /** Returns the template of the member's gateway URL, or an empty string. */
-  public String getGatewayUrl() {
-    return gatewayUrl;
-  }
-
-  public long getContractDigest() {
-    return contractDigest;
-  }
-
-  public boolean hasStore() {
-    return hasStore;
-  }
-
-  public int getMinWireVersion() {
-    return minWireVersion;
-  }
-
-  public int getMaxWireVersion() {
-    return maxWireVersion;
+    for (int index = 0; index < kinds.size(); index++) {
+      if (ActorKey.computeKindId(kinds.get(index)) == kindId) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean supportsWireVersion(int version) {
     return minWireVersion <= version && version <= maxWireVersion;
   }
 
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof MemberProfile profile
-        && hash == profile.hash
-        && Arrays.equals(encoded, profile.encoded);
-  }
-
-  @Override
-  public int hashCode() {
-    return hash;
-  }
-
-  @Override
-  public String toString() {
-    return "kinds="
-        + kinds
-        + " applicationVersion="
-        + applicationVersion
-        + " roles="
-        + roles
-        + " wireVersions="
-        + minWireVersion
-        + ".."
-        + maxWireVersion;
+  private byte[] encode() {
+    WireWriter writer = new WireWriter().writeByte(minWireVersion).writeByte(maxWireVersion);
+    writer.writeString(applicationVersion);
+    writer.writeList(kinds, (kind, output) -> output.writeString(kind));
+    writer.writeList(roles, (role, output) -> output.writeString(role));
+    writer.writeString(gatewayUrl);
+    if (contractDigest != 0 || hasStore) {
+      writer.writeLong(contractDigest);
+    }
+    return (hasStore ? writer.writeBoolean(true) : writer).toByteArray();
   }
 }

@@ -1,8 +1,8 @@
 package io.kinetra.core.model;
 
 import io.kinetra.core.codec.WireWriter;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,20 +18,15 @@ final class ProfileColumn {
 
   /** Encodes {@code profilesBySlot}; a slot that has never been occupied is null. */
   ProfileColumn(@Nullable MemberProfile[] profilesBySlot) {
-    List<MemberProfile> distinct = new ArrayList<>();
-    Object2IntOpenHashMap<MemberProfile> indexByProfile = new Object2IntOpenHashMap<>();
+    Object2IntMap<MemberProfile> distinct = new Object2IntLinkedOpenHashMap<>();
     short[] slotIndexes = new short[profilesBySlot.length];
     for (int slot = 0; slot < slotIndexes.length; slot++) {
       MemberProfile profile = profilesBySlot[slot];
       if (profile != null) {
-        if (!indexByProfile.containsKey(profile)) {
-          indexByProfile.put(profile, distinct.size());
-          distinct.add(profile);
-        }
-        slotIndexes[slot] = (short) indexByProfile.getInt(profile);
+        slotIndexes[slot] = (short) distinct.computeIfAbsent(profile, unused -> distinct.size());
       }
     }
-    dictionary = distinct.isEmpty() ? List.of(MemberProfile.EMPTY) : List.copyOf(distinct);
+    dictionary = distinct.isEmpty() ? List.of(MemberProfile.EMPTY) : List.copyOf(distinct.keySet());
     indexes = distinct.size() > 1 ? slotIndexes : NO_INDEXES;
   }
 

@@ -43,11 +43,7 @@ public final class SnapshotAssembler {
         throw new MalformedMessageException("page exceeds slotCount=" + slots.size());
       }
       slots.readSlot(slot, reader);
-      int profileIndex = reader.readVarInt();
-      if (profileIndex > profiles.size()) {
-        throw new MalformedMessageException(
-            "profileIndex=" + profileIndex + " must be <= " + profiles.size());
-      }
+      int profileIndex = reader.readVarInt("profileIndex", profiles.size());
       if (profileIndex == profiles.size()) {
         profiles.add(MemberProfile.read(reader));
       }

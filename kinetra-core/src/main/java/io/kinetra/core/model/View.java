@@ -2,10 +2,12 @@ package io.kinetra.core.model;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +31,8 @@ public final class View {
   private static final int MAX_PAGE_LENGTH = 16 << 10;
 
   private final ViewRef ref;
-  private final SlotTable slots;
-  private final ProfileColumn profiles;
+  final SlotTable slots;
+  final ProfileColumn profiles;
   private final int wireVersion;
   private final long storeId;
   private final boolean isAwaitingFloor;
@@ -58,7 +60,7 @@ public final class View {
         new ViewRef(number, id),
         SlotTable.of(slotCount, members),
         ProfileColumn.of(slotCount, members),
-        MemberProfile.EMPTY.getMinWireVersion(),
+        MemberProfile.OLDEST_WIRE_VERSION,
         StoreIds.UNIDENTIFIED);
   }
 
@@ -71,7 +73,7 @@ public final class View {
     isAwaitingFloor = isFloorUnknown && hasMember(MemberProfile::hasStore);
     // Actors may run from here on, so a store that a later release adds must not stop them.
     this.storeId =
-        isFloorUnknown && !isAwaitingFloor && hasMember(profile -> !profile.getKinds().isEmpty())
+        isFloorUnknown && !isAwaitingFloor && hasMember(profile -> !profile.kinds().isEmpty())
             ? StoreIds.UNIDENTIFIED
             : storeId;
     addressIndex = new short[Integer.highestOneBit(Math.max(1, slots.size() * 3 / 2)) * 2];
@@ -115,11 +117,6 @@ public final class View {
       derivedTable = table;
     }
     return type.cast(table);
-  }
-
-  /** Returns whether {@code address} is one that a member can have. */
-  public static boolean isValidAddress(NodeAddress address) {
-    return !address.isNone();
   }
 
   public ViewRef getRef() {
@@ -182,7 +179,18 @@ public final class View {
     return getGeneration(slot) != 0;
   }
 
-  /** Returns the address in {@code slot}, or {@link Addresses#NONE} if the slot is vacant. */
+  /** Returns the occupied slots that pass {@code filter}, in ascending order. */
+  public IntList listSlots(IntPredicate filter) {
+    IntList result = new IntArrayList();
+    for (int slot = 0; slot < slots.size(); slot++) {
+      if (slots.getGeneration(slot) != 0 && filter.test(slot)) {
+        result.add(slot);
+      }
+    }
+    return result;
+  }
+
+  /** Returns the address in {@code slot}, or {@link NodeAddress#NONE} if the slot is vacant. */
   public NodeAddress getAddress(int slot) {
     return slots.getGeneration(slot) == 0 ? NodeAddress.NONE : slots.addresses[slot];
   }
@@ -194,6 +202,10 @@ public final class View {
 
   public int getMachineId(int slot) {
     return slots.machineIds[slot];
+  }
+
+  public boolean isSameMachine(int slot, int otherSlot) {
+    return getMachineId(slot) == getMachineId(otherSlot);
   }
 
   /** Returns the id in the data directory of the last member in {@code slot}. */
@@ -275,14 +287,6 @@ public final class View {
     return writer.toByteArray();
   }
 
-  ProfileColumn getProfileColumn() {
-    return profiles;
-  }
-
-  SlotTable getSlots() {
-    return slots;
-  }
-
   private void indexSlot(int slot) {
     NodeAddress address = slots.addresses[slot];
     if (address.isNone()) {
@@ -307,7 +311,6 @@ public final class View {
   }
 
   private boolean hasMember(Predicate<MemberProfile> filter) {
-    return IntStream.range(0, slots.size())
-        .anyMatch(slot -> isOccupied(slot) && filter.test(getProfile(slot)));
+    return !listSlots(slot -> filter.test(getProfile(slot))).isEmpty();
   }
 }

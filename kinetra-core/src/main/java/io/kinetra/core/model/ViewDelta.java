@@ -180,7 +180,7 @@ public record ViewDelta(
       slotCount = Math.max(slotCount, admission.slot() + 1);
     }
     require(slotCount <= View.MAX_SLOT_COUNT, "slotCount", slotCount);
-    SlotTable slots = new SlotTable(parent.getSlots(), slotCount);
+    SlotTable slots = new SlotTable(parent.slots, slotCount);
     for (int slot : drainingSlots) {
       slots.markDraining(requireOccupied(parent, slot));
     }
@@ -196,7 +196,7 @@ public record ViewDelta(
       require(admission.profileIndex() < profiles.size(), "profileIndex", admission.profileIndex());
       NodeAddress address =
           admission.address().isNone() ? slots.addresses[admission.slot()] : admission.address();
-      require(View.isValidAddress(address), "address", address);
+      require(!address.isNone(), "address", address);
       require(slots.getGeneration(admission.slot()) == 0, "admitted slot", admission.slot());
       slots.admit(admission, number);
     }
@@ -205,7 +205,7 @@ public record ViewDelta(
         new View(
             deriveRef(parent.getRef()),
             slots,
-            parent.getProfileColumn().admit(slotCount, admissions, profiles),
+            parent.profiles.admit(slotCount, admissions, profiles),
             wireVersion,
             storeId == 0 ? parent.getStoreId() : storeId);
     require(view.getMemberCount() > 0, "memberCount", view.getMemberCount());

@@ -3,7 +3,6 @@ package io.kinetra.core.model;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,9 @@ public final class ViewHistory {
       int wireVersion,
       long storeId) {}
 
+  /** Newest first. */
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
+
   private FencedView current;
   private int byteCount;
 
@@ -52,8 +53,8 @@ public final class ViewHistory {
     WireReader reader = new WireReader().wrap(earlierSteps);
     while (reader.getRemaining() > 0) {
       ViewRef parent = ViewRef.read(reader);
-      steps.addFirst(new Step(parent, ViewDelta.read(reader).encode(), null));
-      byteCount += steps.getFirst().countBytes();
+      steps.addLast(new Step(parent, ViewDelta.read(reader).encode(), null));
+      byteCount += steps.getLast().countBytes();
     }
   }
 
@@ -63,8 +64,7 @@ public final class ViewHistory {
    */
   public byte[] encodeStepsBefore(int number) {
     WireWriter writer = new WireWriter();
-    for (Iterator<Step> iterator = steps.descendingIterator(); iterator.hasNext(); ) {
-      Step step = iterator.next();
+    for (Step step : steps) {
       if (step.parent.number() < number) {
         if (writer.getLength() + step.encodedDelta.length > MAX_INHERITED_BYTE_COUNT) {
           break;
@@ -90,15 +90,15 @@ public final class ViewHistory {
         new UndoLog(
             parent.getSlotCount(),
             getFenceNanos(),
-            parent.getSlots().encodeDifferingSlots(next.view().getSlots()),
-            parent.getProfileColumn(),
+            parent.slots.encodeDifferingSlots(next.view().slots),
+            parent.profiles,
             parent.getWireVersion(),
             parent.getStoreId());
-    steps.addLast(new Step(parent.getRef(), delta.encode(), undoLog));
-    byteCount += steps.getLast().countBytes();
+    steps.addFirst(new Step(parent.getRef(), delta.encode(), undoLog));
+    byteCount += steps.getFirst().countBytes();
     current = next;
     while (steps.size() > 1 && (steps.size() > MAX_STEP_COUNT || byteCount > MAX_BYTE_COUNT)) {
-      byteCount -= steps.removeFirst().countBytes();
+      byteCount -= steps.removeLast().countBytes();
     }
   }
 
@@ -124,11 +124,12 @@ public final class ViewHistory {
 
   /** Reconstructs the view that preceded {@code child}, if it is logged. */
   public @Nullable FencedView findParent(ViewRef child) {
-    ViewRef parent = null;
     for (Step step : steps) {
-      parent = step.parent.number() < child.number() ? step.parent : parent;
+      if (step.parent.number() < child.number()) {
+        return findView(step.parent);
+      }
     }
-    return parent == null ? null : findView(parent);
+    return null;
   }
 
   /** Returns the current view or reconstructs a logged one. */
@@ -137,13 +138,13 @@ public final class ViewHistory {
       return current;
     }
     Step target = findStep(ref);
-    if (target == null || target.undoLog == null) {
+    UndoLog log = target == null ? null : target.undoLog;
+    if (log == null) {
       return null;
     }
-    SlotTable slots = new SlotTable(getView().getSlots(), target.undoLog.slotCount());
+    SlotTable slots = new SlotTable(getView().slots, log.slotCount());
     SlotTable discarded = new SlotTable(1);
-    for (Iterator<Step> iterator = steps.descendingIterator(); iterator.hasNext(); ) {
-      Step step = iterator.next();
+    for (Step step : steps) {
       if (step.parent.number() < ref.number() || step.undoLog == null) {
         break;
       }
@@ -154,14 +155,8 @@ public final class ViewHistory {
         (isInRange ? slots : discarded).readSlot(isInRange ? slot : 0, reader);
       }
     }
-    return new FencedView(
-        new View(
-            ref,
-            slots,
-            target.undoLog.profiles(),
-            target.undoLog.wireVersion(),
-            target.undoLog.storeId()),
-        target.undoLog.fenceNanos());
+    View view = new View(ref, slots, log.profiles(), log.wireVersion(), log.storeId());
+    return new FencedView(view, log.fenceNanos());
   }
 
   private @Nullable Step findStep(ViewRef parent) {
@@ -170,8 +165,7 @@ public final class ViewHistory {
   }
 
   private @Nullable Step findStep(int parentNumber) {
-    for (Iterator<Step> iterator = steps.descendingIterator(); iterator.hasNext(); ) {
-      Step step = iterator.next();
+    for (Step step : steps) {
       if (step.parent.number() <= parentNumber) {
         return step.parent.number() == parentNumber ? step : null;
       }

@@ -1,6 +1,5 @@
 package io.kinetra.core.model;
 
-import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 
@@ -12,20 +11,12 @@ public record ViewRef(int number, long id) {
 
   /** Reads a view number or a generation, and checks it against {@link View#MAX_NUMBER}. */
   public static int readNumber(WireReader reader) {
-    return readBounded(reader, View.MAX_NUMBER);
+    return reader.readVarInt("viewNumber", View.MAX_NUMBER);
   }
 
   /** Reads a slot or a slot count, and checks it against {@link View#MAX_SLOT_COUNT}. */
   public static int readSlot(WireReader reader) {
-    return readBounded(reader, View.MAX_SLOT_COUNT);
-  }
-
-  private static int readBounded(WireReader reader, int maxValue) {
-    int value = reader.readVarInt();
-    if (value > maxValue) {
-      throw new MalformedMessageException("value=" + value + " must be <= " + maxValue);
-    }
-    return value;
+    return reader.readVarInt("slot", View.MAX_SLOT_COUNT);
   }
 
   public WireWriter write(WireWriter writer) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The data loop's timers, ordered by deadline and then by creation, and its deferred tasks. Distant
  * timers wait in a heap of their own, so that frequent short ones do not sift through them.
  */
-public final class TimerQueue {
+public class TimerQueue {
   private static final long NEAR_HORIZON_NANOS = 4_000_000_000L;
 
   private final DeadlineHeap nearTimers = new DeadlineHeap(this::compareSequences);

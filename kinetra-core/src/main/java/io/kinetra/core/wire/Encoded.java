@@ -8,7 +8,7 @@ import java.lang.annotation.Target;
 /** Replaces the encoding that {@link Layouts} gives a component of a message by its type. */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)
-@interface Encoded {
+public @interface Encoded {
   Form value();
 
   /** On a list, every form but {@link #REST} applies to the elements. */

@@ -77,10 +77,10 @@ public final class JoinMessages {
 
     /** Returns whether the contracts of the joiner and of {@code member} are known to agree. */
     public boolean isCompatibleWith(MemberProfile member) {
-      long digest = member.getContractDigest();
+      long digest = member.contractDigest();
       return digest == 0
-          || profile.getContractDigest() == 0
-          || digest == profile.getContractDigest()
+          || profile.contractDigest() == 0
+          || digest == profile.contractDigest()
           || verifiedDigests.contains(digest);
     }
 

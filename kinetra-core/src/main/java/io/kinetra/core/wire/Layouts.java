@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Encoded}. Numbers are unsigned varints, an enum is its ordinal (uint8), and a list follows its
  * count. The most frequent messages have code of their own, which needs no reflection.
  */
-final class Layouts {
+public final class Layouts {
   private static final Map<Type, Layout<?>> BASIC_LAYOUTS = new LinkedHashMap<>();
 
   private static final ClassValue<Layout<?>> RECORD_LAYOUTS =
@@ -71,11 +71,11 @@ final class Layouts {
 
   private Layouts() {}
 
-  static <T> T read(Class<T> type, WireReader reader) {
+  public static <T> T read(Class<T> type, WireReader reader) {
     return type.cast(RECORD_LAYOUTS.get(type).read(reader));
   }
 
-  static void write(Object record, WireWriter writer) {
+  public static void write(Object record, WireWriter writer) {
     RECORD_LAYOUTS.get(record.getClass()).write(record, writer);
   }
 

@@ -1,6 +1,5 @@
 package io.kinetra.core.wire;
 
-import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 
@@ -56,11 +55,7 @@ public record MemberEntry(
   static MemberEntry read(WireReader reader) {
     int slot = reader.readVarInt();
     int generation = reader.readVarInt();
-    int refutation = reader.readVarInt();
-    if (refutation > MAX_REFUTATION) {
-      throw new MalformedMessageException(
-          "refutation=" + refutation + " must be <= " + MAX_REFUTATION);
-    }
+    int refutation = reader.readVarInt("refutation", MAX_REFUTATION);
     return reader.readBoolean()
         ? new MemberEntry(
             slot, generation, refutation, true, reader.readVarInt() - 1, reader.readVarInt() - 1)

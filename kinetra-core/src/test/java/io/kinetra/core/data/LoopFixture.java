@@ -149,7 +149,7 @@ public final class LoopFixture {
   public void runForMillis(int millis) {
     for (int step = 0; step < millis; step++) {
       time.advanceTo(time.getNowNanos() + STEP_NANOS);
-      time.getTimers().runDue(time.getNowNanos());
+      time.runDue(time.getNowNanos());
       pollTask.run();
       peers.forEach(peer -> peer.links.poll(time.getNowNanos()));
       while (!datagrams.isEmpty()) {

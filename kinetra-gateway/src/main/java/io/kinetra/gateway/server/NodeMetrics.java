@@ -3,7 +3,7 @@ package io.kinetra.gateway.server;
 import io.kinetra.core.DataStatus;
 import io.kinetra.core.data.hosting.EffectStatus;
 import io.kinetra.core.data.hosting.KindStatus;
-import io.kinetra.core.data.link.LinkStatus;
+import io.kinetra.core.data.link.LinkCounters;
 import io.kinetra.core.data.routing.DeadLetterCount;
 import io.kinetra.core.event.MemberStatus;
 import io.kinetra.node.NodeStatus;
@@ -92,32 +92,32 @@ final class NodeMetrics {
         status.release());
   }
 
-  private static void collectRouting(LinkStatus links, MetricSamples samples) {
+  private static void collectRouting(LinkCounters links, MetricSamples samples) {
     samples.addCounter(
         "kinetra_routed_messages",
         "Sent messages that went through routers.",
-        (double) links.routedMessageCount());
+        (double) links.routedMessageCount);
     samples.addCounter(
         "kinetra_routed_timeouts",
         "Overdue acknowledgements of routed messages.",
-        (double) links.routedTimeoutCount());
+        (double) links.routedTimeoutCount);
     samples.addCounter(
         "kinetra_router_forwarded_frames",
         "Frames that this node passed on as a router.",
-        (double) links.forwardedFrameCount());
+        (double) links.forwardedFrameCount);
     samples.addCounter(
         "kinetra_router_dropped_frames",
         "Frames that this node dropped as a router.",
-        (double) links.droppedFrameCount());
+        (double) links.droppedFrameCount);
   }
 
   private static void collectData(DataStatus data, MetricSamples samples) {
-    LinkStatus links = data.links();
+    LinkCounters links = data.links();
     collectRouting(links, samples);
     samples.addGauge(
         "kinetra_admit_share",
         "The share of new requests that this node admits; below 1 it is overloaded.",
-        links.admitShare());
+        links.admitShare);
     samples.addGauge("kinetra_actors", "Activations on this node.", data.actorCount());
     samples.addGauge(
         "kinetra_directory_entries",
@@ -138,23 +138,23 @@ final class NodeMetrics {
         "Invocations of message handlers.",
         (double) data.handledCount());
     samples.addGauge(
-        "kinetra_stalled_links", "Peers that do not acknowledge.", links.stalledLinkCount());
+        "kinetra_stalled_links", "Peers that do not acknowledge.", links.stalledLinkCount);
     samples.addGauge(
         "kinetra_link_queued_bytes",
         "Bytes that wait for other nodes.",
-        (double) links.queuedBytes());
+        (double) links.queuedBytes);
     samples.addCounter(
         "kinetra_sent_datagrams",
         "Datagrams sent by the data loop.",
-        (double) links.sentDatagramCount());
+        (double) links.sentDatagramCount);
     samples.addCounter(
         "kinetra_received_datagrams",
         "Datagrams received by the data loop.",
-        (double) links.receivedDatagramCount());
+        (double) links.receivedDatagramCount);
     samples.addCounter(
         "kinetra_retransmitted_datagrams",
         "Datagrams that the data loop sent again.",
-        (double) links.retransmittedDatagramCount());
+        (double) links.retransmittedDatagramCount);
   }
 
   private static void collectFailedStarts(NodeStatus status, MetricSamples samples) {

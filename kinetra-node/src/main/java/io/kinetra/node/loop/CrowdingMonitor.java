@@ -1,6 +1,6 @@
 package io.kinetra.node.loop;
 
-import io.kinetra.core.data.link.LinkStatus;
+import io.kinetra.core.data.link.LinkCounters;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -38,7 +38,7 @@ final class CrowdingMonitor {
   }
 
   /** Must be called on the loop's thread, with each cluster state. */
-  void update(long nowNanos, ClusterState state, LinkStatus links) {
+  void update(long nowNanos, ClusterState state, LinkCounters links) {
     View view = state.view();
     if (state.isMember() && view.getNumber() != viewNumber) {
       viewNumber = view.getNumber();
@@ -57,11 +57,11 @@ final class CrowdingMonitor {
     }
   }
 
-  private void updatePriority(LinkStatus links) {
-    long routedCount = links.routedMessageCount() - routedMessageCount;
-    long forwardedCount = links.forwardedFrameCount() - forwardedFrameCount;
-    routedMessageCount = links.routedMessageCount();
-    forwardedFrameCount = links.forwardedFrameCount();
+  private void updatePriority(LinkCounters links) {
+    long routedCount = links.routedMessageCount - routedMessageCount;
+    long forwardedCount = links.forwardedFrameCount - forwardedFrameCount;
+    routedMessageCount = links.routedMessageCount;
+    forwardedFrameCount = links.forwardedFrameCount;
     boolean shouldYield =
         nodesPerCore > 1 && routedCount > forwardedCount && checkCount > COLD_CHECK_COUNT;
     if (shouldYield != isYielding) {

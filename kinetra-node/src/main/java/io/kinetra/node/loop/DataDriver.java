@@ -131,7 +131,7 @@ public final class DataDriver {
     submitInput(
         nowNanos -> {
           loop.handleClusterState(nowNanos, state);
-          crowding.update(nowNanos, state, loop.getLinkStatus());
+          crowding.update(nowNanos, state, loop.getLinkCounters());
         });
   }
 

@@ -62,7 +62,7 @@ public final class ActorReplay {
     ApplicationCatalog catalog = ApplicationCatalog.of(applications);
     catalog.getKinds().forEach(kind -> kindsByName.put(kind.name(), kind));
     text = new StepText(catalog);
-    version = catalog.createProfile(List.of()).getApplicationVersion();
+    version = catalog.createProfile(List.of()).applicationVersion();
     if (selector != null) {
       selector.listNames().forEach(name -> nameHashes.add(Stripe.hashName(name)));
     }

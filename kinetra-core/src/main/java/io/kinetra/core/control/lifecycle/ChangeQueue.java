@@ -74,7 +74,7 @@ final class ChangeQueue {
    * a duplicate from the admitted process is recognized by its join id.
    */
   static boolean isAdmissible(View view, JoinRequest request) {
-    if (!View.isValidAddress(request.address())
+    if (request.address().isNone()
         || request.floorViewNumber() == View.MAX_NUMBER
         || ContractExchange.findUnverifiedSlot(view, request, 0) >= 0
         || !request.profile().supportsWireVersion(view.getWireVersion())) {

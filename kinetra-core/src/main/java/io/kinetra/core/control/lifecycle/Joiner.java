@@ -344,7 +344,7 @@ final class Joiner implements JoinAttempt {
                 seenNumber,
                 memory.getStore().getHighestViewNumber(),
                 seenNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
-                readiness.needsSlowStart() && !identity.profile().getKinds().isEmpty(),
+                readiness.needsSlowStart() && !identity.profile().kinds().isEmpty(),
                 memory.getContracts().getVerifiedDigests()));
   }
 

@@ -102,7 +102,7 @@ public final class ContractExchange {
       page.add(contracts.get(index));
       length += contracts.get(index).name().length() + contracts.get(index).content().length;
     }
-    long digest = context.identity().profile().getContractDigest();
+    long digest = context.identity().profile().contractDigest();
     context.send(destination, new ContractPage(digest, contracts.size(), firstIndex, page));
   }
 }

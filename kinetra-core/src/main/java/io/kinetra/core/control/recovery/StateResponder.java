@@ -133,7 +133,7 @@ final class StateResponder {
   /** Founders have equal contracts. A node with other ones joins later, and compares them then. */
   private int computeFingerprint() {
     return context.config().getFingerprint()
-        ^ Long.hashCode(context.identity().profile().getContractDigest());
+        ^ Long.hashCode(context.identity().profile().contractDigest());
   }
 
   private int getJoinId() {

@@ -83,7 +83,7 @@ public final class StateStore implements ProposalLog {
   /** Returns the active wire version of the last view, or the lowest that this process supports. */
   public int getWireVersion() {
     return Math.max(
-        context.identity().profile().getMinWireVersion(),
+        context.identity().profile().minWireVersion(),
         hasJoined() ? view.getWireVersion() : initial.wireVersion());
   }
 
@@ -120,7 +120,7 @@ public final class StateStore implements ProposalLog {
         memberId,
         getViewNumber(),
         getWireVersion(),
-        context.identity().profile().getMaxWireVersion());
+        context.identity().profile().maxWireVersion());
   }
 
   /**

@@ -1,5 +1,9 @@
 package io.kinetra.core.control.recovery;
 
+import static io.kinetra.core.wire.Encoded.Form.BYTE;
+import static io.kinetra.core.wire.Encoded.Form.FIXED;
+import static io.kinetra.core.wire.Encoded.Form.VIEW_NUMBER;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
@@ -7,7 +11,8 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.ViewRef;
-import java.util.ArrayList;
+import io.kinetra.core.wire.Encoded;
+import io.kinetra.core.wire.Layouts;
 import java.util.List;
 
 /**
@@ -25,13 +30,13 @@ import java.util.List;
  * @param lastSteps the result of {@link ViewHistory#encodeStepsBefore} for the last installed view
  */
 public record StoredState(
-    long clusterId,
-    int highestViewNumber,
-    long memberId,
-    long lockId,
-    int joinId,
-    int viewNumber,
-    int wireVersion,
+    @Encoded(FIXED) long clusterId,
+    @Encoded(VIEW_NUMBER) int highestViewNumber,
+    @Encoded(FIXED) long memberId,
+    @Encoded(FIXED) long lockId,
+    @Encoded(FIXED) int joinId,
+    @Encoded(VIEW_NUMBER) int viewNumber,
+    @Encoded(BYTE) int wireVersion,
     List<MemberRecord> members,
     List<MemberRecord> candidates,
     byte[] lastSteps) {
@@ -45,7 +50,8 @@ public record StoredState(
     WireReader reader = new WireReader().wrap(bytes);
     try {
       int version = reader.readUnsignedByte();
-      StoredState state = version == 1 ? readFormat1(reader) : read(reader);
+      StoredState state =
+          version == 1 ? readFormat1(reader) : Layouts.read(StoredState.class, reader);
       boolean isIntact = computeHash(bytes, reader.getPosition()) == reader.readLong();
       return isIntact && version <= FORMAT_VERSION ? state : EMPTY;
     } catch (MalformedMessageException e) {
@@ -75,35 +81,15 @@ public record StoredState(
 
   public byte[] encode() {
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
-    writer.writeLong(clusterId).writeVarLong(highestViewNumber).writeLong(memberId);
-    writer.writeLong(lockId).writeInt(joinId).writeVarLong(viewNumber).writeByte(wireVersion);
-    writer.writeList(members, MemberRecord::write);
-    writer.writeList(candidates, MemberRecord::write);
-    writer.writeBytes(lastSteps);
+    Layouts.write(this, writer);
     return writer.writeLong(computeHash(writer.getBuffer(), writer.getLength())).toByteArray();
-  }
-
-  private static StoredState read(WireReader reader) {
-    return new StoredState(
-        reader.readLong(),
-        ViewRef.readNumber(reader),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readInt(),
-        ViewRef.readNumber(reader),
-        reader.readUnsignedByte(),
-        reader.readList(MemberRecord::read),
-        reader.readList(MemberRecord::read),
-        reader.readBytes());
   }
 
   private static StoredState readFormat1(WireReader reader) {
     long clusterId = reader.readLong();
     int highestViewNumber = ViewRef.readNumber(reader);
-    List<MemberRecord> contacts = new ArrayList<>();
-    for (int count = reader.readVarInt(); count > 0; count--) {
-      contacts.add(new MemberRecord(0, NodeAddress.read(reader), 0));
-    }
+    List<MemberRecord> contacts =
+        reader.readList(input -> new MemberRecord(0, NodeAddress.read(input), 0));
     return new StoredState(
         clusterId, highestViewNumber, 0, 0, 0, 0, 0, contacts, List.of(), new byte[0]);
   }

@@ -1,41 +1,43 @@
 package io.kinetra.core.data.link;
 
-/** The mutable form of {@link LinkStatus}. */
-final class LinkCounters {
-  int linkCount;
-  int stalledLinkCount;
-  long queuedBytes;
-  long sentMessageCount;
-  long receivedMessageCount;
-  long sentDatagramCount;
-  long receivedDatagramCount;
-  long retransmittedDatagramCount;
-  long ackOnlyDatagramCount;
-  long forwardedDatagramCount;
-  long rejectedDatagramCount;
-  long routedMessageCount;
-  long routedTimeoutCount;
-  long forwardedFrameCount;
-  long droppedFrameCount;
+/**
+ * The counters of a {@link LinkLayer}: four current values, then totals since the process started.
+ */
+public final class LinkCounters implements Cloneable {
+  public int linkCount;
+  public int stalledLinkCount;
+
+  /** The outgoing bytes that are not yet acknowledged. */
+  public long queuedBytes;
+
+  /** The share of their new requests that this node asks the members to send it; set in a copy. */
+  public double admitShare;
+
+  public long sentMessageCount;
+  public long receivedMessageCount;
+  public long sentDatagramCount;
+  public long receivedDatagramCount;
+  public long retransmittedDatagramCount;
+  public long ackOnlyDatagramCount;
+
+  /** The datagrams that this node passed on between two other members, as their relay. */
+  public long forwardedDatagramCount;
+
+  public long rejectedDatagramCount;
+
+  // The messages sent through routers and their overdue acks, then this node's work as a router.
+  public long routedMessageCount;
+  public long routedTimeoutCount;
+  public long forwardedFrameCount;
+  public long droppedFrameCount;
   long stallChangeCount;
 
-  LinkStatus toStatus(double admitShare) {
-    return new LinkStatus(
-        linkCount,
-        stalledLinkCount,
-        queuedBytes,
-        admitShare,
-        sentMessageCount,
-        receivedMessageCount,
-        sentDatagramCount,
-        receivedDatagramCount,
-        retransmittedDatagramCount,
-        ackOnlyDatagramCount,
-        forwardedDatagramCount,
-        rejectedDatagramCount,
-        routedMessageCount,
-        routedTimeoutCount,
-        forwardedFrameCount,
-        droppedFrameCount);
+  LinkCounters copy(double currentAdmitShare) {
+    admitShare = currentAdmitShare;
+    try {
+      return (LinkCounters) clone();
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError(e);
+    }
   }
 }

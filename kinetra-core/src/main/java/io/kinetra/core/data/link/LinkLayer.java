@@ -232,8 +232,8 @@ public final class LinkLayer implements Loop {
         : Math.min(table.getFirstDeadlineNanos(), routed.getNextDeadlineNanos());
   }
 
-  public LinkStatus getStatus() {
-    return table.counters.toStatus(
+  public LinkCounters getCounters() {
+    return table.counters.copy(
         AdmitShare.toShare(table.backlog.node.share.getLevel(table.nowNanos)));
   }
 

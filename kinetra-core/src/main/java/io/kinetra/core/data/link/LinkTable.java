@@ -139,7 +139,7 @@ final class LinkTable {
   }
 
   boolean isRemote(int slot) {
-    return state.view().getMachineId(slot) != state.view().getMachineId(state.selfSlot());
+    return !state.isOnOwnMachine(slot);
   }
 
   PeerGate getGate(int slot) {

@@ -97,7 +97,7 @@ final class MachineRouter {
   }
 
   private @Nullable Link findNextHop(Link lastHop, int slot) {
-    if (selector.isOnOwnMachine(slot)) {
+    if (!table.isRemote(slot)) {
       return table.getOrCreateLink(slot);
     }
     return lastHop.isRemote ? null : selector.findTrunk(slot);

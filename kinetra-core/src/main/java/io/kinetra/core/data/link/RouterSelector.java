@@ -90,10 +90,6 @@ final class RouterSelector {
     return getMachines().getSlots(ownMachine);
   }
 
-  boolean isOnOwnMachine(int slot) {
-    return getMachines().findMachine(slot) == ownMachine;
-  }
-
   /** Returns what this node's router admits on its trunk to the machine of {@code slot}. */
   AdmitShare getTrunkShare(int slot) {
     int machine = getMachines().findMachine(slot);
@@ -142,9 +138,9 @@ final class RouterSelector {
     if (machines == null || !view.isOccupied(slot)) {
       return false;
     }
-    return isOnOwnMachine(slot)
-        ? table.nowNanos < ownMachineBehindEndNanos
-        : getTrunkShare(slot).isShedding(table.nowNanos);
+    return table.isRemote(slot)
+        ? getTrunkShare(slot).isShedding(table.nowNanos)
+        : table.nowNanos < ownMachineBehindEndNanos;
   }
 
   /** Passes each trunk that has lately been chosen to {@code action}. */

@@ -13,6 +13,7 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.PairRates;
 import io.kinetra.core.wire.PlacementMessages.Invitation;
 import io.kinetra.core.wire.PlacementMessages.Proposal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -175,12 +176,7 @@ final class Colocation extends DataComponent {
 
   private boolean isOnSiblingNode(ActorKey key) {
     int slot = registrar.find(key) == null ? router.findLastSlot(key) : -1;
-    return cluster.getView().isOccupied(slot) && isOnThisMachine(slot);
-  }
-
-  private boolean isOnThisMachine(int slot) {
-    return cluster.getView().getMachineId(slot)
-        == cluster.getView().getMachineId(cluster.getSelfSlot());
+    return cluster.getView().isOccupied(slot) && cluster.getState().isOnOwnMachine(slot);
   }
 
   private boolean isSeekingAnchor(PlacedActor actor) {
@@ -259,7 +255,9 @@ final class Colocation extends DataComponent {
     int target = slot;
     if (!hasTargetRoom || !mover.canMoveToPeer(actor, slot)) {
       target =
-          isOnThisMachine(slot) || cluster.isUnresponsive(slot) ? -1 : findSibling(actor, slot);
+          cluster.getState().isOnOwnMachine(slot) || cluster.isUnresponsive(slot)
+              ? -1
+              : findSibling(actor, slot);
     }
     if (target >= 0) {
       mover.startMove(actor, target, cause);
@@ -268,18 +266,12 @@ final class Colocation extends DataComponent {
 
   private int findSibling(PlacedActor actor, int slot) {
     View view = cluster.getView();
-    int sibling = -1;
-    long highestRank = Long.MIN_VALUE;
-    for (int candidate = 0; candidate < view.getSlotCount(); candidate++) {
-      if (candidate != slot
-          && view.isOccupied(candidate)
-          && view.getMachineId(candidate) == view.getMachineId(slot)
-          && mover.canMove(actor, candidate)) {
-        long rank = SeededRandom.deriveSeed(actor.getKey().getHash(), candidate);
-        sibling = rank >= highestRank ? candidate : sibling;
-        highestRank = Math.max(highestRank, rank);
-      }
-    }
-    return sibling;
+    long hash = actor.getKey().getHash();
+    return view.listSlots(other -> other != slot && view.isSameMachine(other, slot))
+        .intStream()
+        .filter(sibling -> mover.canMove(actor, sibling))
+        .boxed()
+        .max(Comparator.comparingLong(sibling -> SeededRandom.deriveSeed(hash, sibling)))
+        .orElse(-1);
   }
 }

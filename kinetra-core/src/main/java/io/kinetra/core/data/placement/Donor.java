@@ -5,7 +5,6 @@ import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.event.MoveCause;
-import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.Load;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -51,14 +50,13 @@ final class Donor extends DataComponent {
     }
 
     private void tryAdd(List<PlacedActor> group) {
-      View view = cluster.getView();
       long groupCost = computeCost(group);
       int idleCount = groupCost < 2 * LoadMeter.COST_PER_ACTOR * group.size() ? group.size() : 0;
       if (cost + groupCost <= maxCost
           && group.size() < Groups.MAX_SIZE
           && idleCount <= idleAllowance
           && group.stream().allMatch(actor -> mover.canMove(actor, slot))
-          && (view.getMachineId(slot) == view.getMachineId(cluster.getSelfSlot())
+          && (cluster.getState().isOnOwnMachine(slot)
               || group.stream().noneMatch(isHeldByMachine))) {
         group.forEach(actor -> mover.startMove(actor, slot, MoveCause.LOAD));
         cost += groupCost;

@@ -1,6 +1,8 @@
 package io.kinetra.core.data.placement;
 
+import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Load;
+import io.kinetra.core.wire.PlacementMessages.LoadReport;
 import io.kinetra.core.wire.PlacementMessages.LoadRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.function.IntPredicate;
@@ -23,11 +25,8 @@ final class LoadBalancer {
     /** Returns one of them to probe, or -1 if none answers. */
     int drawSlot(boolean isUnderloaded);
 
-    /** Sends this node's load; {@code meanCost} is 0 unless it has load to give away. */
-    void sendReport(int slot, Load load, long meanCost, boolean expectsReport);
-
-    /** Asks for actors; see {@link LoadRequest}. */
-    void sendRequest(int slot, LoadRequest request);
+    /** Sends a {@link LoadReport} or a {@link LoadRequest}. */
+    void send(int slot, DataMessage message);
   }
 
   private enum State {
@@ -150,7 +149,7 @@ final class LoadBalancer {
 
   /** Returns whether this node may take one more actor that wants to be near one of its own. */
   boolean hasRoom() {
-    Load load = getLoad();
+    Load load = meter.getLoad();
     Load limit = mean == null ? load : mean;
     return (load.cost() < BUSY_COST || load.cost() <= limit.cost() * 1.5)
         && load.actorCount() <= limit.actorCount() * 2L + 1_024;
@@ -179,27 +178,28 @@ final class LoadBalancer {
     if (isActive(nowNanos)) {
       probeCount = Math.min(PROBES_PER_ROUND, peers.getCount());
     } else if (nowNanos >= lastProbeNanos + extendIfIdle(nowNanos, PROBE_INTERVAL_NANOS)
-        && getLoad().cost() >= MIN_PROBING_COST) {
+        && meter.getLoad().cost() >= MIN_PROBING_COST) {
       lastProbeNanos = nowNanos;
       probeCount++;
     }
     for (int i = 0; i < probeCount; i++) {
       int slot = peers.drawSlot(state == State.UNDERLOADED);
       if (slot >= 0) {
-        peers.sendReport(slot, getLoad(), getMeanIfOverloaded(), true);
+        sendReport(slot, /* expectsReport= */ true);
       }
     }
   }
 
-  /** Handles a peer's load; {@code peerMeanCost} is 0 unless it has load to give away. */
-  void handleReport(long nowNanos, int slot, Load peer, long peerMeanCost, boolean expectsReport) {
-    Load own = getLoad();
+  void handleReport(long nowNanos, int slot, LoadReport report) {
+    Load peer = report.load();
+    long peerMeanCost = report.meanCost();
+    Load own = meter.getLoad();
     reports.putAndMoveToLast(slot, new Report(peer, nowNanos + REPORT_NANOS));
     if (reports.size() > MAX_REPORT_COUNT) {
       reports.removeFirst();
     }
-    if (expectsReport) {
-      peers.sendReport(slot, own, getMeanIfOverloaded(), false);
+    if (report.expectsReport()) {
+      sendReport(slot, /* expectsReport= */ false);
     }
     if (state == State.UNDERLOADED && mean != null) {
       requestTransfer(
@@ -226,7 +226,7 @@ final class LoadBalancer {
 
   /** Returns the highest cost that this node may give in answer to {@code request}. */
   long getDonationLimit(long nowNanos, LoadRequest request) {
-    long cost = getLoad().cost();
+    long cost = meter.getLoad().cost();
     boolean isAllowed =
         nowNanos >= donationBanNanos || cost > (1 + START_DEVIATION) * request.minDonorCost();
     return isAllowed ? Math.min(request.maxCost(), cost - request.minDonorCost()) : 0;
@@ -257,17 +257,14 @@ final class LoadBalancer {
         : intervalNanos;
   }
 
-  private Load getLoad() {
-    return meter.getLoad();
-  }
-
-  private long getMeanIfOverloaded() {
-    return state == State.OVERLOADED && mean != null ? mean.cost() : 0;
+  private void sendReport(int slot, boolean expectsReport) {
+    long meanCost = state == State.OVERLOADED && mean != null ? mean.cost() : 0;
+    peers.send(slot, new LoadReport(meter.getLoad(), meanCost, expectsReport));
   }
 
   private void requestTransfer(
       long nowNanos, int slot, Load donor, double maxOwnCost, double minDonorCost) {
-    long ownCost = getLoad().cost();
+    long ownCost = meter.getLoad().cost();
     for (Reservation reservation : reservations.values()) {
       ownCost += reservation.cost();
     }
@@ -281,13 +278,13 @@ final class LoadBalancer {
         && nowNanos >= congestionEndNanos
         && (nowNanos >= receiptBanNanos || donor.cost() > URGENT_RATIO * ownCost)) {
       reservations.put(slot, new Reservation((long) cost, nowNanos + RESERVATION_NANOS));
-      int maxIdleCount = Math.max(0, donor.actorCount() - getLoad().actorCount()) / 2;
-      peers.sendRequest(slot, new LoadRequest((long) cost, (long) minDonorCost, maxIdleCount));
+      int maxIdleCount = Math.max(0, donor.actorCount() - meter.getLoad().actorCount()) / 2;
+      peers.send(slot, new LoadRequest((long) cost, (long) minDonorCost, maxIdleCount));
     }
   }
 
   private Load computeMean() {
-    Load own = getLoad();
+    Load own = meter.getLoad();
     double cost = 0;
     double actorCount = 0;
     for (Report report : reports.values()) {
@@ -303,7 +300,7 @@ final class LoadBalancer {
   }
 
   private void updateState(Load currentMean, long nowNanos) {
-    Load own = getLoad();
+    Load own = meter.getLoad();
     double deviation = (double) own.cost() / Math.max(1, currentMean.cost()) - 1;
     if (state == State.BALANCED) {
       boolean isFar = isActive(nowNanos) && isFarFrom(own, currentMean, nowNanos);

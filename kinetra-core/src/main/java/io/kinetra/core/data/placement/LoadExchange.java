@@ -6,10 +6,8 @@ import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
-import io.kinetra.core.wire.Load;
-import io.kinetra.core.wire.PlacementMessages.LoadReport;
-import io.kinetra.core.wire.PlacementMessages.LoadRequest;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.kinetra.core.wire.DataMessage;
+import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +18,7 @@ final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
   private final SeededRandom random;
 
   /** Null until it is needed in the current view. The slots before {@link #drawnCount} are used. */
-  private @Nullable IntArrayList slots;
+  private @Nullable IntList slots;
 
   private int drawnCount;
 
@@ -42,9 +40,9 @@ final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
     }
     MemberProfile own = view.getProfile(cluster.getSelfSlot());
     MemberProfile other = view.getProfile(slot);
-    return !own.getKinds().isEmpty()
-        && own.getKinds().equals(other.getKinds())
-        && own.getApplicationVersion().equals(other.getApplicationVersion());
+    return !own.kinds().isEmpty()
+        && own.kinds().equals(other.kinds())
+        && own.applicationVersion().equals(other.applicationVersion());
   }
 
   @Override
@@ -59,7 +57,7 @@ final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
   @Override
   public int drawSlot(boolean isUnderloaded) {
     int slot = isUnderloaded && random.nextInt(2) == 0 ? drawBackup() : -1;
-    IntArrayList all = getSlots();
+    IntList all = getSlots();
     if (!isPeer(slot) && !all.isEmpty()) {
       drawnCount %= all.size();
       int index = drawnCount + random.nextInt(all.size() - drawnCount);
@@ -70,13 +68,8 @@ final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
   }
 
   @Override
-  public void sendReport(int slot, Load load, long meanCost, boolean expectsReport) {
-    sender.send(slot, new LoadReport(load, meanCost, expectsReport));
-  }
-
-  @Override
-  public void sendRequest(int slot, LoadRequest request) {
-    sender.send(slot, request);
+  public void send(int slot, DataMessage message) {
+    sender.send(slot, message);
   }
 
   private int drawBackup() {
@@ -91,14 +84,9 @@ final class LoadExchange extends DataComponent implements LoadBalancer.Peers {
     return -1;
   }
 
-  private IntArrayList getSlots() {
+  private IntList getSlots() {
     if (slots == null) {
-      slots = new IntArrayList();
-      for (int slot = 0; slot < cluster.getView().getSlotCount(); slot++) {
-        if (isPeer(slot)) {
-          slots.add(slot);
-        }
-      }
+      slots = cluster.getView().listSlots(this::isPeer);
     }
     return slots;
   }

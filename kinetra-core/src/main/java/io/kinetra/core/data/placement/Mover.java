@@ -80,8 +80,8 @@ final class Mover extends DataComponent {
     View view = cluster.getView();
     return canMoveToAnyVersion(actor, slot)
         && view.getProfile(slot)
-            .getApplicationVersion()
-            .equals(view.getProfile(cluster.getSelfSlot()).getApplicationVersion());
+            .applicationVersion()
+            .equals(view.getProfile(cluster.getSelfSlot()).applicationVersion());
   }
 
   boolean canMoveToAnyVersion(PlacedActor actor, int slot) {

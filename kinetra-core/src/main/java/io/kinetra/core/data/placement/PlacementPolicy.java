@@ -147,8 +147,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     } else if (message instanceof LoadReport report
         && exchange.isPeer(slot)
         && mover.isClusterStable()) {
-      balancer.handleReport(
-          nowNanos, slot, report.load(), report.meanCost(), report.expectsReport());
+      balancer.handleReport(nowNanos, slot, report);
     }
   }
 

@@ -72,7 +72,7 @@ public final class DeadLetters extends DataComponent {
     View view = cluster.getView();
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
       if (view.isOccupied(slot) && !cluster.getShards().hasSameMember(slot, previous)) {
-        for (String name : view.getProfile(slot).getKinds()) {
+        for (String name : view.getProfile(slot).kinds()) {
           kindNames.put(ActorKey.computeKindId(name), name);
         }
       }

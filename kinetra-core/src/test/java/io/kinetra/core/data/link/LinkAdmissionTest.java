@@ -81,7 +81,7 @@ class LinkAdmissionTest {
     receiver.sendMessage(0, new byte[3]);
 
     network.runFor(5 * SECOND);
-    assertThat(receiver.links.getStatus().sentDatagramCount()).isZero();
+    assertThat(receiver.links.getCounters().sentDatagramCount).isZero();
     assertThat(receiver.messages).isEmpty();
     assertThat(receiver.rejections).containsOnly(RejectReason.NOT_LEASED);
     receiver.leaseExpiryNanos = Long.MAX_VALUE;
@@ -101,7 +101,7 @@ class LinkAdmissionTest {
     installView(sender, 2, 1, 2);
     installView(receiver, 2, 1, 2);
     assertThat(fence.isComplete()).isTrue();
-    assertThat(sender.links.getStatus().queuedBytes()).isZero();
+    assertThat(sender.links.getCounters().queuedBytes).isZero();
     sender.sendMessage(1, new byte[] {2});
     network.runFor(SECOND);
 

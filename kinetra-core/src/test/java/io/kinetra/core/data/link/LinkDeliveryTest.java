@@ -57,8 +57,8 @@ class LinkDeliveryTest {
     assertThat(expectedByPair).allMatch(ArrayDeque::isEmpty);
     for (Node node : network.nodes) {
       assertThat(node.rejections).allMatch(reason -> reason == RejectReason.NOT_LEASED);
-      assertThat(node.links.getStatus().queuedBytes()).isZero();
-      assertThat(node.links.getStatus().stalledLinkCount()).isZero();
+      assertThat(node.links.getCounters().queuedBytes).isZero();
+      assertThat(node.links.getCounters().stalledLinkCount).isZero();
       assertThat(node.links.getNextDeadlineNanos()).isEqualTo(Long.MAX_VALUE);
     }
   }
@@ -120,7 +120,7 @@ class LinkDeliveryTest {
     }
     network.runFor(SECOND);
 
-    assertThat(sender.links.getStatus().queuedBytes()).isBetween(63L << 10, 65L << 10);
+    assertThat(sender.links.getCounters().queuedBytes).isBetween(63L << 10, 65L << 10);
     assertThat(sender.links.hasCapacity(2, 1_000)).isTrue();
     assertThat(sender.links.isBacklogged(1)).isFalse();
     sender.sendMessage(1, new byte[512 << 10]);

@@ -54,7 +54,7 @@ class LinkEfficiencyTest {
 
     double utilization = receivedBytes[1] * nanosPerByte / (2.0 * SECOND);
     double overflowRate =
-        (double) network.queueDropCount / network.getNode(0).links.getStatus().sentDatagramCount();
+        (double) network.queueDropCount / network.getNode(0).links.getCounters().sentDatagramCount;
     System.out.printf(
         Locale.ROOT,
         "loss=%.2f Mbit/s=%d utilization=%.2f overflow=%.3f%n",
@@ -90,7 +90,7 @@ class LinkEfficiencyTest {
     network.runFor(SECOND);
 
     assertThat(network.getNode(1).messages).hasSize(1_000);
-    assertThat(network.getNode(0).links.getStatus().sentDatagramCount()).isEqualTo(100);
+    assertThat(network.getNode(0).links.getCounters().sentDatagramCount).isEqualTo(100);
   }
 
   /** Keeps all queues of node 0 full and returns the bytes that each slot received. */

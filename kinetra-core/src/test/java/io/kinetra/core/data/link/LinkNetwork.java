@@ -90,7 +90,7 @@ final class LinkNetwork {
   }
 
   long getSentDatagramCount() {
-    return nodes.stream().mapToLong(node -> node.links.getStatus().sentDatagramCount()).sum();
+    return nodes.stream().mapToLong(node -> node.links.getCounters().sentDatagramCount).sum();
   }
 
   void schedule(long delayNanos, Runnable action) {

@@ -43,11 +43,11 @@ class LinkRecoveryTest {
     RequestWorkload.run(network, 20, 5 * SECOND);
     Node node = network.getNode(0);
     node.stallTimes.clear();
-    long retransmittedCount = node.links.getStatus().retransmittedDatagramCount();
+    long retransmittedCount = node.links.getCounters().retransmittedDatagramCount;
 
     assertThat(RequestWorkload.run(network, 20, 10 * SECOND).getUnansweredCount()).isZero();
     assertThat(node.stallTimes).isEmpty();
-    assertThat(node.links.getStatus().retransmittedDatagramCount() - retransmittedCount)
+    assertThat(node.links.getCounters().retransmittedDatagramCount - retransmittedCount)
         .isLessThan(10);
   }
 
@@ -153,7 +153,7 @@ class LinkRecoveryTest {
 
   private static long countForwardedDatagrams(LinkNetwork network) {
     return network.nodes.stream()
-        .mapToLong(node -> node.links.getStatus().forwardedDatagramCount())
+        .mapToLong(node -> node.links.getCounters().forwardedDatagramCount)
         .sum();
   }
 }

@@ -83,8 +83,8 @@ class RoutedDeliveryTest {
       }
     }
 
-    long sumCounter(ToLongFunction<LinkStatus> counter) {
-      return network.nodes.stream().map(node -> node.links.getStatus()).mapToLong(counter).sum();
+    long sumCounter(ToLongFunction<LinkCounters> counter) {
+      return network.nodes.stream().map(node -> node.links.getCounters()).mapToLong(counter).sum();
     }
 
     void assertAllDelivered() {
@@ -127,7 +127,7 @@ class RoutedDeliveryTest {
     network.runFor(30 * SECOND);
 
     traffic.assertAllDelivered();
-    assertThat(traffic.sumCounter(LinkStatus::routedMessageCount)).isGreaterThan(500);
+    assertThat(traffic.sumCounter(links -> links.routedMessageCount)).isGreaterThan(500);
     assertThat(network.nodes).allMatch(node -> node.links.getNextDeadlineNanos() == Long.MAX_VALUE);
   }
 
@@ -145,7 +145,7 @@ class RoutedDeliveryTest {
     traffic.assertAllDelivered();
     assertThat(datagramCount).as("datagrams for 50,000 remote messages").isLessThan(5_000);
     assertThat(traffic.maxDelayNanos).isLessThan(5 * MILLISECOND);
-    assertThat(traffic.sumCounter(LinkStatus::routedTimeoutCount)).isZero();
+    assertThat(traffic.sumCounter(links -> links.routedTimeoutCount)).isZero();
   }
 
   @ParameterizedTest(name = "isMemoryShared={0}")
@@ -156,7 +156,7 @@ class RoutedDeliveryTest {
 
     traffic.sendUniformly(isMemoryShared ? 10 : 150, 300);
 
-    assertThat(traffic.sumCounter(LinkStatus::routedMessageCount)).isZero();
+    assertThat(traffic.sumCounter(links -> links.routedMessageCount)).isZero();
   }
 
   @ParameterizedTest(name = "routerSlot={0}")
@@ -164,7 +164,7 @@ class RoutedDeliveryTest {
   void replacesAFrozenRouterWithoutAStall(int routerSlot) {
     Traffic traffic = new Traffic(1, ALWAYS_ROUTED);
     traffic.sendSteadily(1_000);
-    assertThat(traffic.network.getNode(routerSlot).links.getStatus().forwardedFrameCount())
+    assertThat(traffic.network.getNode(routerSlot).links.getCounters().forwardedFrameCount)
         .isPositive();
 
     traffic.network.getNode(routerSlot).pause(3 * SECOND);
@@ -189,11 +189,11 @@ class RoutedDeliveryTest {
     traffic.network.runFor(SECOND);
 
     traffic.assertAllDelivered();
-    long routedCount = traffic.sumCounter(LinkStatus::routedMessageCount);
+    long routedCount = traffic.sumCounter(links -> links.routedMessageCount);
     assertThat(routedCount).as("of about 93,300 remote messages").isGreaterThan(92_500);
-    assertThat(traffic.sumCounter(LinkStatus::droppedFrameCount)).isZero();
+    assertThat(traffic.sumCounter(links -> links.droppedFrameCount)).isZero();
     // Two routers forward each message, and at most one ack or probe for it.
-    assertThat(traffic.sumCounter(LinkStatus::forwardedFrameCount)).isLessThan(4 * routedCount);
+    assertThat(traffic.sumCounter(links -> links.forwardedFrameCount)).isLessThan(4 * routedCount);
   }
 
   @Test
@@ -208,7 +208,7 @@ class RoutedDeliveryTest {
     traffic.network.runFor(SECOND);
 
     traffic.assertAllDelivered();
-    assertThat(traffic.sumCounter(LinkStatus::routedMessageCount)).isEqualTo(1_000);
+    assertThat(traffic.sumCounter(links -> links.routedMessageCount)).isEqualTo(1_000);
   }
 
   @Test
@@ -280,7 +280,7 @@ class RoutedDeliveryTest {
     }
     traffic.network.runFor(2 * SECOND);
 
-    assertThat(traffic.network.getNode(1).links.getStatus().forwardedFrameCount()).isPositive();
+    assertThat(traffic.network.getNode(1).links.getCounters().forwardedFrameCount).isPositive();
     assertThat(Arrays.stream(traffic.receivedCounts).sum()).isZero();
   }
 
@@ -289,13 +289,13 @@ class RoutedDeliveryTest {
     Traffic traffic = new Traffic(1, ALWAYS_ROUTED);
     traffic.network.latencyNanos = 60 * MILLISECOND;
     traffic.sendSteadily(10_000);
-    long timeoutCount = traffic.sumCounter(LinkStatus::routedTimeoutCount);
+    long timeoutCount = traffic.sumCounter(links -> links.routedTimeoutCount);
 
     traffic.sendSteadily(5_000);
     traffic.network.runFor(SECOND);
 
     traffic.assertAllDelivered();
-    assertThat(traffic.sumCounter(LinkStatus::routedTimeoutCount)).isEqualTo(timeoutCount);
+    assertThat(traffic.sumCounter(links -> links.routedTimeoutCount)).isEqualTo(timeoutCount);
   }
 
   private static Runnable createFenceCheck(Traffic traffic, int from, int to) {

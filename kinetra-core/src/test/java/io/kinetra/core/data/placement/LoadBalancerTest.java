@@ -3,7 +3,9 @@ package io.kinetra.core.data.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.Load;
+import io.kinetra.core.wire.PlacementMessages.LoadReport;
 import io.kinetra.core.wire.PlacementMessages.LoadRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,16 +59,13 @@ class LoadBalancerTest {
     }
 
     @Override
-    public void sendReport(int peer, Load load, long meanCost, boolean expectsReport) {
-      reportCount++;
-      network.add(
-          () ->
-              nodes.get(peer).balancer.handleReport(nowNanos, slot, load, meanCost, expectsReport));
-    }
-
-    @Override
-    public void sendRequest(int peer, LoadRequest request) {
-      network.add(() -> nodes.get(peer).donate(this, request));
+    public void send(int peer, DataMessage message) {
+      if (message instanceof LoadReport report) {
+        reportCount++;
+        network.add(() -> nodes.get(peer).balancer.handleReport(nowNanos, slot, report));
+      } else {
+        network.add(() -> nodes.get(peer).donate(this, (LoadRequest) message));
+      }
     }
 
     void donate(Node receiver, LoadRequest request) {
