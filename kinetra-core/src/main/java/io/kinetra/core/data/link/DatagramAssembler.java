@@ -19,7 +19,7 @@ final class DatagramAssembler {
 
   private final LinkTable table;
   private final OutgoingStreams outgoing;
-  private final PathRouter router;
+  private final DatagramSender sender;
   private final StreamHeader header = new StreamHeader();
 
   /** The indexes of the segments chosen for the current datagram. */
@@ -35,10 +35,10 @@ final class DatagramAssembler {
    */
   private int excessLength;
 
-  DatagramAssembler(LinkTable table, OutgoingStreams outgoing, PathRouter router) {
+  DatagramAssembler(LinkTable table, OutgoingStreams outgoing, DatagramSender sender) {
     this.table = table;
     this.outgoing = outgoing;
-    this.router = router;
+    this.sender = sender;
   }
 
   /** Sends what is due on {@code link} and sets its timer, or schedules another turn. */
@@ -55,7 +55,7 @@ final class DatagramAssembler {
         outgoing.handleTimeout(nowNanos, link, link.queue);
         // The budget protects a machine from the probes of thousands of sparse links over the
         // network.
-        if (link.isHop || router.isSharingMemory(link)) {
+        if (link.isHop || sender.isSharingMemory(link)) {
           sendProbe(nowNanos, link, link.queue, /* hasRelayCopy= */ link.isStalled);
           datagramCount++;
         }
@@ -102,7 +102,7 @@ final class DatagramAssembler {
     table.setProbePending(link, false);
     sendOldestSegments(nowNanos, link, queue);
     if (hasRelayCopy) {
-      router.sendCopyThroughRelay(link, queue);
+      sender.sendCopyThroughRelay(link, queue);
     }
   }
 
@@ -167,12 +167,12 @@ final class DatagramAssembler {
     if (isRetransmission && !link.hasCarriedLongSegment) {
       suspectLength(nowNanos, link);
     }
-    queue.isFenced &= queue.getUnsentBytes() > 0;
+    queue.hasBarrier &= queue.getUnsentBytes() > 0;
     sendDatagram(nowNanos, link, ackMode);
   }
 
   private AckMode chooseAckMode(Link link, SendQueue queue, boolean isRetransmission) {
-    if (queue.isFenced
+    if (queue.hasBarrier
         || queue.getFlightBytes() >= outgoing.getWindowBytes(link) / 2
         || queue.getSegmentCount() >= StreamHeader.MAX_WINDOW_SEGMENT_COUNT / 2) {
       return AckMode.IMMEDIATE;
@@ -234,7 +234,7 @@ final class DatagramAssembler {
     header.endSequence = link.getEndSequence();
     header.timestamp = StreamHeader.toTicks(nowNanos);
     header.echo = header.timestamp + link.echoOffsetTicks;
-    WireWriter writer = router.beginStream(link);
+    WireWriter writer = sender.beginStream(link);
     int fullLength = writer.getLength() + link.getMaxBodyLength();
     header.write(writer);
     SendQueue queue = link.queue;
@@ -255,6 +255,6 @@ final class DatagramAssembler {
     if (nowNanos >= link.gapReportDeadlineNanos) {
       link.gapReportDeadlineNanos = Link.NEVER;
     }
-    router.sendStream(nowNanos, link);
+    sender.sendStream(nowNanos, link);
   }
 }

@@ -27,7 +27,7 @@ final class DatagramReceiver {
   private final LinkTable table;
   private final IncomingStreams incoming;
   private final OutgoingStreams outgoing;
-  private final PathRouter router;
+  private final DatagramSender datagramSender;
   private final WireReader reader = new WireReader();
   private final DatagramHeader datagramHeader = new DatagramHeader();
   private final StreamHeader streamHeader = new StreamHeader();
@@ -40,11 +40,14 @@ final class DatagramReceiver {
   private boolean isReassembled;
 
   DatagramReceiver(
-      LinkTable table, IncomingStreams incoming, OutgoingStreams outgoing, PathRouter router) {
+      LinkTable table,
+      IncomingStreams incoming,
+      OutgoingStreams outgoing,
+      DatagramSender datagramSender) {
     this.table = table;
     this.incoming = incoming;
     this.outgoing = outgoing;
-    this.router = router;
+    this.datagramSender = datagramSender;
   }
 
   /** Returns why the datagram is rejected, or null if it was handled. */
@@ -101,7 +104,7 @@ final class DatagramReceiver {
       return null;
     }
     return relaySlot == NO_RELAY
-        ? handleRouting(nowNanos, sender, slot, kind)
+        ? handlePathDatagram(nowNanos, sender, slot, kind)
         : RejectReason.MALFORMED;
   }
 
@@ -165,7 +168,7 @@ final class DatagramReceiver {
           link.hasGap() && link.directTimestamp - streamHeader.timestamp > MIN_REORDERING_TICKS;
       link.directTimestamp = streamHeader.timestamp;
     } else {
-      router.handleRelayedStream(link, relaySlot, streamHeader);
+      datagramSender.handleRelayedStream(link, relaySlot, streamHeader);
     }
     handleShares(nowNanos, link);
     outgoing.handleAck(nowNanos, link, streamHeader);
@@ -189,7 +192,7 @@ final class DatagramReceiver {
     }
   }
 
-  private @Nullable RejectReason handleRouting(
+  private @Nullable RejectReason handlePathDatagram(
       long nowNanos, NodeAddress sender, int slot, DatagramKind kind) {
     switch (kind) {
       case FORWARDED -> {
@@ -198,9 +201,9 @@ final class DatagramReceiver {
       case FORWARD -> {
         return forward(sender);
       }
-      case PATH_PROBE -> router.confirmPath(slot, datagramLength);
+      case PATH_PROBE -> datagramSender.confirmPath(slot, datagramLength);
       case PATH_CONFIRM ->
-          PathRouter.handleConfirmation(table.getOrCreateLink(slot), datagramLength);
+          DatagramSender.handleConfirmation(table.getOrCreateLink(slot), datagramLength);
       default -> {
         return RejectReason.MALFORMED;
       }
@@ -217,7 +220,7 @@ final class DatagramReceiver {
     if (destinationSlot < 0) {
       return RejectReason.NOT_A_MEMBER;
     }
-    router.forward(origin, destinationSlot, reader);
+    datagramSender.forward(origin, destinationSlot, reader);
     return null;
   }
 }

@@ -44,7 +44,7 @@ public final class LinkLayer implements Loop {
     table = new LinkTable(LinkConfig.from(config), transport, listener);
     this.events = events;
     SeededRandom random = identity.createRandom(RANDOM_STREAM_LABEL);
-    PathRouter router = new PathRouter(table, events, random);
+    DatagramSender sender = new DatagramSender(table, events, random);
     loopback = new Loopback(listener);
     outgoing =
         new OutgoingStreams(
@@ -58,8 +58,8 @@ public final class LinkLayer implements Loop {
     routed = new RoutedStreams(table, outgoing, selector);
     gate = new AdmissionGate(table, loopback, routed, selector);
     incoming = new IncomingStreams(table, routed.router);
-    assembler = new DatagramAssembler(table, outgoing, router);
-    receiver = new DatagramReceiver(table, incoming, outgoing, router);
+    assembler = new DatagramAssembler(table, outgoing, sender);
+    receiver = new DatagramReceiver(table, incoming, outgoing, sender);
   }
 
   /** Drops the links of removed generations, and all links when the own generation changes. */
@@ -179,26 +179,26 @@ public final class LinkLayer implements Loop {
   }
 
   /**
-   * Returns a fence after everything sent to {@code slot} so far.
+   * Returns a barrier after everything sent to {@code slot} so far.
    *
    * @param isUrgent whether to ask for the acks, which may otherwise take {@code
    *     link.lazy_ack_delay}
    */
-  public AckFence createFence(int slot, boolean isUrgent) {
+  public AckBarrier createBarrier(int slot, boolean isUrgent) {
     return slot == table.getState().selfSlot()
-        ? loopback.createFence()
-        : AckFence.combine(
+        ? loopback.createBarrier()
+        : AckBarrier.combine(
             ObjectArrayList.of(
-                outgoing.createFence(slot, isUrgent), routed.createFence(slot, isUrgent)));
+                outgoing.createBarrier(slot, isUrgent), routed.createBarrier(slot, isUrgent)));
   }
 
-  /** Like {@link #createFence(int, boolean)}, for the messages to all members. */
-  public AckFence createFence(boolean isUrgent) {
-    ObjectArrayList<AckFence> parts = new ObjectArrayList<>();
+  /** Like {@link #createBarrier(int, boolean)}, for the messages to all members. */
+  public AckBarrier createBarrier(boolean isUrgent) {
+    ObjectArrayList<AckBarrier> parts = new ObjectArrayList<>();
     for (int slot = 0; slot < table.getSlotCount(); slot++) {
-      parts.add(createFence(slot, isUrgent));
+      parts.add(createBarrier(slot, isUrgent));
     }
-    return AckFence.combine(parts);
+    return AckBarrier.combine(parts);
   }
 
   @Override

@@ -33,7 +33,7 @@ final class Loopback {
     return finishedCount < sentCount;
   }
 
-  AckFence createFence() {
+  AckBarrier createBarrier() {
     long endCount = sentCount;
     return () -> finishedCount >= endCount;
   }

@@ -89,10 +89,10 @@ final class OutgoingStreams {
     return queue;
   }
 
-  AckFence createFence(int slot, boolean isUrgent) {
+  AckBarrier createBarrier(int slot, boolean isUrgent) {
     Link link = table.findLink(slot);
     if (link == null || link.messageEndPosition <= link.ackedBytes) {
-      return AckFence.COMPLETE;
+      return AckBarrier.COMPLETE;
     }
     if (isUrgent) {
       hurryAck(link);
@@ -108,7 +108,7 @@ final class OutgoingStreams {
       // The timer keeps its start, so a lazy segment that is older than one timeout is probed now.
       queue.isAckHurried |= queue.urgentSegmentCount == 0 && queue.getSegmentCount() > 0;
       queue.urgentSegmentCount = queue.getSegmentCount();
-      queue.isFenced = queue.getUnsentBytes() > 0;
+      queue.hasBarrier = queue.getUnsentBytes() > 0;
       table.scheduleFlush(link);
     }
   }

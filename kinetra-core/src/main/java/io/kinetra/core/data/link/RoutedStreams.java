@@ -135,10 +135,10 @@ final class RoutedStreams {
   }
 
   /** Waits for the ack of the retained messages, or for the link once that has taken them over. */
-  AckFence createFence(int slot, boolean isUrgent) {
+  AckBarrier createBarrier(int slot, boolean isUrgent) {
     RoutedStream stream = findStream(slot);
     if (stream == null || stream.getFirstRetainedSequence() >= stream.nextSendSequence) {
-      return AckFence.COMPLETE;
+      return AckBarrier.COMPLETE;
     }
     if (isUrgent && stream.recovery == null) {
       sender.sendControlFrame(stream, Frames.PROBE);

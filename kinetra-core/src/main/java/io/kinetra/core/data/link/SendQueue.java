@@ -36,7 +36,9 @@ final class SendQueue {
   /** The number of probes since the last cumulative ack. */
   int probeCount;
 
-  /** Where {@link PathRouter} continues its search for a relay, or -1 before the first attempt. */
+  /**
+   * Where {@link DatagramSender} continues its search for a relay, or -1 before the first attempt.
+   */
   int nextRelaySlot = -1;
 
   /** The relay that was tried because it had worked for another link, or -1. */
@@ -45,10 +47,10 @@ final class SendQueue {
   /** The number of leading segments that end with the last one whose ack is expected promptly. */
   int urgentSegmentCount;
 
-  /** Whether an {@link AckFence} waits for the unsent records. */
-  boolean isFenced;
+  /** Whether an {@link AckBarrier} waits for the unsent records. */
+  boolean hasBarrier;
 
-  /** Whether the timer runs only because a fence waits for segments that were sent as lazy. */
+  /** Whether the timer runs only because a barrier waits for segments that were sent as lazy. */
   boolean isAckHurried;
 
   /** Whether something since the last probe suggests that the next one will be answered. */
@@ -240,7 +242,7 @@ final class SendQueue {
     bufferedBytes = 0;
     probeCount = 0;
     urgentSegmentCount = 0;
-    isFenced = false;
+    hasBarrier = false;
     isAckHurried = false;
     forgetDrainRate();
   }

@@ -7,7 +7,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.link.AckFence;
+import io.kinetra.core.data.link.AckBarrier;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.MoveCause;
@@ -81,7 +81,7 @@ public final class Drain extends DataComponent {
   private long nextListingNanos = Long.MIN_VALUE;
   private boolean isLeaving;
   private boolean havePeersStopped;
-  private @Nullable AckFence lastFence;
+  private @Nullable AckBarrier lastBarrier;
   private boolean hasAskedToLeave;
   private boolean isHeapLow;
 
@@ -137,7 +137,7 @@ public final class Drain extends DataComponent {
     startNanos = NOT_STARTED;
     isLeaving = false;
     havePeersStopped = false;
-    lastFence = null;
+    lastBarrier = null;
     hasAskedToLeave = false;
   }
 
@@ -219,13 +219,13 @@ public final class Drain extends DataComponent {
       isLeaving = true;
       router.getOutputs().startLeaving(() -> havePeersStopped = true);
     }
-    if (lastFence == null) {
+    if (lastBarrier == null) {
       if (havePeersStopped
           && router.getStatus().pendingRequestCount() == 0
           && host.areEffectsComplete()) {
-        lastFence = links.createFence(/* isUrgent= */ true);
+        lastBarrier = links.createBarrier(/* isUrgent= */ true);
       }
-    } else if (lastFence.isComplete()) {
+    } else if (lastBarrier.isComplete()) {
       hasAskedToLeave = true;
       output.sendCommand(new ControlCommand.Leave());
     }

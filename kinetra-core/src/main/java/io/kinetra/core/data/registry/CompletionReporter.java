@@ -2,7 +2,7 @@ package io.kinetra.core.data.registry;
 
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.link.AckFence;
+import io.kinetra.core.data.link.AckBarrier;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.ViewCompletion;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
@@ -20,8 +20,8 @@ final class CompletionReporter extends DataComponent {
   /** Limits the size of a renewal. */
   private static final int MAX_REPORTED_SLOT_COUNT = 256;
 
-  private final BitSet unfencedSlots = new BitSet();
-  private final Int2ObjectSortedMap<AckFence> fences = new Int2ObjectAVLTreeMap<>();
+  private final BitSet addedSlots = new BitSet();
+  private final Int2ObjectSortedMap<AckBarrier> barriers = new Int2ObjectAVLTreeMap<>();
   private int viewNumber;
   private long deadlineNanos = Long.MAX_VALUE;
 
@@ -30,30 +30,31 @@ final class CompletionReporter extends DataComponent {
   }
 
   void addPrimary(int slot) {
-    unfencedSlots.set(slot);
+    addedSlots.set(slot);
   }
 
   /** Begins to wait for acknowledgements; every transfer of the current view has been sent. */
-  void fenceView(long nowNanos) {
+  void createBarriers(long nowNanos) {
     if (viewNumber != cluster.getView().getNumber()) {
       viewNumber = cluster.getView().getNumber();
-      unfencedSlots.stream()
-          .forEach(slot -> fences.put(slot, links.createFence(slot, /* isUrgent= */ true)));
-      unfencedSlots.clear();
+      addedSlots.stream()
+          .forEach(slot -> barriers.put(slot, links.createBarrier(slot, /* isUrgent= */ true)));
+      addedSlots.clear();
       deadlineNanos = Math.min(deadlineNanos, nowNanos + PARTIAL_REPORT_INTERVAL_NANOS);
     }
   }
 
   void poll(long nowNanos) {
-    while (!fences.isEmpty() && fences.get(fences.firstIntKey()).isComplete()) {
-      fences.remove(fences.firstIntKey());
+    while (!barriers.isEmpty() && barriers.get(barriers.firstIntKey()).isComplete()) {
+      barriers.remove(barriers.firstIntKey());
     }
-    if (deadlineNanos != Long.MAX_VALUE && (fences.isEmpty() || nowNanos >= deadlineNanos)) {
-      fences.values().removeIf(AckFence::isComplete);
-      deadlineNanos = fences.isEmpty() ? Long.MAX_VALUE : nowNanos + PARTIAL_REPORT_INTERVAL_NANOS;
-      if (fences.size() <= MAX_REPORTED_SLOT_COUNT) {
+    if (deadlineNanos != Long.MAX_VALUE && (barriers.isEmpty() || nowNanos >= deadlineNanos)) {
+      barriers.values().removeIf(AckBarrier::isComplete);
+      deadlineNanos =
+          barriers.isEmpty() ? Long.MAX_VALUE : nowNanos + PARTIAL_REPORT_INTERVAL_NANOS;
+      if (barriers.size() <= MAX_REPORTED_SLOT_COUNT) {
         ViewCompletion completion =
-            new ViewCompletion(viewNumber, new IntArrayList(fences.keySet()));
+            new ViewCompletion(viewNumber, new IntArrayList(barriers.keySet()));
         output.sendCommand(
             new ControlCommand.CompleteView(cluster.getState().generation(), completion));
       }

@@ -145,7 +145,7 @@ public final class TransferQueue extends DataComponent {
 
   public void reportCompletion() {
     if (required.isEmpty()) {
-      completions.fenceView(time.getNowNanos());
+      completions.createBarriers(time.getNowNanos());
     }
     completions.poll(time.getNowNanos());
   }

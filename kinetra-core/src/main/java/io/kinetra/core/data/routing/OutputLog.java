@@ -4,7 +4,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.data.link.AckFence;
+import io.kinetra.core.data.link.AckBarrier;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
@@ -69,10 +69,10 @@ public final class OutputLog extends DataComponent {
     long syncedId;
     long sentSyncId;
     int oneWayCount;
-    long fenceId;
+    long barrierId;
 
-    /** Follows the entries below {@link #fenceId}. */
-    @Nullable AckFence fence;
+    /** Follows the entries below {@link #barrierId}. */
+    @Nullable AckBarrier barrier;
   }
 
   private final RouteTable routes;
@@ -215,8 +215,8 @@ public final class OutputLog extends DataComponent {
 
   void handleView(ShardTable previous) {
     IntPredicate isRemoved = slot -> !cluster.getShards().hasSameMember(slot, previous);
-    // A fence also completes when its link is dropped.
-    peers.forEach((slot, peer) -> peer.fence = isRemoved.test(slot) ? null : peer.fence);
+    // A barrier also completes when its link is dropped.
+    peers.forEach((slot, peer) -> peer.barrier = isRemoved.test(slot) ? null : peer.barrier);
     removeAccepted();
     peers.keySet().removeIf(isRemoved);
     entries.replaceAll(
@@ -238,7 +238,7 @@ public final class OutputLog extends DataComponent {
     nextTrimNanos = isIntervalOver ? time.getNowNanos() + TRIM_INTERVAL_NANOS : nextTrimNanos;
     syncTurn = (syncTurn + (isIntervalOver ? 1 : 0)) % TRIM_INTERVALS_PER_SYNC;
     removeAccepted();
-    long fenceId = entries.isEmpty() ? 0 : routes.allocateId();
+    long barrierId = entries.isEmpty() ? 0 : routes.allocateId();
     for (int index = 0; index < entries.size(); index++) {
       int slot = getSlot(entries.getLong(index));
       long type = entries.getLong(index) & TYPE_MASK;
@@ -249,9 +249,9 @@ public final class OutputLog extends DataComponent {
             && (++peer.oneWayCount >= ONE_WAY_COUNT_PER_SYNC || isInTurn)) {
           sendSync(slot);
         }
-      } else if (peer.fence == null && type != TO_REMOVED_MEMBER) {
-        peer.fenceId = fenceId;
-        peer.fence = links.createFence(slot, /* isUrgent= */ false);
+      } else if (peer.barrier == null && type != TO_REMOVED_MEMBER) {
+        peer.barrierId = barrierId;
+        peer.barrier = links.createBarrier(slot, /* isUrgent= */ false);
       }
     }
     trimCount = entries.size() + Math.max(MIN_TRIM_COUNT, entries.size() / 2);
@@ -268,9 +268,9 @@ public final class OutputLog extends DataComponent {
   private void removeAccepted() {
     for (Peer peer : peers.values()) {
       peer.oneWayCount = 0;
-      if (peer.fence != null && peer.fence.isComplete()) {
-        peer.ackedId = peer.fenceId;
-        peer.fence = null;
+      if (peer.barrier != null && peer.barrier.isComplete()) {
+        peer.ackedId = peer.barrierId;
+        peer.barrier = null;
       }
     }
     int count = 0;

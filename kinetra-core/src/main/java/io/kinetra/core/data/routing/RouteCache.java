@@ -4,7 +4,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.link.AckFence;
+import io.kinetra.core.data.link.AckBarrier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +30,10 @@ final class RouteCache extends DataComponent {
   private long forgottenBeforeId;
 
   /** Follows the last message on any route of the older half. */
-  private AckFence olderFence = () -> true;
+  private AckBarrier olderBarrier = () -> true;
 
   /** Follows the last message on any evicted route; null once it is complete. */
-  private @Nullable AckFence evictedFence;
+  private @Nullable AckBarrier evictedBarrier;
 
   RouteCache(DataContext context) {
     super(context);
@@ -78,10 +78,10 @@ final class RouteCache extends DataComponent {
 
   /** Returns whether a message on a route that was since evicted may not have arrived yet. */
   boolean hasEvictedMessages() {
-    if (evictedFence != null && evictedFence.isComplete()) {
-      evictedFence = null;
+    if (evictedBarrier != null && evictedBarrier.isComplete()) {
+      evictedBarrier = null;
     }
-    return evictedFence != null;
+    return evictedBarrier != null;
   }
 
   private void putRoute(ActorKey key, long route, long nextId) {
@@ -90,8 +90,8 @@ final class RouteCache extends DataComponent {
       recentSinceNanos = time.getNowNanos();
       forgottenBeforeId = recentSinceId;
       recentSinceId = nextId;
-      evictedFence = olderFence;
-      olderFence = links.createFence(/* isUrgent= */ false);
+      evictedBarrier = olderBarrier;
+      olderBarrier = links.createBarrier(/* isUrgent= */ false);
       older = recent;
       recent = new RouteMap();
     }

@@ -95,12 +95,12 @@ class LinkAdmissionTest {
   @Test
   void neverDeliversAnOldQueueToTheNextGeneration() {
     captureDatagram(new byte[] {1});
-    AckFence fence = sender.links.createFence(/* isUrgent= */ true);
-    assertThat(fence.isComplete()).isFalse();
+    AckBarrier barrier = sender.links.createBarrier(/* isUrgent= */ true);
+    assertThat(barrier.isComplete()).isFalse();
 
     installView(sender, 2, 1, 2);
     installView(receiver, 2, 1, 2);
-    assertThat(fence.isComplete()).isTrue();
+    assertThat(barrier.isComplete()).isTrue();
     assertThat(sender.links.getCounters().queuedBytes).isZero();
     sender.sendMessage(1, new byte[] {2});
     network.runFor(SECOND);

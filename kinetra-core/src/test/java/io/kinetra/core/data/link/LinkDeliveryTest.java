@@ -82,7 +82,7 @@ class LinkDeliveryTest {
   }
 
   @Test
-  void completesAFenceOnlyAfterDeliveryAndWithoutTheLazyAckDelay() {
+  void completesABarrierOnlyAfterDeliveryAndWithoutTheLazyAckDelay() {
     LinkNetwork network = new LinkNetwork(1, 3);
     Node server = network.getNode(0);
     server.handler =
@@ -96,15 +96,15 @@ class LinkDeliveryTest {
     network.dropRule = (from, to, length) -> to == 2;
     server.sendMessage(2, new byte[1]);
     server.sendMessage(0, new byte[1]);
-    AckFence fence = server.links.createFence(/* isUrgent= */ true);
+    AckBarrier barrier = server.links.createBarrier(/* isUrgent= */ true);
 
     network.runFor(15 * MILLISECOND);
-    assertThat(fence.isComplete()).isFalse();
+    assertThat(barrier.isComplete()).isFalse();
     network.dropRule = (from, to, length) -> false;
     network.runFor(15 * MILLISECOND);
 
     assertThat(network.getNode(2).messages).hasSize(1);
-    assertThat(fence.isComplete()).isTrue();
+    assertThat(barrier.isComplete()).isTrue();
   }
 
   @Test

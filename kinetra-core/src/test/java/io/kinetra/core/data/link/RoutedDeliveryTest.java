@@ -107,7 +107,7 @@ class RoutedDeliveryTest {
     network.lossRate = random.nextInt(4) * 0.07;
     network.duplicationRate = random.nextInt(2) * 0.1;
     network.jitterNanos = random.nextLong(3) * random.nextLong(10 * MILLISECOND);
-    List<Runnable> fenceChecks = new ArrayList<>();
+    List<Runnable> barrierChecks = new ArrayList<>();
     for (int step = 0; step < 4_000; step++) {
       int from = chooseSlot(random);
       int to = chooseSlot(random);
@@ -115,9 +115,9 @@ class RoutedDeliveryTest {
         traffic.sendMessage(from, to, 12 + random.nextInt(random.nextInt(30) == 0 ? 3_000 : 200));
       }
       if (random.nextInt(100) == 0) {
-        fenceChecks.add(createFenceCheck(traffic, from, to));
+        barrierChecks.add(createBarrierCheck(traffic, from, to));
       }
-      fenceChecks.forEach(Runnable::run);
+      barrierChecks.forEach(Runnable::run);
       network.injectRandomFault(network.getNode(chooseSlot(random)));
       network.runFor(random.nextLong(3 * MILLISECOND));
     }
@@ -298,20 +298,20 @@ class RoutedDeliveryTest {
     assertThat(traffic.sumCounter(links -> links.routedTimeoutCount)).isEqualTo(timeoutCount);
   }
 
-  private static Runnable createFenceCheck(Traffic traffic, int from, int to) {
+  private static Runnable createBarrierCheck(Traffic traffic, int from, int to) {
     LinkLayer links = traffic.network.getNode(from).links;
     int choice = traffic.network.random.nextInt(3);
-    AckFence fence =
+    AckBarrier barrier =
         choice == 0
-            ? links.createFence(to, /* isUrgent= */ true)
+            ? links.createBarrier(to, /* isUrgent= */ true)
             : choice == 1
-                ? links.createFence(/* isUrgent= */ true)
-                : links.createFence(/* isUrgent= */ false);
+                ? links.createBarrier(/* isUrgent= */ true)
+                : links.createBarrier(/* isUrgent= */ false);
     int pair = from * NODE_COUNT + to;
     int sentCount = traffic.sentCounts[pair];
-    traffic.network.schedule(30 * SECOND, () -> assertThat(fence.isComplete()).isTrue());
+    traffic.network.schedule(30 * SECOND, () -> assertThat(barrier.isComplete()).isTrue());
     return () ->
-        assertThat(!fence.isComplete() || traffic.receivedCounts[pair] >= sentCount).isTrue();
+        assertThat(!barrier.isComplete() || traffic.receivedCounts[pair] >= sentCount).isTrue();
   }
 
   /** Prefers the first members of each machine, which are its routers. */

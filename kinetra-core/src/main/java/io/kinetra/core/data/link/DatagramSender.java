@@ -24,7 +24,7 @@ import io.kinetra.core.wire.link.StreamHeader;
  * <p>A link whose long datagrams time out sends shorter ones, and tests the longer length from time
  * to time. What was already cut for that length travels in two halves.
  */
-final class PathRouter {
+final class DatagramSender {
   private static final long PATH_PROBE_INTERVAL_NANOS = 1_000_000_000L;
   private static final int MAX_DETOUR_TICKS = StreamHeader.toTicks(5_000_000_000L);
   private static final int MAX_PROBE_BACKOFF_SHIFT = 6;
@@ -40,12 +40,12 @@ final class PathRouter {
   private final EventSink events;
   private final SeededRandom random;
   private final WireWriter streamWriter = new WireWriter(Transport.MAX_DATAGRAM_LENGTH);
-  private final WireWriter routingWriter = new WireWriter(0);
+  private final WireWriter pathWriter = new WireWriter(0);
   private final WireWriter halfWriter = new WireWriter(0);
   private long halfCount;
   private int lastAdoptedRelaySlot = -1;
 
-  PathRouter(LinkTable table, EventSink events, SeededRandom random) {
+  DatagramSender(LinkTable table, EventSink events, SeededRandom random) {
     this.table = table;
     this.events = events;
     this.random = random;
@@ -148,25 +148,25 @@ final class PathRouter {
    * Passes the rest of {@code reader} from the member at {@code origin} to {@code destinationSlot}.
    */
   void forward(NodeAddress origin, int destinationSlot, WireReader reader) {
-    origin.write(writeEnvelope(routingWriter, destinationSlot, DatagramKind.FORWARDED));
-    routingWriter.writeRawBytes(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
+    origin.write(writeEnvelope(pathWriter, destinationSlot, DatagramKind.FORWARDED));
+    pathWriter.writeRawBytes(reader.getBuffer(), reader.getPosition(), reader.getRemaining());
     table.counters.forwardedDatagramCount++;
-    transmitInBaseLength(destinationSlot, routingWriter);
+    transmitInBaseLength(destinationSlot, pathWriter);
   }
 
   private void sendPadded(int slot, DatagramKind kind, int length) {
-    writeEnvelope(routingWriter, slot, kind);
-    while (routingWriter.getLength() < length) {
-      routingWriter.writeByte(0);
+    writeEnvelope(pathWriter, slot, kind);
+    while (pathWriter.getLength() < length) {
+      pathWriter.writeByte(0);
     }
-    transmit(slot, routingWriter);
+    transmit(slot, pathWriter);
   }
 
   private void sendStreamThrough(int relaySlot, Link link) {
-    writeEnvelope(routingWriter, relaySlot, DatagramKind.FORWARD);
-    table.getState().view().getAddress(link.slot).write(routingWriter);
-    routingWriter.writeRawBytes(streamWriter.getBuffer(), 0, streamWriter.getLength());
-    transmitInBaseLength(relaySlot, routingWriter);
+    writeEnvelope(pathWriter, relaySlot, DatagramKind.FORWARD);
+    table.getState().view().getAddress(link.slot).write(pathWriter);
+    pathWriter.writeRawBytes(streamWriter.getBuffer(), 0, streamWriter.getLength());
+    transmitInBaseLength(relaySlot, pathWriter);
   }
 
   /** Returns the slot of a member that is directly reachable as far as known, or -1. */
