@@ -18,10 +18,10 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,11 +159,14 @@ public final class NodeTrace implements EventSink {
       shards = shards.advanceTo(view);
       int shard = ShardTable.getShard(target);
       writeAddress(body, view.getAddress(shards.getPrimary(shard)));
-      IntStream.range(0, ShardTable.BACKUP_COUNT)
-          .map(rank -> shards.findBackup(shard, rank))
-          .filter(slot -> slot >= 0)
-          .distinct()
-          .forEach(slot -> writeAddress(body, view.getAddress(slot)));
+      IntList backups = new IntArrayList(ShardTable.BACKUP_COUNT);
+      for (int rank = 0; rank < ShardTable.BACKUP_COUNT; rank++) {
+        int slot = shards.findBackup(shard, rank);
+        if (slot >= 0 && !backups.contains(slot)) {
+          backups.add(slot);
+          writeAddress(body, view.getAddress(slot));
+        }
+      }
     }
     writer.commit();
   }

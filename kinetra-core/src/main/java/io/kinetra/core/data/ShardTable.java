@@ -3,6 +3,8 @@ package io.kinetra.core.data;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -116,6 +118,21 @@ public final class ShardTable {
   /** Returns whether one generation is the primary of {@code shard} here and in {@code other}. */
   public boolean hasSamePrimary(int shard, ShardTable other) {
     return hasSameMember(primaries[shard], other) && primaries[shard] == other.primaries[shard];
+  }
+
+  /** Returns the shards for which {@link #hasSamePrimary} is false, in ascending order. */
+  public int[] listMovedShards(ShardTable previous) {
+    boolean[] isSameMember = new boolean[steps.length];
+    for (int slot = 0; slot < steps.length; slot++) {
+      isSameMember[slot] = hasSameMember(slot, previous);
+    }
+    IntList moved = new IntArrayList();
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      if (!isSameMember[primaries[shard]] || primaries[shard] != previous.primaries[shard]) {
+        moved.add(shard);
+      }
+    }
+    return moved.toIntArray();
   }
 
   /** Makes the members that pass {@code filter} eligible, unless every shard has a candidate. */

@@ -33,6 +33,7 @@ public final class SimulatedProcess {
   private @Nullable EffectExecutor effects;
   private @Nullable SimulatedExecutors executors;
   private ClusterState state = ClusterState.INITIAL;
+  private View sharedView = View.EMPTY;
   private ProcessObserver observer = ProcessObserver.NONE;
   private boolean isPaused;
 
@@ -112,7 +113,7 @@ public final class SimulatedProcess {
   void start(
       NodeIdentity bareIdentity, long lockId, Config config, byte[] hint, NodeSoftware software) {
     long localNanos = clock.read(node.getNowNanos());
-    dataTrace.setViewSource(() -> state.view());
+    dataTrace.setViewSource(() -> sharedView);
     List<Application> applications = software.createApplications(this);
     ApplicationCatalog catalog = ApplicationCatalog.of(applications);
     NodeIdentity identity =
@@ -229,7 +230,6 @@ public final class SimulatedProcess {
   /** Carries each loop's effects to the other loop, the disk and the effect threads. */
   private final class Outputs implements ControlOutput, DataOutput {
     private final EffectExecutor executor;
-    private View sharedView = View.EMPTY;
     private long hintCount;
     private long syncEndNanos;
     private byte @Nullable [] unsyncedHint;

@@ -90,18 +90,14 @@ final class OwnedShards extends DataComponent {
     ShardTable table = cluster.getShards();
     int selfSlot = cluster.getSelfSlot();
     List<Shard> lost = new ArrayList<>();
-    for (Shard shard : shards.values()) {
-      if (table.getPrimary(shard.index) != selfSlot) {
-        lost.add(shard);
-      }
-    }
-    lost.forEach(shard -> shards.remove(shard.index));
     Acquisition acquisition = new Acquisition(table.getView(), time.getNowNanos());
     unsettled.add(acquisition);
     boolean hasPrevious = previous.getView().getMemberCount() > 0;
-    for (int index = 0; index < ShardTable.SHARD_COUNT; index++) {
-      if (table.getPrimary(index) == selfSlot && !shards.containsKey(index)) {
-        int former = hasPrevious ? previous.getPrimary(index) : -1;
+    for (int index : table.listMovedShards(previous)) {
+      int former = hasPrevious ? previous.getPrimary(index) : -1;
+      if (former == selfSlot) {
+        lost.add(shards.remove(index));
+      } else if (table.getPrimary(index) == selfSlot) {
         shards.put(
             index,
             new Shard(index, acquisition, table.hasSameMember(former, previous) ? former : -1));

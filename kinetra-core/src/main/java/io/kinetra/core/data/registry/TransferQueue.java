@@ -73,12 +73,9 @@ public final class TransferQueue extends DataComponent {
     if (optional.isEmpty()) {
       settleDeadlineNanos = time.getNowNanos() + SETTLE_TIMEOUT_NANOS;
     }
-    int movedCount = 0;
-    for (int shard = 0; shard < ShardTable.SHARD_COUNT && movedCount < MASS_MOVE_COUNT; shard++) {
-      movedCount += cluster.getShards().hasSamePrimary(shard, previous) ? 0 : 1;
-    }
+    int movedCount = cluster.getShards().listMovedShards(previous).length;
     int memberCount = cluster.getView().getMemberCount();
-    boolean isMassMove = movedCount == MASS_MOVE_COUNT;
+    boolean isMassMove = movedCount >= MASS_MOVE_COUNT;
     senderCount =
         isMassMove
             ? MASS_MOVE_WEIGHT * memberCount

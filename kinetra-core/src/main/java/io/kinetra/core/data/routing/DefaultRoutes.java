@@ -53,11 +53,10 @@ final class DefaultRoutes extends DataComponent {
     refusalExpiryNanos = Arrays.copyOf(refusalExpiryNanos, remoteNameExpiryNanos.length);
     detourBudgets = Arrays.copyOf(detourBudgets, remoteNameExpiryNanos.length);
     BitSet orphaned = new BitSet(0);
-    for (int shard = 0; shard < ShardTable.SHARD_COUNT && hasFormerShards(); shard++) {
-      int former = previous.getPrimary(shard);
-      if (!shards.hasSameMember(former, previous)) {
+    for (int shard : hasFormerShards() ? shards.listMovedShards(previous) : new int[0]) {
+      if (!shards.hasSameMember(previous.getPrimary(shard), previous)) {
         orphaned.set(shard);
-      } else if (former != shards.getPrimary(shard)) {
+      } else {
         remoteNameExpiryNanos[shards.getPrimary(shard)] = time.getNowNanos() + GAIN_TIMEOUT_NANOS;
       }
     }
