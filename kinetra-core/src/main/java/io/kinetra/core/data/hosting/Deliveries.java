@@ -16,7 +16,6 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.Resolution;
 import io.kinetra.core.data.routing.LocalReceiver;
 import io.kinetra.core.data.routing.Responder;
-import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import java.util.ArrayList;
@@ -189,14 +188,9 @@ final class Deliveries extends DataComponent implements LocalReceiver {
     return host >= 0;
   }
 
-  /**
-   * Unless a member has failed, the shard only waits for a slow one, and so does a one-way message.
-   */
+  /** Refuses a request, whose caller can retry; the sender of a one-way message holds it. */
   private @Nullable Refusal handleUnavailable(Delivery message) {
-    ClusterState state = cluster.getState();
-    if (message.envelope.type() != DataMessageType.TELL
-        || !state.deadSlots().isEmpty()
-        || time.getNowNanos() < state.fenceNanos()) {
+    if (message.envelope.type() != DataMessageType.TELL) {
       return Refusal.UNAVAILABLE;
     }
     bounce(message, cluster.getSelfSlot());
@@ -223,7 +217,7 @@ final class Deliveries extends DataComponent implements LocalReceiver {
     } else if (envelope.type() != DataMessageType.CREATE && !envelope.isActivating()) {
       return Refusal.NOT_FOUND;
     } else if (host < 0) {
-      return Refusal.UNAVAILABLE;
+      return handleUnavailable(message);
     } else {
       responder.delegateStart(message.callerSlot, envelope, host);
     }

@@ -214,15 +214,17 @@ public final class Drain extends DataComponent {
         : Mode.SHUT_DOWN_WITHOUT_HOST;
   }
 
+  /** A leaving node routes nothing, so it first waits for its effects, which can take long. */
   private void leave() {
+    if (!host.areEffectsComplete()) {
+      return;
+    }
     if (!isLeaving) {
       isLeaving = true;
       router.getOutputs().startLeaving(() -> havePeersStopped = true);
     }
     if (lastBarrier == null) {
-      if (havePeersStopped
-          && router.getStatus().pendingRequestCount() == 0
-          && host.areEffectsComplete()) {
+      if (havePeersStopped && router.getStatus().pendingRequestCount() == 0) {
         lastBarrier = links.createBarrier(/* isUrgent= */ true);
       }
     } else if (lastBarrier.isComplete()) {

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class RouteChanges extends DataComponent {
   /** After about 250 ms, the wait is for a whole rebuild, and the backoff doubles once more. */
   private static final int LONG_WAIT_ATTEMPT_COUNT = 11;
 
-  /** About 20 s, in which a move whose target has failed is taken back. */
+  /** About 20 s, which outlasts a failover, and a move whose target has failed. */
   private static final int MAX_ONE_WAY_ATTEMPT_COUNT = 166;
 
   /** A request with less than this part of its timeout left is refused, lest it end unknown. */
@@ -57,6 +58,9 @@ final class RouteChanges extends DataComponent {
     /** The flush that {@code oldSlot} has yet to answer, or 0. */
     long flushId;
 
+    /** How often the oldest message has bounced or waited for a reachable member. */
+    int attempt;
+
     int suggestedSlot = -1;
     int suggestedGeneration;
 
@@ -65,10 +69,6 @@ final class RouteChanges extends DataComponent {
       this.oldSlot = oldSlot;
       this.startNanos = startNanos;
       this.unsent = unsent;
-    }
-
-    int getAttempt() {
-      return bounced.isEmpty() ? 0 : bounced.get(0).envelope().attempt();
     }
   }
 
@@ -114,12 +114,13 @@ final class RouteChanges extends DataComponent {
     }
   }
 
-  /**
-   * Holds a new message for a name that has a route change; returns false if the limit is reached.
-   */
-  boolean tryHold(Envelope envelope, int source) {
-    RouteChange change = routeChanges.get(envelope.key());
-    return change != null && tryAdd(change.unsent, new Held(envelope, source));
+  /** Holds a new message for a name that has a route change; returns null, or why it did not. */
+  @Nullable Refusal hold(Envelope envelope, int source) {
+    RouteChange change = Objects.requireNonNull(routeChanges.get(envelope.key()));
+    if (cluster.isMarkedDead(change.suggestedSlot)) {
+      return Refusal.UNAVAILABLE;
+    }
+    return tryAdd(change.unsent, new Held(envelope, source)) ? null : Refusal.OVERLOADED;
   }
 
   void handleBounce(int slot, RoutingMessages.Bounce bounce) {
@@ -137,8 +138,8 @@ final class RouteChanges extends DataComponent {
       return;
     }
     change.suggestedSlot = bounce.suggestedSlot();
-    change.suggestedGeneration =
-        routes.isLeaving(bounce.suggestedSlot()) ? 0 : bounce.suggestedGeneration();
+    change.suggestedGeneration = bounce.suggestedGeneration();
+    change.attempt = change.bounced.isEmpty() ? envelope.attempt() : change.attempt;
     if (!tryAdd(change.bounced, new Held(envelope, source))) {
       refuse(envelope, OVERLOADED);
     }
@@ -236,7 +237,7 @@ final class RouteChanges extends DataComponent {
   }
 
   private void scheduleRelease(RouteChange change) {
-    int attempt = change.getAttempt();
+    int attempt = change.attempt;
     int maxShift = MAX_BACKOFF_SHIFT + (attempt < LONG_WAIT_ATTEMPT_COUNT ? 0 : 1);
     int shift = Math.min(attempt - IMMEDIATE_ATTEMPT_COUNT, maxShift);
     if (shift < 0) {
@@ -258,30 +259,41 @@ final class RouteChanges extends DataComponent {
             && cluster.getView().getGeneration(change.suggestedSlot) == change.suggestedGeneration;
     int slot =
         routes.reroute(change.key, isSuggestionValid ? change.suggestedSlot : -1, change.oldSlot);
-    if (routes.isLeaving(slot) && !cluster.getView().isDraining(slot)) {
-      // A view that this node has yet to install moves the shard.
-      routeChanges.put(change.key, change);
-      time.scheduleAfter(MIN_BACKOFF_NANOS << MAX_BACKOFF_SHIFT, () -> release(change));
-      return;
-    }
     ArrayDeque<Held> queue = change.unsent;
     for (int index = change.bounced.size() - 1; index >= 0; index--) {
       queue.addFirst(change.bounced.get(index));
     }
-    boolean isProbing =
-        change.getAttempt() >= IMMEDIATE_ATTEMPT_COUNT && !cluster.isUnresponsive(slot);
+    boolean isProbing = change.attempt >= IMMEDIATE_ATTEMPT_COUNT && !cluster.isUnresponsive(slot);
     boolean isAlone = queue.size() == 1;
     while (!queue.isEmpty()) {
-      if (tryResend(queue.remove(), slot, change.getAttempt(), isAlone)
+      if (change.attempt < MAX_ONE_WAY_ATTEMPT_COUNT && awaitsView(queue.element(), slot)) {
+        scheduleRelease(continueChange(change, slot, change.attempt + 1));
+        return;
+      }
+      if (tryResend(queue.remove(), slot, change.attempt, isAlone)
           && isProbing
           && !queue.isEmpty()) {
-        RouteChange next = add(change.key, slot, queue);
-        next.suggestedSlot = slot;
-        next.suggestedGeneration = cluster.getView().getGeneration(slot);
-        requestFlush(next);
+        requestFlush(continueChange(change, slot, 0));
         return;
       }
     }
+  }
+
+  /** Keeps holding the remaining messages of {@code change}, whose route is now {@code slot}. */
+  private RouteChange continueChange(RouteChange change, int slot, int attempt) {
+    RouteChange next = add(change.key, slot, change.unsent);
+    next.suggestedSlot = slot;
+    next.suggestedGeneration = cluster.getView().getGeneration(slot);
+    next.attempt = attempt;
+    return next;
+  }
+
+  /** Returns whether {@code held} waits for a view that takes its name away from {@code slot}. */
+  private boolean awaitsView(Held held, int slot) {
+    // A member that the view shows as draining is the route only if the whole cluster stops.
+    return routes.isLeaving(slot)
+        ? !cluster.getView().isDraining(slot)
+        : cluster.isMarkedDead(slot) && held.envelope().type() == DataMessageType.TELL;
   }
 
   /** Sends or refuses {@code held}; {@code attempt} is that of the name's oldest message. */

@@ -247,8 +247,7 @@ public final class Router extends DataComponent {
             type, id, 0, id, getTimeoutMillis(request), flags, target.pinnedToken(), key, payload);
     Refusal refusal;
     if (slot < 0) {
-      refusal =
-          routeChanges.tryHold(envelope, OutputLog.getSourceId(source)) ? null : Refusal.OVERLOADED;
+      refusal = routeChanges.hold(envelope, OutputLog.getSourceId(source));
     } else if (localReceiver != null && sender.canDeliverDirectly(slot)) {
       refusal = localReceiver.receiveLocally(envelope);
     } else {

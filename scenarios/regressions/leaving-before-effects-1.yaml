@@ -1,6 +1,6 @@
-# P4: name=session-60 did not answer node=20 (unavailable); all 11 calls since time_ns=16642237331 had failed although activation=4:1541881774028 ran on a healthy host
+# P4: while all members drained, those that awaited a stalled store had already stopped routing.
 version: 1
-name: small
+name: leaving-before-effects-1
 seed: 8700204227
 duration: 79s
 cluster: {nodes: 44, machines: 22}

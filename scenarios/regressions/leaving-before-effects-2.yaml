@@ -1,6 +1,6 @@
-# P4: name=session-5 did not answer node=3 (unavailable); all 28 calls since time_ns=28248302959 had failed although activation=2:2162598560692 ran on a healthy host
+# P4: callers that awaited a stalled store at the end of their drain refused names that still ran.
 version: 1
-name: small
+name: leaving-before-effects-2
 seed: 8701505447
 duration: 79s
 cluster: {nodes: 9, machines: 9}
