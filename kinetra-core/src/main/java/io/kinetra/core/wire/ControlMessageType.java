@@ -99,7 +99,6 @@ public enum ControlMessageType {
     return switch (this) {
       case PING -> MembershipMessages.Ping.read(reader);
       case ACK -> MembershipMessages.Ack.read(reader);
-      case SYNC_REQUEST -> MembershipMessages.SyncRequest.read(reader);
       case EVIDENCE -> LeaseMessages.Evidence.read(reader);
       default -> Layouts.read(messageClass, reader);
     };

@@ -106,8 +106,6 @@ public enum DataMessageType {
       case FLUSH -> RoutingMessages.Flush.read(reader);
       case FLUSHED -> RoutingMessages.Flushed.read(reader);
       case UPDATE -> WatchMessages.Update.read(reader);
-      case HAND_OFF -> RegistryMessages.HandOff.read(reader);
-      case TAKEN_NAMES -> RegistryMessages.TakenHashes.read(reader);
       default -> Layouts.read(messageClass, reader);
     };
   }

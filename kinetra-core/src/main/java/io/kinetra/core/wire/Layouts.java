@@ -96,7 +96,7 @@ public final class Layouts {
     }
     return switch (form) {
       case FIXED ->
-          type == int.class
+          type == int.class || type == Integer.class
               ? new Layout<>(WireReader::readInt, (value, writer) -> writer.writeInt(value))
               : new Layout<>(WireReader::readLong, (value, writer) -> writer.writeLong(value));
       case BYTE ->

@@ -1,17 +1,16 @@
 package io.kinetra.core.wire;
 
+import static io.kinetra.core.wire.Encoded.Form.FIXED;
 import static io.kinetra.core.wire.Encoded.Form.REST;
 
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 
 /**
  * The messages of the failure detector. A {@code nonce} is the prober's tick number, or 0 if no
  * probe waits for the answer. An {@code originSlot} is the prober's slot between a helper and the
- * target, and otherwise -1. A list ends with its datagram.
+ * target, and otherwise -1. A list of entries ends with its datagram.
  */
 public final class MembershipMessages {
   private MembershipMessages() {}
@@ -83,20 +82,8 @@ public final class MembershipMessages {
   public record Gossip(@Encoded(REST) List<MemberEntry> entries) implements ControlMessage {}
 
   /** Asks for the entries of the buckets whose digests differ from the sender's. */
-  public record SyncRequest(IntList bucketDigests) implements ControlMessage {
-    static SyncRequest read(WireReader reader) {
-      IntList digests = new IntArrayList();
-      while (reader.getRemaining() > 0) {
-        digests.add(reader.readInt());
-      }
-      return new SyncRequest(digests);
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      bucketDigests.forEach((int digest) -> writer.writeInt(digest));
-    }
-  }
+  public record SyncRequest(@Encoded(FIXED) List<Integer> bucketDigests)
+      implements ControlMessage {}
 
   /** A part of the answer to a {@link SyncRequest}. */
   public record SyncReply(@Encoded(REST) List<MemberEntry> entries) implements ControlMessage {}

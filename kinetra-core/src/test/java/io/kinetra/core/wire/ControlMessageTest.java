@@ -70,7 +70,7 @@ class ControlMessageTest {
         new Golden(new MembershipMessages.IndirectAck(5, ALIVE), "04 05ac02020300"),
         new Golden(new MembershipMessages.DeathNotice(true, ACCUSED), "05 0101020301c90100"),
         new Golden(new MembershipMessages.Gossip(List.of(ACCUSED)), "06 01020301c90100"),
-        new Golden(new MembershipMessages.SyncRequest(IntList.of(1, 2)), "07 0100000002000000"),
+        new Golden(new MembershipMessages.SyncRequest(IntList.of(1, 2)), "07 02 0100000002000000"),
         new Golden(new MembershipMessages.SyncReply(List.of(ALIVE)), "08 ac02020300"),
         new Golden(new MembershipMessages.StallReport(), "09"),
         new Golden(new PathMessages.PathProbe(5, false), "0a 0500"),

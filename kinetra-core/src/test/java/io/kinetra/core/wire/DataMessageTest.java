@@ -8,9 +8,6 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMaps;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -93,7 +90,8 @@ class DataMessageTest {
         new Golden(
             new RegistryMessages.HandOff(
                 List.of(
-                    new RegistryMessages.HistorySegment(1, 2, 3, Long2IntMaps.singleton(4, 5)))),
+                    new RegistryMessages.HistorySegment(
+                        1, 2, 3, List.of(new RegistryMessages.Ownership(4, 5))))),
             true,
             "18 01 02 03 01 0400000000000000 05"),
         new Golden(
@@ -101,7 +99,8 @@ class DataMessageTest {
             true,
             "19 KEY 01 01 0177 0111 5566"),
         new Golden(
-            new RegistryMessages.TakenHashes(2, Int2ObjectSortedMaps.singleton(1, IntSet.of(3))),
+            new RegistryMessages.TakenHashes(
+                2, List.of(new RegistryMessages.ShardHashes(1, List.of(3)))),
             true,
             "1a 0200000000000000 01 01 03000000"),
         new Golden(new HostingMessages.Quarantine(KEY, 1, 2), false, "1b KEY 01 02"),

@@ -1,6 +1,7 @@
 package io.kinetra.trace.datagram;
 
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.ControlMessage;
 import java.util.LinkedHashMap;
@@ -35,6 +36,8 @@ final class ControlMessageDescriber {
   private static Object describeValue(String name, Object value) {
     if (value instanceof NodeAddress address) {
       return address.toString();
+    } else if (value instanceof MemberProfile) {
+      return value; // Exports have always named its fields in camel case.
     } else if (value instanceof Record) {
       return describeRecord(value);
     } else if (value instanceof Enum<?> constant) {

@@ -3,6 +3,7 @@ package io.kinetra.trace.datagram;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.HostingMessages;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -37,7 +38,7 @@ final class DataMessageDescriber {
       case "peer" -> fields.put("peer_name", value.toString());
       case "reason" -> fields.put(name, ((Enum<?>) value).name().toLowerCase(Locale.ROOT));
       case "answer" -> fields.put("accepted", value != HostingMessages.Answer.REJECTED);
-      case "hashes_by_shard" -> fields.put("shard_count", ((Map<?, ?>) value).size());
+      case "shards" -> fields.put("shard_count", ((List<?>) value).size());
       case "payload", "state", "messages" ->
           fields.put(
               "payload_size",

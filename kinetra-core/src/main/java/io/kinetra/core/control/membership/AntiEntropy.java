@@ -64,10 +64,10 @@ final class AntiEntropy {
     MessageSender.splitEntries(entries).forEach(part -> sender.send(peerSlot, new SyncReply(part)));
   }
 
-  private IntList findDifferingBuckets(IntList peerDigests) {
+  private IntList findDifferingBuckets(List<Integer> peerDigests) {
     IntList buckets = new IntArrayList();
     for (int bucket = 0; bucket < table.getBucketCount(); bucket++) {
-      int peerDigest = bucket < peerDigests.size() ? peerDigests.getInt(bucket) : 0;
+      int peerDigest = bucket < peerDigests.size() ? peerDigests.get(bucket) : 0;
       if (peerDigest != table.getBucketDigest(bucket)) {
         buckets.add(bucket);
       }

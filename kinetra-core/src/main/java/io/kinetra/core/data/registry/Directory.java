@@ -12,6 +12,7 @@ import io.kinetra.core.wire.RegistryMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +43,7 @@ public final class Directory extends DataComponent {
   private final HintStore hints;
   private final TakenNames takenNames;
   private final FencingTokens tokens;
-  private final Object2ObjectOpenHashMap<ActorKey, Entry> entries =
-      new Object2ObjectOpenHashMap<>();
+  private final Map<ActorKey, Entry> entries = new Object2ObjectOpenHashMap<>();
   private final Object2ObjectOpenHashMap<ActorKey, Entry> restartedEntries =
       new Object2ObjectOpenHashMap<>(0);
   private final List<Claim> waitingClaims = new ArrayList<>();
@@ -96,17 +96,11 @@ public final class Directory extends DataComponent {
 
   /** Handles a message from a host or a former primary. */
   public void handleMessage(int slot, int senderView, DataMessage message) {
-    if (message instanceof RegistryMessages.Hint hint) {
-      hints.handleHint(slot, hint);
-    } else if (message instanceof RegistryMessages.Unhint unhint) {
-      hints.handleUnhint(slot, unhint);
-    } else if (message instanceof RegistryMessages.HandOff handOff) {
+    if (message instanceof RegistryMessages.HandOff handOff) {
       history.handleHandOff(handOff);
     } else if (message instanceof RegistryMessages.TakenHashes hashes) {
       takenNames.handleMessage(slot, hashes);
       waitingClaims.removeIf(claim -> claim.entry().token() == 0 && tryDecide(claim));
-    } else if (message instanceof RegistryMessages.Claim claim) {
-      handleClaim(slot, senderView, claim);
     } else {
       handleEntryMessage(slot, senderView, (RegistryMessages.EntryMessage) message);
     }
@@ -130,9 +124,7 @@ public final class Directory extends DataComponent {
     history.handleView(lost, previous.getView().getMemberCount() == 0);
     if (!lost.isEmpty()) {
       takenNames.handOver(lost, entries.keySet());
-      entries
-          .object2ObjectEntrySet()
-          .removeIf(entry -> tryGiveUp(entry.getKey(), entry.getValue()));
+      entries.entrySet().removeIf(entry -> tryGiveUp(entry.getKey(), entry.getValue()));
     }
     if (hasRemoteEntries) {
       scheduleExpiry(previous.getView());
@@ -187,21 +179,23 @@ public final class Directory extends DataComponent {
   private void handleEntryMessage(int slot, int senderView, RegistryMessages.EntryMessage message) {
     ActorKey key = message.key();
     Entry entry = new Entry(slot, cluster.getView().getGeneration(slot), message.token());
-    // A sender that has yet to see a change of this shard's primary repeats itself when it does.
-    if (shards.findOwnedSince(ShardTable.getShard(key), senderView) == null) {
+    if (message instanceof RegistryMessages.Hint) {
+      hints.add(key, entry);
+    } else if (message instanceof RegistryMessages.Unhint) {
+      hints.remove(key, entry);
+    } else if (message instanceof RegistryMessages.Claim claim) {
+      handleClaim(new Claim(key, entry, senderView, claim.evictionView(), claim.predecessor()));
+    } else if (shards.findOwnedSince(ShardTable.getShard(key), senderView) == null) {
+      // A sender that has yet to see a change of this shard's primary repeats itself when it does.
       return;
-    }
-    if (message instanceof RegistryMessages.Publish) {
+    } else if (message instanceof RegistryMessages.Publish) {
       handlePublish(key, entry);
     } else if (entries.remove(key, entry)) {
       history.addOwnership(key);
     }
   }
 
-  private void handleClaim(int slot, int senderView, RegistryMessages.Claim message) {
-    Entry entry = new Entry(slot, cluster.getView().getGeneration(slot), message.token());
-    Claim claim =
-        new Claim(message.key(), entry, senderView, message.evictionView(), message.predecessor());
+  private void handleClaim(Claim claim) {
     if (!tryDecide(claim)) {
       waitingClaims.add(claim);
       scheduleRetry();
@@ -312,22 +306,18 @@ public final class Directory extends DataComponent {
   }
 
   private void sendDeny(ActorKey key, Entry loser, int claimView, @Nullable Entry winner) {
-    boolean isWinnerLive = winner != null && winner.hasHostIn(cluster.getView());
+    int ownerSlot = winner != null && winner.hasHostIn(cluster.getView()) ? winner.slot() : -1;
+    long ownerToken = winner == null ? 0 : winner.token();
     sender.send(
         loser.slot(),
-        new RegistryMessages.Deny(
-            key,
-            loser.token(),
-            claimView,
-            winner != null && isWinnerLive ? winner.slot() : -1,
-            winner == null ? 0 : winner.token()));
+        new RegistryMessages.Deny(key, loser.token(), claimView, ownerSlot, ownerToken));
   }
 
   private void scheduleRetry() {
     if (!isRetryScheduled && !waitingClaims.isEmpty()) {
       isRetryScheduled = true;
-      time.scheduleAt(
-          time.getNowNanos() + CLAIM_RETRY_NANOS,
+      time.scheduleAfter(
+          CLAIM_RETRY_NANOS,
           () -> {
             isRetryScheduled = false;
             waitingClaims.removeIf(this::tryDecide);
@@ -342,7 +332,7 @@ public final class Directory extends DataComponent {
    */
   private void scheduleExpiry(View previous) {
     View view = cluster.getView();
-    Object2ObjectOpenHashMap<ActorKey, Entry> removed = new Object2ObjectOpenHashMap<>();
+    Map<ActorKey, Entry> removed = new Object2ObjectOpenHashMap<>();
     hasRemoteEntries = false;
     entries.forEach(
         (key, entry) -> {
@@ -356,7 +346,7 @@ public final class Directory extends DataComponent {
 
   /** Expires the entries of restarted hosts whose successors' admissions have settled. */
   private void expireRestartedEntries() {
-    Object2ObjectOpenHashMap<ActorKey, Entry> settled = new Object2ObjectOpenHashMap<>();
+    Map<ActorKey, Entry> settled = new Object2ObjectOpenHashMap<>();
     restartedEntries.forEach(
         (key, entry) -> {
           if (cluster.getView().getLastGeneration(entry.slot())
@@ -369,7 +359,7 @@ public final class Directory extends DataComponent {
     removeAtFence(settled);
   }
 
-  private void removeAtFence(Object2ObjectOpenHashMap<ActorKey, Entry> expiring) {
+  private void removeAtFence(Map<ActorKey, Entry> expiring) {
     if (!expiring.isEmpty()) {
       int generation = cluster.getState().generation();
       time.scheduleAt(

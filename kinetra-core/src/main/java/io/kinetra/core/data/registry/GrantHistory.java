@@ -10,8 +10,8 @@ import io.kinetra.core.data.registry.OwnedShards.Shard;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.wire.RegistryMessages;
 import io.kinetra.core.wire.RegistryMessages.HistorySegment;
+import io.kinetra.core.wire.RegistryMessages.Ownership;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -111,8 +111,8 @@ final class GrantHistory extends DataComponent {
     if (shard == null || segment.endView() < shard.historyStartView) {
       return false;
     }
-    for (Long2IntMap.Entry entry : segment.lastViews().long2IntEntrySet()) {
-      lastViews.mergeInt(entry.getLongKey(), entry.getIntValue(), Math::max);
+    for (Ownership ownership : segment.ownerships()) {
+      lastViews.mergeInt(ownership.keyHash(), ownership.viewNumber(), Math::max);
     }
     shard.historyStartView = Math.min(shard.historyStartView, segment.startView());
     return true;
@@ -152,8 +152,7 @@ final class GrantHistory extends DataComponent {
     for (Shard shard : lost) {
       segments.put(
           shard.index,
-          new HistorySegment(
-              shard.index, shard.historyStartView, viewNumber, new Long2IntOpenHashMap(0)));
+          new HistorySegment(shard.index, shard.historyStartView, viewNumber, new ArrayList<>()));
     }
     lastViews
         .long2IntEntrySet()
@@ -161,7 +160,7 @@ final class GrantHistory extends DataComponent {
             entry -> {
               HistorySegment segment = segments.get(ShardTable.getShard(entry.getLongKey()));
               if (segment != null) {
-                segment.lastViews().put(entry.getLongKey(), entry.getIntValue());
+                segment.ownerships().add(new Ownership(entry.getLongKey(), entry.getIntValue()));
               }
               return segment != null;
             });
@@ -172,30 +171,14 @@ final class GrantHistory extends DataComponent {
   }
 
   private void queueHandOffs(List<HistorySegment> segments) {
-    Int2ObjectLinkedOpenHashMap<ArrayDeque<HistorySegment>> batches =
-        new Int2ObjectLinkedOpenHashMap<>();
-    for (HistorySegment segment : segments) {
-      batches
-          .computeIfAbsent(
-              cluster.getShards().getPrimary(segment.shard()), slot -> new ArrayDeque<>())
-          .add(segment);
-    }
-    batches.values().forEach(batch -> transfers.add(() -> sendHandOff(batch), true));
+    ShardBatches.split(segments, cluster.getShards(), HAND_OFF_LENGTH)
+        .forEach(batch -> transfers.add(() -> sendHandOff(batch), /* isRequiredByView= */ true));
   }
 
-  /** Sends one message of {@code batch} to its first shard's primary, which forwards as needed. */
-  private int sendHandOff(ArrayDeque<HistorySegment> batch) {
-    int primary = cluster.getShards().getPrimary(batch.element().shard());
-    List<HistorySegment> segments = new ArrayList<>();
-    for (int length = 0;
-        !batch.isEmpty() && length < HAND_OFF_LENGTH;
-        length += batch.remove().estimateLength()) {
-      segments.add(batch.element());
-    }
-    if (!batch.isEmpty()) {
-      transfers.add(() -> sendHandOff(batch), true);
-    }
+  /** Sends {@code batch} to its first shard's present primary, which forwards as needed. */
+  private int sendHandOff(List<HistorySegment> batch) {
+    int primary = cluster.getShards().getPrimary(batch.get(0).shard());
     transfers.awaitPrimary(primary);
-    return sender.send(primary, new RegistryMessages.HandOff(segments));
+    return sender.send(primary, new RegistryMessages.HandOff(batch));
   }
 }

@@ -4,7 +4,6 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.wire.RegistryMessages;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 
@@ -54,26 +53,19 @@ final class HintStore extends DataComponent {
     moves.remove(key);
   }
 
-  void handleHint(int slot, RegistryMessages.Hint message) {
-    ActorKey key = message.key();
-    Entry hint = new Entry(slot, cluster.getView().getGeneration(slot), message.token());
+  void add(ActorKey key, Entry hint) {
     if (isNeeded(key)) {
       hints.merge(key, hint, (first, second) -> first.token() > second.token() ? first : second);
     }
   }
 
-  void handleUnhint(int slot, RegistryMessages.Unhint message) {
-    hints.remove(
-        message.key(), new Entry(slot, cluster.getView().getGeneration(slot), message.token()));
+  void remove(ActorKey key, Entry hint) {
+    hints.remove(key, hint);
   }
 
   void removeObsolete() {
-    if (!hints.isEmpty()) {
-      hints
-          .object2ObjectEntrySet()
-          .removeIf(
-              hint -> !hint.getValue().hasHostIn(cluster.getView()) || !isNeeded(hint.getKey()));
-    }
+    hints.values().removeIf(hint -> !hint.hasHostIn(cluster.getView()));
+    hints.keySet().removeIf(key -> !isNeeded(key));
   }
 
   private void removeExpiredMoves() {

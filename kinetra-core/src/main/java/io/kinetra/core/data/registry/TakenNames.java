@@ -5,15 +5,16 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.OwnedShards.Shard;
-import io.kinetra.core.wire.RegistryMessages;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import io.kinetra.core.wire.RegistryMessages.ShardHashes;
+import io.kinetra.core.wire.RegistryMessages.TakenHashes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a new primary grant names before its shard is ready. The former primary sends the hashes of
@@ -25,12 +26,6 @@ final class TakenNames extends DataComponent {
   private static final int MAX_NAME_COUNT = 65_536;
 
   private static final int BATCH_LENGTH = 1_024;
-
-  /** The shards of one message, and about how many bytes they take. */
-  private static final class Batch {
-    final Int2ObjectSortedMap<IntSet> hashesByShard = new Int2ObjectAVLTreeMap<>();
-    int length;
-  }
 
   private final OwnedShards shards;
   private final TransferQueue transfers;
@@ -52,53 +47,34 @@ final class TakenNames extends DataComponent {
 
   /** Queues the hashes for the new primaries of {@code lost}; {@code keys} have entries here. */
   void handOver(List<Shard> lost, Collection<ActorKey> keys) {
-    Int2ObjectOpenHashMap<IntSet> outgoing = new Int2ObjectOpenHashMap<>();
+    Int2ObjectMap<ShardHashes> outgoing = new Int2ObjectOpenHashMap<>();
     for (Shard shard : lost) {
       IntSet inherited = hashesByShard.remove(shard.index);
-      if (shard.isReady(time.getNowNanos())) {
-        outgoing.put(shard.index, new IntOpenHashSet(0));
-      } else if (inherited != null) {
-        outgoing.put(shard.index, inherited);
+      IntSet hashes = shard.isReady(time.getNowNanos()) ? IntSet.of() : inherited;
+      if (hashes != null) {
+        outgoing.put(shard.index, new ShardHashes(shard.index, new IntArrayList(hashes)));
       }
     }
     for (ActorKey key : keys) {
-      IntSet hashes = outgoing.get(ShardTable.getShard(key));
-      if (hashes != null) {
-        hashes.add(getShortHash(key));
+      ShardHashes taken = outgoing.get(ShardTable.getShard(key));
+      if (taken != null) {
+        taken.hashes().add(getShortHash(key));
       }
     }
-    Int2ObjectOpenHashMap<Batch> batches = new Int2ObjectOpenHashMap<>();
-    for (Shard shard : lost) {
-      IntSet hashes = outgoing.get(shard.index);
-      if (hashes != null && hashes.size() <= MAX_NAME_COUNT) {
-        int primary = cluster.getShards().getPrimary(shard.index);
-        Batch batch = batches.get(primary);
-        if (batch == null || batch.length >= BATCH_LENGTH) {
-          batch = queueBatch(primary);
-          batches.put(primary, batch);
-        }
-        batch.hashesByShard.put(shard.index, hashes);
-        batch.length += 2 + Integer.BYTES * hashes.size();
-      }
+    outgoing.values().removeIf(taken -> taken.hashes().size() > MAX_NAME_COUNT);
+    ShardTable table = cluster.getShards();
+    for (List<ShardHashes> batch : ShardBatches.split(outgoing.values(), table, BATCH_LENGTH)) {
+      TakenHashes message = new TakenHashes(table.getView().getId(), batch);
+      transfers.addFirst(() -> sender.send(table.getPrimary(batch.get(0).shard()), message));
     }
-  }
-
-  private Batch queueBatch(int primary) {
-    Batch batch = new Batch();
-    long viewId = cluster.getView().getId();
-    transfers.addFirst(
-        () -> sender.send(primary, new RegistryMessages.TakenHashes(viewId, batch.hashesByShard)));
-    return batch;
   }
 
   /** Accepts hashes only for a shard acquired in the very view in which their sender lost it. */
-  void handleMessage(int slot, RegistryMessages.TakenHashes message) {
-    for (Int2ObjectMap.Entry<IntSet> entry : message.hashesByShard().int2ObjectEntrySet()) {
-      Shard shard = shards.find(entry.getIntKey());
-      if (shard != null
-          && shard.acquisition.viewId == message.viewId()
-          && !shard.isReady(time.getNowNanos())) {
-        hashesByShard.put(shard.index, entry.getValue());
+  void handleMessage(int slot, TakenHashes message) {
+    for (ShardHashes taken : message.shards()) {
+      Shard shard = findRebuildingShard(taken.shard());
+      if (shard != null && shard.acquisition.viewId == message.viewId()) {
+        hashesByShard.put(shard.index, new IntOpenHashSet(taken.hashes()));
         shard.formerPrimary = slot;
       }
     }
@@ -106,15 +82,12 @@ final class TakenNames extends DataComponent {
 
   /** Forgets the hashes of the shards that are ready or no longer owned. */
   void removeObsolete() {
-    if (!hashesByShard.isEmpty()) {
-      hashesByShard
-          .keySet()
-          .removeIf(
-              (int index) -> {
-                Shard shard = shards.find(index);
-                return shard == null || shard.isReady(time.getNowNanos());
-              });
-    }
+    hashesByShard.keySet().removeIf((int index) -> findRebuildingShard(index) == null);
+  }
+
+  private @Nullable Shard findRebuildingShard(int index) {
+    Shard shard = shards.find(index);
+    return shard == null || shard.isReady(time.getNowNanos()) ? null : shard;
   }
 
   /** Uses the lower bits, because all names of a shard share some upper ones. */

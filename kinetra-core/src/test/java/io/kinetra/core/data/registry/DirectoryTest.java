@@ -13,9 +13,8 @@ import io.kinetra.core.wire.RegistryMessages.Deny;
 import io.kinetra.core.wire.RegistryMessages.Grant;
 import io.kinetra.core.wire.RegistryMessages.Publish;
 import io.kinetra.core.wire.RegistryMessages.Release;
+import io.kinetra.core.wire.RegistryMessages.ShardHashes;
 import io.kinetra.core.wire.RegistryMessages.TakenHashes;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMaps;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,13 +93,10 @@ class DirectoryTest {
     assertThat(claim(1, null)).isEmpty();
 
     directory.handleMessage(
-        2,
-        2,
-        new TakenHashes(2, Int2ObjectSortedMaps.singleton(shard, IntSet.of((int) key.getHash()))));
+        2, 2, new TakenHashes(2, List.of(new ShardHashes(shard, List.of((int) key.getHash())))));
     assertThat(fixture.takeMessages(1)).isEmpty();
 
-    directory.handleMessage(
-        2, 2, new TakenHashes(2, Int2ObjectSortedMaps.singleton(shard, IntSet.of())));
+    directory.handleMessage(2, 2, new TakenHashes(2, List.of(new ShardHashes(shard, List.of()))));
     assertThat(fixture.takeMessages(1)).singleElement().isInstanceOf(Grant.class);
   }
 
