@@ -31,12 +31,12 @@ public final class EventDecoder {
       case MEMBER ->
           events.onMember(
               nowNanos,
-              RecordedAddresses.readAddress(reader),
+              NodeAddress.read(reader),
               reader.readVarInt(),
               reader.readVarInt(),
               readConstant(reader, MemberStatus.class),
               readConstant(reader, MemberCause.class),
-              RecordedAddresses.readAddress(reader));
+              NodeAddress.read(reader));
       case VIEW -> {
         boolean isFirst = reader.readBoolean();
         if (isFirst) {
@@ -59,13 +59,10 @@ public final class EventDecoder {
         events.setBaseline(false);
       }
       case ACTOR -> decodeActor(nowNanos, reader);
-      case ROUTE ->
-          events.onRoute(nowNanos, ActorKey.read(reader), RecordedAddresses.readAddress(reader));
+      case ROUTE -> events.onRoute(nowNanos, ActorKey.read(reader), NodeAddress.read(reader));
       case DATAGRAM_REJECTED ->
           events.onDatagramRejected(
-              nowNanos,
-              RecordedAddresses.readAddress(reader),
-              readConstant(reader, RejectReason.class));
+              nowNanos, NodeAddress.read(reader), readConstant(reader, RejectReason.class));
       default -> {}
     }
   }
@@ -82,7 +79,7 @@ public final class EventDecoder {
     for (int count = reader.readVarInt(); count > 0; count--) {
       events.onMember(
           nowNanos,
-          RecordedAddresses.readAddress(reader),
+          NodeAddress.read(reader),
           reader.readVarInt(),
           reader.readVarInt(),
           readConstant(reader, MemberStatus.class),

@@ -42,12 +42,13 @@ public class EventEncoder implements EventSink {
       MemberStatus status,
       MemberCause cause,
       NodeAddress reporter) {
-    RecordedAddresses.writeAddress(payload.clear(), member)
+    member
+        .write(payload.clear())
         .writeVarLong(generation)
         .writeVarLong(refutation)
         .writeString(status.name())
         .writeString(cause.name());
-    sink.append(EntryType.MEMBER, RecordedAddresses.writeAddress(payload, reporter));
+    sink.append(EntryType.MEMBER, reporter.write(payload));
   }
 
   @Override
@@ -85,7 +86,7 @@ public class EventEncoder implements EventSink {
   @Override
   public void onRoute(long nowNanos, ActorKey key, NodeAddress host) {
     key.write(payload.clear());
-    sink.append(EntryType.ROUTE, RecordedAddresses.writeAddress(payload, host));
+    sink.append(EntryType.ROUTE, host.write(payload));
   }
 
   @Override
@@ -110,8 +111,7 @@ public class EventEncoder implements EventSink {
     // them would let a stranger overwrite the ring.
     if (reason != RejectReason.UNAUTHENTICATED && reason != RejectReason.REPLAYED) {
       sink.append(
-          EntryType.DATAGRAM_REJECTED,
-          RecordedAddresses.writeAddress(payload.clear(), source).writeString(reason.name()));
+          EntryType.DATAGRAM_REJECTED, source.write(payload.clear()).writeString(reason.name()));
     }
   }
 
@@ -131,7 +131,10 @@ public class EventEncoder implements EventSink {
         .writeSignedVarLong(status.state().leaseExpiryNanos() - nowNanos)
         .writeVarLong(status.members().size());
     for (ControlStatus.MemberEntry entry : status.members()) {
-      RecordedAddresses.writeAddress(payload, entry.member().address())
+      entry
+          .member()
+          .address()
+          .write(payload)
           .writeVarLong(entry.member().generation())
           .writeVarLong(entry.refutation())
           .writeString(entry.status().name());

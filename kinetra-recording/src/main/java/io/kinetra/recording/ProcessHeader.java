@@ -32,20 +32,18 @@ public record ProcessHeader(
   }
 
   void write(WireWriter writer) {
-    RecordedAddresses.writeAddress(writer, address).writeInt(machineId).writeVarLong(seeds.size());
-    seeds.forEach(seed -> RecordedAddresses.writeAddress(writer, seed));
+    address.write(writer).writeInt(machineId).writeVarLong(seeds.size());
+    seeds.forEach(seed -> seed.write(writer));
     // Format versions 1 and 2 have a flag here, which no reader needs.
     writer.writeByte(0).writeLong(id).writeVarLong(settings.size());
     settings.forEach((key, text) -> writer.writeString(key).writeString(text));
   }
 
   static ProcessHeader read(WireReader reader) {
-    NodeAddress address = RecordedAddresses.readAddress(reader);
+    NodeAddress address = NodeAddress.read(reader);
     int machineId = reader.readInt();
     List<NodeAddress> seeds =
-        Stream.generate(() -> RecordedAddresses.readAddress(reader))
-            .limit(reader.readVarInt())
-            .toList();
+        Stream.generate(() -> NodeAddress.read(reader)).limit(reader.readVarInt()).toList();
     reader.skip(1);
     long id = reader.readLong();
     SortedMap<String, String> settings = new TreeMap<>();

@@ -14,14 +14,11 @@ public record RecordedDatagram(NodeAddress peer, byte[] buffer, int offset, int 
   public static RecordedDatagram read(Entry entry) {
     WireReader reader = entry.openPayload();
     return new RecordedDatagram(
-        RecordedAddresses.readAddress(reader),
-        reader.getBuffer(),
-        reader.getPosition(),
-        reader.getRemaining());
+        NodeAddress.read(reader), reader.getBuffer(), reader.getPosition(), reader.getRemaining());
   }
 
   static WireWriter write(
       WireWriter writer, NodeAddress peer, byte[] buffer, int offset, int length) {
-    return RecordedAddresses.writeAddress(writer, peer).writeRawBytes(buffer, offset, length);
+    return peer.write(writer).writeRawBytes(buffer, offset, length);
   }
 }

@@ -37,7 +37,9 @@ public record RecordedView(
       if (!Objects.equals(occupant, findOccupant(base, slot))) {
         writer.writeVarLong(slot + 1L).writeVarLong(view.getGeneration(slot));
         if (occupant != null) {
-          RecordedAddresses.writeAddress(writer, occupant.address())
+          occupant
+              .address()
+              .write(writer)
               .writeInt(view.getMachineId(slot))
               .writeBoolean(view.isDraining(slot));
         }
@@ -81,7 +83,7 @@ public record RecordedView(
         }
         int generation = reader.readVarInt();
         if (generation != 0) {
-          Occupant occupant = new Occupant(slot, RecordedAddresses.readAddress(reader), generation);
+          Occupant occupant = new Occupant(slot, NodeAddress.read(reader), generation);
           // The machine id and the draining flag.
           reader.skip(Integer.BYTES + 1);
           occupantsBySlot.put(slot, occupant);

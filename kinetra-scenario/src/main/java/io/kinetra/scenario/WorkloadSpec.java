@@ -42,32 +42,6 @@ public record WorkloadSpec(
   public static final WorkloadSpec NONE =
       new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null);
 
-  /** Creates a load without a ramp or checkpoints. */
-  public WorkloadSpec(
-      int actorCount,
-      long lifetimeNanos,
-      double requestRate,
-      double lookupRate,
-      double zipfExponent,
-      int payloadBytes,
-      int fanOut,
-      double localShare) {
-    this(
-        actorCount,
-        lifetimeNanos,
-        requestRate,
-        lookupRate,
-        zipfExponent,
-        payloadBytes,
-        fanOut,
-        localShare,
-        0,
-        0,
-        AUTOMATIC,
-        null,
-        null);
-  }
-
   public boolean needsStore() {
     return durableShare > 0 || (relay != null && relay.isDurable());
   }

@@ -8,6 +8,7 @@ import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.Fragment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +29,7 @@ public final class Reassembler {
     int count = fragment.fragmentCount();
     if (count > MAX_FRAGMENT_COUNT || fragment.index() >= count) {
       throw new MalformedMessageException(
-          "index="
-              + fragment.index()
-              + " must be < fragmentCount="
-              + count
-              + ", which must be <= "
-              + MAX_FRAGMENT_COUNT);
+          "index=" + fragment.index() + " or fragmentCount=" + count + " is out of range");
     }
     long key =
         SeededRandom.deriveSeed(fragment.messageHash() + generation, source.getDigest()) + count;
@@ -46,10 +42,8 @@ public final class Reassembler {
       }
     }
     parts[fragment.index()] = fragment.content();
-    for (byte[] part : parts) {
-      if (part == null) {
-        return null;
-      }
+    if (Arrays.asList(parts).contains(null)) {
+      return null;
     }
     partialMessages.remove(key);
     return decode(parts);

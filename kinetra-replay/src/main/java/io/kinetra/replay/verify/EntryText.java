@@ -2,11 +2,11 @@ package io.kinetra.replay.verify;
 
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.recording.ControlValues;
 import io.kinetra.recording.Entry;
 import io.kinetra.recording.EntryType;
-import io.kinetra.recording.RecordedAddresses;
 import io.kinetra.recording.RecordedDatagram;
 import io.kinetra.trace.datagram.DatagramDescriber;
 import java.util.HexFormat;
@@ -37,7 +37,7 @@ final class EntryText {
         case DEADLINE -> " in " + reader.readSignedVarLong() + " ns";
         case MEMBER ->
             " "
-                + RecordedAddresses.readAddress(reader)
+                + NodeAddress.read(reader)
                 + " ("
                 + reader.readVarInt()
                 + ", "
@@ -45,7 +45,7 @@ final class EntryText {
                 + ") "
                 + reader.readString();
         case DATAGRAM_REJECTED ->
-            " from " + RecordedAddresses.readAddress(reader) + " as " + reader.readString();
+            " from " + NodeAddress.read(reader) + " as " + reader.readString();
         default ->
             reader.getRemaining() == 0
                 ? ""
