@@ -3,13 +3,12 @@ package io.kinetra.core.control;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.ControlMessage;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectCollection;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.objects.ObjectList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one message at a time to many nodes, paced, in rounds until each has answered. */
@@ -35,27 +34,24 @@ public final class Broadcast {
     this.messenger = messenger;
   }
 
-  /** Returns the addresses of the members of {@code view} other than {@code selfSlot}. */
-  public static ObjectList<NodeAddress> listPeers(View view, int selfSlot) {
-    ObjectList<NodeAddress> addresses = new ObjectArrayList<>(view.getMemberCount());
-    for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      if (slot != selfSlot && view.isOccupied(slot)) {
-        addresses.add(view.getAddress(slot));
-      }
-    }
-    return addresses;
+  /** Starts a broadcast to the members of {@code view} whose slots pass {@code isRecipient}. */
+  public void start(
+      ControlMessage newMessage, View view, IntPredicate isRecipient, int roundCount) {
+    start(
+        newMessage,
+        view.listSlots(isRecipient).intStream().mapToObj(view::getAddress).toList(),
+        roundCount);
   }
 
   /** Replaces the current broadcast; the first round begins at the next poll. */
-  public void start(
-      ControlMessage newMessage, ObjectCollection<NodeAddress> addresses, int roundCount) {
+  public void start(ControlMessage newMessage, Collection<NodeAddress> addresses, int roundCount) {
     stop();
     message = newMessage;
     pendingAddresses = new ObjectLinkedOpenHashSet<>(addresses);
     remainingRoundCount = roundCount;
     roundLimit = UNLIMITED;
     retryNanos = FIRST_RETRY_NANOS;
-    deadlineNanos = 0;
+    deadlineNanos = addresses.isEmpty() ? Durations.NEVER : 0;
   }
 
   /** Sends the first round only to the first {@code addressCount} addresses. */

@@ -104,7 +104,8 @@ public final class Learner {
     View view = history.getView();
     announcement.start(
         createDecision(view.getRef(), delta, fenceNanos - nowNanos, /* isRequested= */ false),
-        Broadcast.listPeers(view, selfSlot),
+        view,
+        slot -> slot != selfSlot,
         ANNOUNCEMENT_ROUND_COUNT);
     announcement.poll(nowNanos);
   }

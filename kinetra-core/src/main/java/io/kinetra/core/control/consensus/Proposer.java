@@ -60,7 +60,7 @@ public final class Proposer {
     long round = acceptor.getPromisedBallot() / View.MAX_SLOT_COUNT + 1;
     ballot = round * View.MAX_SLOT_COUNT + selfSlot;
     Prepare prepare = new Prepare(view.getRef(), ballot, 0);
-    broadcast.start(prepare, Broadcast.listPeers(view, selfSlot), Broadcast.UNLIMITED);
+    broadcast.start(prepare, view, slot -> slot != selfSlot, Broadcast.UNLIMITED);
     handlePromise(nowNanos, selfSlot, acceptor.handlePrepare(nowNanos, prepare));
   }
 

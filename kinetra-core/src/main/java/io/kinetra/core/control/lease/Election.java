@@ -85,7 +85,7 @@ final class Election {
 
   /** Returns the best ranked member besides {@code leaderSlot} that is not dead, or this one. */
   int findSuccessorSlot(int leaderSlot) {
-    IntSet deadSlots = sender.context.membership().getTable().getDeadSlots();
+    IntSet deadSlots = sender.getDeadSlots();
     return rankedSlots
         .intStream()
         .filter(slot -> slot != leaderSlot && !deadSlots.contains(slot))
@@ -123,8 +123,7 @@ final class Election {
       return false;
     }
     nextCampaignNanos = nowNanos + intervalNanos;
-    return 2 * sender.context.membership().getTable().getDeadSlots().size()
-        <= view.getMemberCount();
+    return 2 * sender.getDeadSlots().size() <= view.getMemberCount();
   }
 
   void endCandidacy() {
@@ -146,7 +145,7 @@ final class Election {
     if (selfRank < 0) {
       return Ranking.MAX_RANK_COUNT;
     }
-    IntSet deadSlots = sender.context.membership().getTable().getDeadSlots();
+    IntSet deadSlots = sender.getDeadSlots();
     int count = 0;
     for (int slot : rankedSlots.subList(0, selfRank)) {
       count += slot == leaderSlot || deadSlots.contains(slot) ? 0 : 1;

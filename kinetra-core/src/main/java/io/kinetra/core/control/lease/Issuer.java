@@ -4,7 +4,6 @@ import io.kinetra.core.control.Broadcast;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.event.Impairment;
-import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.LeaseMessages.Poll;
@@ -13,8 +12,7 @@ import io.kinetra.core.wire.LeaseMessages.RenewalAck;
 import io.kinetra.core.wire.Report;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -302,15 +300,11 @@ final class Issuer {
 
   private void pollWaitingMembers(long nowNanos) {
     View view = sender.getView();
-    ObjectList<NodeAddress> addresses = new ObjectArrayList<>();
-    for (int slot = waitingSlots.nextSetBit(0);
-        slot >= 0;
-        slot = waitingSlots.nextSetBit(slot + 1)) {
-      if (sender.isPeer(slot)
-          && !sender.context.membership().getTable().getDeadSlots().contains(slot)) {
-        addresses.add(view.getAddress(slot));
-      }
-    }
-    polls.start(new Poll(view.getRef(), nowNanos), addresses, POLL_ATTEMPT_COUNT);
+    IntSet deadSlots = sender.getDeadSlots();
+    polls.start(
+        new Poll(view.getRef(), nowNanos),
+        view,
+        slot -> slot != selfSlot && waitingSlots.get(slot) && !deadSlots.contains(slot),
+        POLL_ATTEMPT_COUNT);
   }
 }

@@ -4,6 +4,7 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.LeaseMessages.Relayable;
 import io.kinetra.core.wire.LeaseMessages.Relayed;
+import it.unimi.dsi.fastutil.ints.IntSet;
 
 /** Sends lease messages to the members of the current view, directly or through a relay. */
 final class LeaseSender {
@@ -26,6 +27,10 @@ final class LeaseSender {
 
   void enterView(View newView) {
     view = newView;
+  }
+
+  IntSet getDeadSlots() {
+    return context.membership().getTable().getDeadSlots();
   }
 
   boolean isPeer(int slot) {

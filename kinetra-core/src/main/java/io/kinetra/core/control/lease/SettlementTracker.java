@@ -2,13 +2,11 @@ package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.Broadcast;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.wire.LeaseMessages.ViewSettled;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
-import it.unimi.dsi.fastutil.objects.ObjectList;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * Finds the highest view that all members of one view report as completed, and announces it to each
@@ -18,7 +16,6 @@ final class SettlementTracker {
   private static final int NO_REPORT = -1;
 
   private final View view;
-  private final int selfSlot;
   private final LeaseSender sender;
   private final Lease lease;
   private final Broadcast announcement;
@@ -36,7 +33,6 @@ final class SettlementTracker {
     this.sender = sender;
     this.lease = lease;
     view = sender.getView();
-    selfSlot = sender.selfSlot;
     announcement = new Broadcast(sender.context.messenger());
     completions = new ViewCompletion[view.getSlotCount()];
     Arrays.fill(completions, new ViewCompletion(NO_REPORT));
@@ -98,19 +94,12 @@ final class SettlementTracker {
       return;
     }
     isAnnouncementDue = false;
-    ObjectList<NodeAddress> addresses = new ObjectArrayList<>();
-    for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      if (pendingCounts[slot] == 0 && settledViewNumbers[slot] < minViewNumber) {
-        settledViewNumbers[slot] = minViewNumber;
-        if (sender.isPeer(slot)) {
-          addresses.add(view.getAddress(slot));
-        }
-      }
-    }
-    lease.recordSettledView(settledViewNumbers[selfSlot]);
-    if (!addresses.isEmpty()) {
-      announcement.start(new ViewSettled(view.getRef(), minViewNumber), addresses, 1);
-    }
+    IntPredicate isNewlySettled =
+        slot -> pendingCounts[slot] == 0 && settledViewNumbers[slot] < minViewNumber;
+    announcement.start(
+        new ViewSettled(view.getRef(), minViewNumber), view, isNewlySettled.and(sender::isPeer), 1);
+    view.listSlots(isNewlySettled).forEach(slot -> settledViewNumbers[slot] = minViewNumber);
+    lease.recordSettledView(settledViewNumbers[sender.selfSlot]);
   }
 
   private void recomputeMinimum() {
