@@ -116,7 +116,13 @@ final class AdmissionGate {
       return (requestLevel == 0 && !isLinkQueued && length <= EMPTY_QUEUE_BYTES)
           || table
               .getGate(slot)
-              .tryAdmitRequest(table.nowNanos, requestLevel, length, flow, isLinkQueued);
+              .tryAdmitRequest(
+                  table.nowNanos,
+                  requestLevel,
+                  table.getState().view().getMemberCount(),
+                  length,
+                  flow,
+                  isLinkQueued);
     }
     if (level <= ONE_WAY_LEVEL_OFFSET) {
       return true;

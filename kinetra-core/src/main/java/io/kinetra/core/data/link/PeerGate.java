@@ -25,6 +25,12 @@ final class PeerGate {
   /** The time without use after which the credits start anew. */
   private static final long EPISODE_GAP_NANOS = 1_000_000_000;
 
+  /**
+   * At any share, all senders together admit one small request in this time. The peer then either
+   * keeps answering, or finds that it cannot serve.
+   */
+  private static final long MAX_REQUEST_INTERVAL_NANOS = 500_000_000;
+
   /** The peer's own share. */
   final AdmitShare share = new AdmitShare();
 
@@ -43,8 +49,11 @@ final class PeerGate {
    *
    * @param isLinkQueued whether it would wait in the link, where it delays every other flow
    */
-  boolean tryAdmitRequest(long nowNanos, int level, int length, long flow, boolean isLinkQueued) {
+  boolean tryAdmitRequest(
+      long nowNanos, int level, int senderCount, int length, long flow, boolean isLinkQueued) {
     int cost = MESSAGE_COST + length;
+    long gapNanos = EPISODE_GAP_NANOS - Math.max(0, episodeEndNanos - nowNanos);
+    double minShare = Math.min(1, (double) gapNanos / MAX_REQUEST_INTERVAL_NANOS / senderCount);
     continueEpisode(nowNanos, cost, flow);
     leadingFlow = lead == 0 ? flow : leadingFlow;
     boolean isLeading = flow == leadingFlow;
@@ -54,7 +63,8 @@ final class PeerGate {
     if (hasDominantFlow && isLeading && isLinkQueued) {
       return false;
     }
-    requestCredit += AdmitShare.toShare(level) * cost;
+    requestCredit +=
+        Math.max(AdmitShare.toShare(level) * cost, minShare * Math.min(cost, MAX_DEBT));
     maxCost = Math.max(maxCost, cost);
     int maxDebt =
         Math.max(

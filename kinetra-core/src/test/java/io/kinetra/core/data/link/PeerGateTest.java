@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerGateTest {
   private static final int QUARTER_LEVEL = 2 * AdmitShare.LEVELS_PER_HALVING;
+  private static final int SENDER_COUNT = 10;
 
   private final PeerGate gate = new PeerGate();
 
@@ -20,7 +21,8 @@ class PeerGateTest {
   void admitsTheShareOfBusyAndOfRarePairs(long gapNanos) {
     long admittedCount =
         IntStream.range(0, 10_000)
-            .filter(i -> gate.tryAdmitRequest(i * gapNanos, QUARTER_LEVEL, 100, i, false))
+            .filter(
+                i -> gate.tryAdmitRequest(i * gapNanos, QUARTER_LEVEL, SENDER_COUNT, 100, i, false))
             .count();
 
     assertThat(admittedCount).isBetween(2_350L, 2_650L);
@@ -33,14 +35,28 @@ class PeerGateTest {
     int lightCount = 0;
     for (int i = 0; i < 10_000; i++) {
       if (i % 10 == 9) {
-        lightCount += gate.tryAdmitRequest(i, QUARTER_LEVEL, 100, i, false) ? 1 : 0;
-      } else if (gate.tryAdmitRequest(i, QUARTER_LEVEL, heavyLength, isOneFlow ? -1 : i, false)) {
+        lightCount += gate.tryAdmitRequest(i, QUARTER_LEVEL, SENDER_COUNT, 100, i, false) ? 1 : 0;
+      } else if (gate.tryAdmitRequest(
+          i, QUARTER_LEVEL, SENDER_COUNT, heavyLength, isOneFlow ? -1 : i, false)) {
         heavyCount++;
       }
     }
 
     assertThat(lightCount).isGreaterThanOrEqualTo(999);
     assertThat(heavyCount).isBetween(1_450, 2_300);
+  }
+
+  @Test
+  void admitsItsPartOfTwoRequestsPerSecondAtTheLowestShare() {
+    long admittedCount =
+        IntStream.range(0, 1_000)
+            .filter(
+                i ->
+                    gate.tryAdmitRequest(
+                        i * SECOND / 10, AdmitShare.MAX_LEVEL, SENDER_COUNT, 100, i, false))
+            .count();
+
+    assertThat(admittedCount).isBetween(19L, 21L);
   }
 
   @Test
