@@ -5,7 +5,8 @@ public enum Impairment {
   NONE("it can serve"),
   DATA_LOOP("its data loop makes no progress"),
   PATHS("most of its round trips to other members are lost or late"),
-  REACH("it reaches no majority directly, and some member not even through a relay");
+  REACH("it reaches no majority directly, and some member not even through a relay"),
+  CONTROL_LOOP("its control loop cannot keep up");
 
   private final String description;
 

@@ -71,14 +71,16 @@ public final class SilenceDetector {
   /**
    * Returns the members to evict now, in ascending order. An eviction waits, for about one more
    * timeout at most, for members that are about to be silent too, so that a split leaves in one
-   * view.
+   * view. Impaired members fail one after another instead, and so wait only for a few rounds.
    */
   public IntList listSilentSlots() {
     IntList silentSlots = hasSilentMembers ? listSlotsMissing(witnessedRound) : IntList.of();
+    boolean hasImpaired = silentSlots.intStream().anyMatch(contacts.impairments::containsKey);
+    long waitRoundCount = spreadRoundCount + (hasImpaired ? 0 : ROUNDS_PER_TIMEOUT);
     boolean isWaiting =
         !silentSlots.isEmpty()
             && listLongMissingSlots().size() > silentSlots.size()
-            && listSlotsMissing(witnessedRound - ROUNDS_PER_TIMEOUT - spreadRoundCount).isEmpty();
+            && listSlotsMissing(witnessedRound - waitRoundCount).isEmpty();
     return isWaiting ? IntList.of() : silentSlots;
   }
 
@@ -269,6 +271,8 @@ public final class SilenceDetector {
       }
     }
 
-    polls.sendRound(nowNanos, overdueSlots, relayedSlots, longMissingSlots, relaySlots);
+    IntList lastChanceSlots = new IntArrayList(longMissingSlots);
+    lastChanceSlots.removeAll(contacts.impairments.keySet());
+    polls.sendRound(nowNanos, overdueSlots, relayedSlots, lastChanceSlots, relaySlots);
   }
 }

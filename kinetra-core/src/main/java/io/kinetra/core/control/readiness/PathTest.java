@@ -10,8 +10,8 @@ import io.kinetra.core.wire.PathMessages.PathProbeAck;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 
 /**
- * Tests this node's direct paths. One statistic covers cut links, heavy loss, long delays, a
- * starved process and a path that drops full-size datagrams.
+ * Tests this node's direct paths. One statistic covers cut links, heavy loss, long delays and a
+ * path that drops full-size datagrams.
  *
  * <p>A <em>trial</em> sends two probes to one peer, one of them of full size, and passes if both
  * are answered within half the probe timeout. A healthy node, with good links to half of the
@@ -101,10 +101,6 @@ final class PathTest {
   void poll(long nowNanos) {
     if (nowNanos < getNextDeadlineNanos()) {
       return;
-    }
-    if (sum.getValue() > 0 && peers.isMember()) {
-      // The trials that a starved loop is too late to start have failed too.
-      sum.add(Math.min(nowNanos - deadlineNanos, timeoutNanos) / tickNanos * TRIALS_PER_TICK);
     }
     trials.values().removeIf(trial -> nowNanos - trial.startNanos() > timeoutNanos);
     for (int count = sum.getValue() == 0 || isSaturated() ? 1 : TRIALS_PER_TICK;

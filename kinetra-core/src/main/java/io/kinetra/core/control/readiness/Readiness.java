@@ -51,8 +51,11 @@ public final class Readiness {
   private long streakTimeoutNanos;
 
   private boolean isPauseExcused;
-  private long lastPauseNanos = Durations.DISTANT_PAST;
-  private long previousPauseNanos = Durations.DISTANT_PAST;
+
+  /** The first of the polls that have all been late, or {@code NEVER}. A pause delays only one. */
+  private long firstLatePollNanos = Durations.NEVER;
+
+  private long lastStarvedNanos = Durations.DISTANT_PAST;
   private long progressCreditNanos;
   private boolean needsSlowStart = true;
   private boolean hasFailedBefore;
@@ -133,9 +136,7 @@ public final class Readiness {
    * missed its fault.
    */
   public void recordEviction(long leaseEndNanos) {
-    boolean wasStarved =
-        impairment == Impairment.DATA_LOOP
-            || previousPauseNanos > leaseEndNanos - context.config().leaseNanos();
+    boolean wasStarved = lastStarvedNanos > leaseEndNanos - context.config().leaseNanos();
     if (wasStarved || leaseEndNanos < relapseEndNanos) {
       entryNanos = leaseEndNanos + PROBATION_NANOS;
       needsSlowStart = true;
@@ -195,9 +196,8 @@ public final class Readiness {
     LocalHealth health = context.membership().getHealth();
     countRunningTime(nowNanos);
     boolean wasPaused = health.takeSymptom(Symptom.LATE_TIMER);
+    firstLatePollNanos = wasPaused ? Math.min(firstLatePollNanos, nowNanos) : Durations.NEVER;
     if (wasPaused) {
-      previousPauseNanos = lastPauseNanos;
-      lastPauseNanos = nowNanos;
       // A pause of the whole process spoils up to two intervals of the data loop.
       streakTimeoutNanos += isPauseExcused ? 0 : 2 * PROGRESS_NANOS;
       isPauseExcused = true;
@@ -219,8 +219,12 @@ public final class Readiness {
     }
     paths.poll(nowNanos);
     census.poll(nowNanos);
-    if (findImpairment() != impairment) {
-      impairment = findImpairment();
+    Impairment verdict = findImpairment(nowNanos);
+    if (verdict == Impairment.DATA_LOOP || verdict == Impairment.CONTROL_LOOP) {
+      lastStarvedNanos = nowNanos;
+    }
+    if (verdict != impairment) {
+      impairment = verdict;
       context.events().onImpairment(nowNanos, impairment);
     }
   }
@@ -229,9 +233,16 @@ public final class Readiness {
     return Math.min(paths.getNextDeadlineNanos(), census.getNextDeadlineNanos());
   }
 
-  private Impairment findImpairment() {
+  private Impairment findImpairment(long nowNanos) {
+    // Late answers draw retries, so such a loop only falls further behind.
+    if (firstLatePollNanos < nowNanos - MAX_POLL_GAP_NANOS) {
+      return Impairment.CONTROL_LOOP;
+    }
     // The early report lets the eviction timeout overlap the end of the stuck timeout.
-    if (isStuck() || stall.getValue() > stallReportNanos) {
+    // One good interval does not withdraw it, which would restart that timeout.
+    boolean isUnproven =
+        impairment == Impairment.DATA_LOOP && progressCreditNanos == PROGRESS_NANOS;
+    if (isStuck() || stall.getValue() > stallReportNanos || isUnproven) {
       return Impairment.DATA_LOOP;
     }
     if (!peers.isMember() || mayJoin()) {
