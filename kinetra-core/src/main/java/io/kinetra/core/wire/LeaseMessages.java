@@ -70,8 +70,13 @@ public final class LeaseMessages {
    */
   public record Poll(ViewRef view, @Encoded(TIME) long issuerNanos) implements Relayable {}
 
-  /** Asks a member to relay the sender's poll to {@code slots}. */
-  public record PollRequest(ViewRef view, @Encoded(TIME) long issuerNanos, IntList slots)
+  /**
+   * Asks a member to relay the sender's poll to {@code slots}.
+   *
+   * @param isLastChance whether {@code slots} have been silent for longer than a pause
+   */
+  public record PollRequest(
+      ViewRef view, @Encoded(TIME) long issuerNanos, IntList slots, boolean isLastChance)
       implements ViewMessage {}
 
   /**

@@ -6,35 +6,17 @@ import io.kinetra.core.codec.WireWriter;
 /**
  * A statement about one incarnation. The wire format has no status for death: an accusation, even
  * one that its sender holds as a verdict, is only a reason for the receiver to probe.
- *
- * @param firstReporter the slot of a member that itself found the subject silent, or -1
- * @param secondReporter another such slot, or -1
  */
-public record MemberEntry(
-    int slot,
-    int generation,
-    int refutation,
-    boolean isAccused,
-    int firstReporter,
-    int secondReporter) {
+public record MemberEntry(int slot, int generation, int refutation, boolean isAccused) {
   /** The limit on an encoded entry of a view's member. */
-  public static final int MAX_LENGTH = 2 + 4 + 5 + 1 + 2 + 2;
+  public static final int MAX_LENGTH = 2 + 4 + 5 + 1;
 
   /** The limit on a refutation number; a node that reaches it stops refuting and is evicted. */
   public static final int MAX_REFUTATION = Integer.MAX_VALUE - 1;
 
-  public MemberEntry(int slot, int generation, int refutation, boolean isAccused) {
-    this(slot, generation, refutation, isAccused, -1, -1);
-  }
-
   /** Returns the number of bytes that the entry takes on the wire. */
   public int getLength() {
-    int reportersLength = getLength(firstReporter + 1) + getLength(secondReporter + 1);
-    return getLength(slot)
-        + getLength(generation)
-        + getLength(refutation)
-        + 1
-        + (isAccused ? reportersLength : 0);
+    return getLength(slot) + getLength(generation) + getLength(refutation) + 1;
   }
 
   private static int getLength(int value) {
@@ -47,18 +29,12 @@ public record MemberEntry(
         .writeVarLong(generation)
         .writeVarLong(refutation)
         .writeBoolean(isAccused);
-    if (isAccused) {
-      writer.writeVarLong(firstReporter + 1L).writeVarLong(secondReporter + 1L);
-    }
   }
 
   static MemberEntry read(WireReader reader) {
     int slot = reader.readVarInt();
     int generation = reader.readVarInt();
     int refutation = reader.readVarInt("refutation", MAX_REFUTATION);
-    return reader.readBoolean()
-        ? new MemberEntry(
-            slot, generation, refutation, true, reader.readVarInt() - 1, reader.readVarInt() - 1)
-        : new MemberEntry(slot, generation, refutation, false);
+    return new MemberEntry(slot, generation, refutation, reader.readBoolean());
   }
 }

@@ -30,7 +30,7 @@ class ControlMessageTest {
   private static final String VIEW_HEX = "071100000000000000";
   private static final NodeAddress ADDRESS = NodeAddress.parse("10.0.0.1:7400");
   private static final MemberEntry ALIVE = new MemberEntry(300, 2, 3, false);
-  private static final MemberEntry ACCUSED = new MemberEntry(1, 2, 3, true, 200, -1);
+  private static final MemberEntry ACCUSED = new MemberEntry(1, 2, 3, true);
   private static final ViewDelta DELTA =
       new ViewDelta(
           8,
@@ -66,10 +66,10 @@ class ControlMessageTest {
         new Golden(new MembershipMessages.Ack(5, 3), "02 0504"),
         new Golden(
             new MembershipMessages.ProbeRequest(5, List.of(ALIVE, ACCUSED)),
-            "03 05ac0202030001020301c90100"),
+            "03 05ac0202030001020301"),
         new Golden(new MembershipMessages.IndirectAck(5, ALIVE), "04 05ac02020300"),
-        new Golden(new MembershipMessages.DeathNotice(true, ACCUSED), "05 0101020301c90100"),
-        new Golden(new MembershipMessages.Gossip(List.of(ACCUSED)), "06 01020301c90100"),
+        new Golden(new MembershipMessages.DeathNotice(true, ACCUSED), "05 0101020301"),
+        new Golden(new MembershipMessages.Gossip(List.of(ACCUSED)), "06 01020301"),
         new Golden(new MembershipMessages.SyncRequest(IntList.of(1, 2)), "07 02 0100000002000000"),
         new Golden(new MembershipMessages.SyncReply(List.of(ALIVE)), "08 ac02020300"),
         new Golden(new MembershipMessages.StallReport(), "09"),
@@ -95,7 +95,9 @@ class ControlMessageTest {
             new LeaseMessages.Evidence(VIEW, UNIT, 6, IntList.of(2, 5), IntList.of(9, 0)),
             "57 VIEW 01 0600000000000000 020202 0900"),
         new Golden(new LeaseMessages.Poll(VIEW, UNIT), "43 VIEW 01"),
-        new Golden(new LeaseMessages.PollRequest(VIEW, UNIT, IntList.of(2, 5)), "44 VIEW 01020202"),
+        new Golden(
+            new LeaseMessages.PollRequest(VIEW, UNIT, IntList.of(2, 5), true),
+            "44 VIEW 0102020201"),
         new Golden(
             new LeaseMessages.Relayed(VIEW, 1, 2, 3, new LeaseMessages.Poll(VIEW, UNIT)),
             "45 VIEW 01020343 VIEW 01"),

@@ -3,6 +3,7 @@ package io.kinetra.core.control.lease;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.wire.LeaseMessages.Evidence;
@@ -220,6 +221,9 @@ public final class LeaseManager {
       Poll poll = new Poll(request.view(), request.issuerNanos());
       for (int target : request.slots()) {
         sender.relay(target, slot, view.getGeneration(slot), target, poll);
+        if (request.isLastChance()) {
+          sender.context.membership().verifySilence(target);
+        }
       }
     } else if (message instanceof Evidence evidence
         && evidence.view().equals(view.getRef())
@@ -329,7 +333,9 @@ public final class LeaseManager {
     detector = null;
     long stalenessNanos = Math.min(renewer.getMinStalenessNanos(nowNanos), ownNanos);
 
-    if (!election.isCandidate(leaderSlot, stalenessNanos, isYielding)) {
+    // Every leader looks stale to a starved loop, and the vouches for it would delay its own fence.
+    if (report.impairment() == Impairment.CONTROL_LOOP
+        || !election.isCandidate(leaderSlot, stalenessNanos, isYielding)) {
       election.endCandidacy();
       return;
     }

@@ -49,9 +49,8 @@ final class PollSender {
       directSlots.forEach(slot -> addresses.add(view.getAddress(slot)));
       directPolls.start(new Poll(view.getRef(), nowNanos), addresses, 1);
     }
-    requestPolls(nowNanos, relayedSlots, relaySlots, RELAY_COUNT);
-    int relayCount = LAST_CHANCE_POLL_COUNT / Math.max(1, lastChanceSlots.size());
-    requestPolls(nowNanos, lastChanceSlots, relaySlots, relayCount);
+    requestPolls(nowNanos, relayedSlots, relaySlots, /* isLastChance= */ false);
+    requestPolls(nowNanos, lastChanceSlots, relaySlots, /* isLastChance= */ true);
   }
 
   void poll(long nowNanos) {
@@ -62,11 +61,13 @@ final class PollSender {
     return directPolls.getNextDeadlineNanos();
   }
 
-  private void requestPolls(long nowNanos, IntList slots, IntList relaySlots, int relayCount) {
+  private void requestPolls(
+      long nowNanos, IntList slots, IntList relaySlots, boolean isLastChance) {
     View view = sender.getView();
     for (int from = 0; from < slots.size(); from += MAX_SLOTS_PER_REQUEST) {
       IntList part = slots.subList(from, Math.min(slots.size(), from + MAX_SLOTS_PER_REQUEST));
-      PollRequest request = new PollRequest(view.getRef(), nowNanos, part);
+      PollRequest request = new PollRequest(view.getRef(), nowNanos, part, isLastChance);
+      int relayCount = isLastChance ? LAST_CHANCE_POLL_COUNT / slots.size() : RELAY_COUNT;
       for (int relaySlot : selectRelays(relaySlots, relayCount)) {
         sender.context.send(view.getAddress(relaySlot), request);
       }

@@ -114,24 +114,11 @@ record EntryMerger(MemberTable table, Prober prober, GossipQueue gossipQueue) {
     }
     Probe probe = prober.startProbe(slot, Trigger.REPORT);
     if (isNewIncarnation || table.isAlive(slot)) {
-      int reporterSlot = entry.firstReporter() >= 0 ? entry.firstReporter() : senderSlot;
       table.update(
-          nowNanos,
-          slot,
-          entry.refutation(),
-          MemberStatus.SUSPECT,
-          MemberCause.GOSSIP,
-          reporterSlot);
+          nowNanos, slot, entry.refutation(), MemberStatus.SUSPECT, MemberCause.GOSSIP, senderSlot);
       gossipQueue.remove(slot);
       probe.isGossipPending = true;
     }
-    probe.isGossipPending |= confirm(probe, entry.firstReporter());
-    probe.isGossipPending |= confirm(probe, entry.secondReporter());
-  }
-
-  private boolean confirm(Probe probe, int reporterSlot) {
-    return table.isPeer(reporterSlot)
-        && reporterSlot != probe.slot
-        && probe.addReporter(reporterSlot);
+    probe.isConfirmed = true;
   }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Sends the pending updates to random members, within a byte budget. Refutations come first, and
- * accusations are guaranteed a quarter of each datagram.
+ * accusations are guaranteed a fifth of each datagram.
  */
 final class Gossiper {
   private static final int MIN_DATAGRAM_LENGTH =
@@ -63,7 +63,7 @@ final class Gossiper {
     nextSendNanos = nowNanos + intervalNanos;
     List<MemberEntry> entries = new ArrayList<>();
     int roomLength = lengthLimit - DatagramHeader.MAX_LENGTH - 1;
-    int accusationShare = Math.max(MemberEntry.MAX_LENGTH, lengthLimit / 4);
+    int accusationShare = Math.max(MemberEntry.MAX_LENGTH, roomLength / 5);
     int reservedLength =
         Math.min(accusationShare, queue.accusations.size() * MemberEntry.MAX_LENGTH);
     roomLength -= appendUpdates(nowNanos, queue.refutations, entries, roomLength - reservedLength);

@@ -55,7 +55,7 @@ public final class MemberTable {
   private int selfSlot = -1;
   private byte[] statuses = new byte[0];
   private int[] refutations = new int[0];
-  private char[] occupiedSlots = new char[0];
+  private IntList occupiedSlots = IntList.of();
   private int selfRank;
   private int aliveCount;
   private int[] bucketDigests = new int[0];
@@ -84,7 +84,8 @@ public final class MemberTable {
         addMember(nowNanos, slot);
       }
     }
-    rankMembers();
+    occupiedSlots = view.listSlots(slot -> true);
+    selfRank = occupiedSlots.indexOf(selfSlot);
     return changedSlots;
   }
 
@@ -183,11 +184,6 @@ public final class MemberTable {
     return new MemberEntry(slot, view.getGeneration(slot), refutations[slot], isAccused);
   }
 
-  MemberEntry getAccusation(int slot, int firstReporter, int secondReporter) {
-    return new MemberEntry(
-        slot, view.getGeneration(slot), refutations[slot], true, firstReporter, secondReporter);
-  }
-
   /** Returns whether the incarnation was ever marked dead, also if a higher one is alive now. */
   boolean isDeadIncarnation(int slot, int refutation) {
     return !deadRefutations.isEmpty() && refutation <= deadRefutations.getOrDefault(slot, -1);
@@ -215,7 +211,7 @@ public final class MemberTable {
 
   /** Returns the member {@code distance} positions after this node in cyclic slot order. */
   int getSlotAfterSelf(int distance) {
-    return occupiedSlots[(selfRank + distance) % getMemberCount()];
+    return occupiedSlots.getInt((selfRank + distance) % getMemberCount());
   }
 
   /** Returns up to {@code count} distinct random peers that are marked alive. */
@@ -223,7 +219,7 @@ public final class MemberTable {
     int selectedCount = Math.max(0, Math.min(count, aliveCount - 1));
     IntList slots = new IntArrayList(selectedCount);
     while (slots.size() < selectedCount) {
-      int slot = occupiedSlots[random.nextInt(getMemberCount())];
+      int slot = occupiedSlots.getInt(random.nextInt(getMemberCount()));
       if (slot != selfSlot && isAlive(slot) && !slots.contains(slot)) {
         slots.add(slot);
       }
@@ -293,20 +289,7 @@ public final class MemberTable {
       int bucketCount = (slotCount + BUCKET_SIZE - 1) / BUCKET_SIZE;
       statuses = Arrays.copyOf(statuses, bucketCount * BUCKET_SIZE);
       refutations = Arrays.copyOf(refutations, statuses.length);
-      occupiedSlots = new char[statuses.length];
       bucketDigests = Arrays.copyOf(bucketDigests, bucketCount);
-    }
-  }
-
-  private void rankMembers() {
-    int rank = 0;
-    for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      if (slot == selfSlot) {
-        selfRank = rank;
-      }
-      if (statuses[slot] != VACANT) {
-        occupiedSlots[rank++] = (char) slot;
-      }
     }
   }
 

@@ -190,6 +190,16 @@ public final class Membership {
     }
   }
 
+  /**
+   * Probes {@code slot} because the leader has found it silent. Under heavy loss no view may
+   * follow, and no node is healthy enough to gossip an accusation.
+   */
+  public void verifySilence(int slot) {
+    if (table.isPeer(slot) && !table.isDead(slot)) {
+      prober.startProbe(slot, Trigger.REPORT);
+    }
+  }
+
   /** Fires due timers. The caller first delivers the datagrams that wait in the socket. */
   public void poll(long nowNanos, boolean isLeased) {
     if (nowNanos - deadlineNanos > latenessThresholdNanos) {

@@ -34,7 +34,7 @@ public final class MembershipConfig {
           "3125ms",
           "20ms",
           "10m",
-          "Silence after which a suspect with two confirmations is marked dead; keep it above a pause plus a round trip.");
+          "Silence after which a suspect that another member accuses too is marked dead; keep it above a pause plus a round trip.");
   public static final ConfigKey<Long> MAX_VERDICT_TIMEOUT =
       ConfigKey.ofDuration(
           "membership.max_verdict_timeout",

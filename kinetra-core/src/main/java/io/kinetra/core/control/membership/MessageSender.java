@@ -50,9 +50,7 @@ final class MessageSender {
   }
 
   void sendToAll(IntList slots, ControlMessage message) {
-    for (int i = 0; i < slots.size(); i++) {
-      send(slots.getInt(i), message);
-    }
+    slots.forEach(slot -> send(slot, message));
   }
 
   void send(NodeAddress address, int wireVersion, ControlMessage message) {

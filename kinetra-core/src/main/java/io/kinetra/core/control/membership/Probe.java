@@ -2,9 +2,6 @@ package io.kinetra.core.control.membership;
 
 /** One continuous period during which a member has answered none of this node's pings. */
 final class Probe {
-  /** The number of confirmations that shortens the verdict timeout to its minimum. */
-  static final int MAX_CONFIRMATION_COUNT = 2;
-
   /** Why a probe was started. */
   enum Trigger {
     /** The round schedule selected the member. */
@@ -36,25 +33,13 @@ final class Probe {
 
   boolean isTimedOut;
   boolean isGossipPending;
-  int firstReporter = -1;
-  int secondReporter = -1;
+
+  /** Whether another member has accused the subject too. */
+  boolean isConfirmed;
 
   Probe(int slot, Trigger trigger) {
     this.slot = slot;
     this.trigger = trigger;
-  }
-
-  /** Records another member that found the subject silent; returns whether that was new. */
-  boolean addReporter(int reporterSlot) {
-    if (secondReporter >= 0 || reporterSlot == firstReporter) {
-      return false;
-    }
-    if (firstReporter < 0) {
-      firstReporter = reporterSlot;
-    } else {
-      secondReporter = reporterSlot;
-    }
-    return true;
   }
 
   /** Withdraws the accusation of a refuted incarnation, and goes back to {@code maxAge}. */
@@ -62,11 +47,6 @@ final class Probe {
     age = Math.min(age, maxAge);
     isTimedOut = false;
     isGossipPending = false;
-    firstReporter = -1;
-    secondReporter = -1;
-  }
-
-  int getConfirmationCount() {
-    return (firstReporter < 0 ? 0 : 1) + (secondReporter < 0 ? 0 : 1);
+    isConfirmed = false;
   }
 }

@@ -9,7 +9,7 @@ import io.kinetra.core.config.Config;
  * direct pings    0 1 2 7 12 17 18 19, then every fifth
  * indirect pings    1 2      17 18 19
  * suspect         18
- * dead            25 with two confirmations, 26 with one, 28 with none
+ * dead            25 if another member confirms the silence, otherwise 28
  * </pre>
  *
  * <p>The attempts around the timeout follow the longest tolerated pause, so they suffice even if
@@ -68,13 +68,7 @@ final class ProbeTimeline {
     return timeoutAge;
   }
 
-  /**
-   * Returns the verdict age, which falls linearly as {@code requiredCount} confirmations arrive.
-   */
-  int getVerdictAge(int confirmationCount, int requiredCount, int healthScore) {
-    int missingCount = Math.max(0, requiredCount - confirmationCount);
-    return minVerdictAge
-        + (maxVerdictAge - minVerdictAge) * missingCount / Probe.MAX_CONFIRMATION_COUNT
-        + healthScore;
+  int getVerdictAge(boolean isConfirmed, int healthScore) {
+    return (isConfirmed ? minVerdictAge : maxVerdictAge) + healthScore;
   }
 }

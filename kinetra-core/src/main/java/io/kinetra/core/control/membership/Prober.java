@@ -214,17 +214,11 @@ final class Prober {
    * one formed while this node was isolated or lossy, or one that predates a heal.
    */
   @Nullable MemberEntry exportEntry(long nowNanos, int slot) {
-    if (table.isAlive(slot)) {
-      return table.getEntry(slot, false);
-    }
-    Probe probe = table.isDead(slot) ? null : probes.get(slot);
-    if (!health.mayAccuse(nowNanos) || (probe == null && !table.isVerified(slot))) {
-      return null;
-    }
-    int first = probe == null ? -1 : probe.firstReporter;
-    return probe == null || probe.isTimedOut
-        ? table.getAccusation(slot, table.getSelfSlot(), first)
-        : table.getAccusation(slot, first, probe.secondReporter);
+    boolean isAccused = !table.isAlive(slot);
+    boolean hasEvidence = table.isDead(slot) ? table.isVerified(slot) : probes.containsKey(slot);
+    return !isAccused || (hasEvidence && health.mayAccuse(nowNanos))
+        ? table.getEntry(slot, isAccused)
+        : null;
   }
 
   /** Sends one ping that no probe tracks. */
@@ -247,15 +241,14 @@ final class Prober {
     int budget = Math.max(MIN_BUDGET, table.getMemberCount() / passTickCount);
     budget = Math.max(1, budget / health.getMultiplier());
     // No view revives a member, so the probes of dead ones always have the whole budget.
-    int recontactBudget = expectsView ? budget : 0;
+    int recontactBudget = budget;
     budget = expectsView ? LEASED_BUDGET : budget;
     for (Iterator<Probe> iterator = probes.values().iterator(); iterator.hasNext(); ) {
       Probe probe = iterator.next();
       boolean mayRun =
           probe.age > 0
               || probe.trigger == Trigger.SCHEDULE
-              || (table.isDead(probe.slot) && recontactBudget-- > 0)
-              || budget-- > 0;
+              || (table.isDead(probe.slot) ? recontactBudget-- : budget--) > 0;
       if (mayRun && !advanceProbe(nowNanos, probe)) {
         iterator.remove();
       }
@@ -297,9 +290,8 @@ final class Prober {
     if (!probe.isTimedOut && probe.age >= timeline.getTimeoutAge() && !table.isDead(probe.slot)) {
       probe.isTimedOut = true;
       extendSweep(expectsView ? 0 : sweepFactor);
-      probe.isGossipPending |= probe.getConfirmationCount() < Probe.MAX_CONFIRMATION_COUNT;
+      probe.isGossipPending |= !probe.isConfirmed;
       if (table.isAlive(probe.slot)) {
-        probe.isGossipPending = true;
         setStatus(nowNanos, probe.slot, MemberStatus.SUSPECT, MemberCause.PROBE_TIMEOUT);
       }
     }
@@ -311,9 +303,8 @@ final class Prober {
   }
 
   private int getVerdictAge(Probe probe) {
-    int witnessCount = table.isDead(probe.slot) ? 0 : table.getMemberCount() - 2;
-    int requiredCount = Math.min(Probe.MAX_CONFIRMATION_COUNT, witnessCount);
-    return timeline.getVerdictAge(probe.getConfirmationCount(), requiredCount, health.getScore());
+    boolean needsConfirmation = !table.isDead(probe.slot) && table.getMemberCount() > 2;
+    return timeline.getVerdictAge(probe.isConfirmed || !needsConfirmation, health.getScore());
   }
 
   private void declareDead(long nowNanos, Probe probe) {
