@@ -4,6 +4,7 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
 import io.kinetra.core.timer.DeadlineHeap;
 import io.kinetra.core.transport.Transport;
+import io.kinetra.core.wire.link.StreamHeader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -14,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class LinkTable {
   /** Separates retransmission timers and prompt acks from lazy acks and backed-off probes. */
   private static final long NEAR_HORIZON_NANOS = 64_000_000;
+
+  /** Through routers, a redirected call takes four round trips within machines. */
+  private static final int MAX_LOCAL_RTT_TICKS = StreamHeader.toTicks(100_000_000);
+
+  /** Longer than a pause. */
+  private static final long LASTING_DELAY_NANOS = 3_000_000_000L;
 
   final LinkConfig config;
   final Transport transport;
@@ -27,6 +34,11 @@ final class LinkTable {
 
   /** The round-trip time over all links, which a new link starts from. */
   final PathEstimator averagePath = new PathEstimator();
+
+  /** Whether all round trips within this machine have lately been long, and not because of load. */
+  boolean hasLocalDelay;
+
+  private long localDelayStartNanos = Link.NEVER;
 
   private final DeadlineHeap nearTimers = new DeadlineHeap(Integer::compare);
 
@@ -140,6 +152,19 @@ final class LinkTable {
 
   boolean isRemote(int slot) {
     return !state.isOnOwnMachine(slot);
+  }
+
+  void addRttSample(Link link, int nowTicks, int sampleTicks) {
+    link.path.addRttSample(nowTicks, sampleTicks);
+    averagePath.addRttSample(nowTicks, sampleTicks);
+    if (!link.isRemote) {
+      boolean isDelayed =
+          sampleTicks > MAX_LOCAL_RTT_TICKS
+              && !isEitherEndSlow(link.slot)
+              && (link.peerNetworkShare == null || !link.peerNetworkShare.isShedding(nowNanos));
+      localDelayStartNanos = isDelayed ? Math.min(localDelayStartNanos, nowNanos) : Link.NEVER;
+      hasLocalDelay = isDelayed && nowNanos - localDelayStartNanos >= LASTING_DELAY_NANOS;
+    }
   }
 
   PeerGate getGate(int slot) {

@@ -137,8 +137,7 @@ final class OutgoingStreams {
     if (ackedCount > 0) {
       int nowTicks = StreamHeader.toTicks(nowNanos);
       removeAckedSegments(nowNanos, link, queue, ackedCount);
-      link.path.addRttSample(nowTicks, nowTicks - header.echo);
-      table.averagePath.addRttSample(nowTicks, nowTicks - header.echo);
+      table.addRttSample(link, nowTicks, nowTicks - header.echo);
     }
     queue.isBackoffSuspended = true;
     int lostCount = detectLosses(nowNanos, link, queue, header);

@@ -296,7 +296,7 @@ final class RoutedStreams {
   }
 
   private boolean isRoutable(int length) {
-    return demand.isActive() && length <= Frames.MAX_MESSAGE_LENGTH;
+    return demand.isActive() && length <= Frames.MAX_MESSAGE_LENGTH && !table.hasLocalDelay;
   }
 
   private void startTicks() {

@@ -1,6 +1,6 @@
-# S7: name=session-35 did not answer node=2 (unavailable); all 8 calls since time_ns=30810051143 had failed although a quorum had been well connected, with no new fault since time_ns=29969184134
+# S7: a lasting delay of 413 ms applied to each of three routed hops, so calls missed their deadline.
 version: 1
-name: small
+name: delay-on-routed-hops-2
 seed: 316453
 duration: 65s
 cluster: {nodes: 24, machines: 8}

@@ -1,6 +1,6 @@
-# P5: name=session-218 did not answer node=11 (unknown); the last fault had been over 30 s before, at time_ns=12458184134
+# P5: a lasting delay applied to each of three routed hops, so redirected calls missed their deadline.
 version: 1
-name: small
+name: delay-on-routed-hops-1
 seed: 313148
 duration: 47s
 cluster: {nodes: 48, machines: 4}
