@@ -19,15 +19,21 @@ final class FailureHistory {
   /** The end of one generation, until the last node has installed a view without it. */
   static final class Failure {
     final int node;
+
+    /** The generation that ended, or 0 for a gap or a process that never joined. */
+    final int generation;
+
     long startNanos;
     long endNanos = Limits.NEVER;
     private int removingViewNumber = Integer.MAX_VALUE;
     private long firstRemovalNanos = Limits.NEVER;
+    private long firstRemovingViewId;
     private boolean hasLeft;
     private boolean hasCrashed;
 
-    private Failure(int node, long startNanos) {
+    private Failure(int node, int generation, long startNanos) {
       this.node = node;
+      this.generation = generation;
       this.startNanos = startNanos;
     }
   }
@@ -55,16 +61,19 @@ final class FailureHistory {
       failure.endNanos = nowNanos;
       if (failure.firstRemovalNanos == Limits.NEVER) {
         failure.firstRemovalNanos = nowNanos;
+        failure.firstRemovingViewId = view.id();
         // A cut-off node reports that it has left, while this view evicts it.
         failure.hasLeft = false;
       }
+      // A node leaves one side of a split, and the other side has to evict it.
+      failure.hasLeft &= view.id() == failure.firstRemovingViewId;
       failure.removingViewNumber = Math.min(failure.removingViewNumber, view.number());
     }
   }
 
   /**
    * Notes that the generation has left gracefully, which is no failure unless another side of a
-   * split had evicted it.
+   * split evicts it.
    */
   void onLeft(long nowNanos, int node, int generation) {
     Failure failure = getFailure(nowNanos, node, generation);
@@ -74,7 +83,7 @@ final class FailureHistory {
   /** Notes the end of a process whose {@code generation} is 0 if it never joined. */
   void onExit(long nowNanos, int node, int generation, boolean isCrash) {
     Failure failure =
-        generation == 0 ? addFailure(node, nowNanos) : getFailure(nowNanos, node, generation);
+        generation == 0 ? addFailure(node, 0, nowNanos) : getFailure(nowNanos, node, generation);
     failure.hasCrashed |= isCrash;
     failure.hasLeft |= generation == 0;
     if (generation == 0 || failure.endNanos != Limits.NEVER) {
@@ -104,7 +113,7 @@ final class FailureHistory {
   }
 
   void onGap(long nowNanos, int node) {
-    openGapsByNode.computeIfAbsent(node, unused -> addFailure(node, nowNanos));
+    openGapsByNode.computeIfAbsent(node, unused -> addFailure(node, 0, nowNanos));
   }
 
   void onStoreStall(long nowNanos, boolean isStart) {
@@ -142,11 +151,12 @@ final class FailureHistory {
 
   private Failure getFailure(long nowNanos, int node, int generation) {
     return failuresByGeneration.computeIfAbsent(
-        ViewHistory.toKey(node, generation), unused -> addFailure(node, nowNanos));
+        ViewHistory.toKey(node, generation), unused -> addFailure(node, generation, nowNanos));
   }
 
-  private Failure addFailure(int node, long startNanos) {
-    Failure failure = new Failure(node, pauseStartNanosByNode.getOrDefault(node, startNanos));
+  private Failure addFailure(int node, int generation, long startNanos) {
+    Failure failure =
+        new Failure(node, generation, pauseStartNanosByNode.getOrDefault(node, startNanos));
     failures.add(failure);
     return failure;
   }

@@ -4,6 +4,7 @@ import io.kinetra.trace.LedgerCounters;
 import io.kinetra.trace.LedgerIds;
 import io.kinetra.trace.OneWayStep;
 import io.kinetra.verify.report.LedgerRow;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +15,23 @@ import java.util.TreeMap;
 final class LedgerSums {
   private final Map<Integer, SortedMap<String, Long>> countersBySecond = new TreeMap<>();
 
-  void addCounters(int second, SortedMap<String, Long> counters) {
-    counters.forEach((name, count) -> getCounters(second).merge(name, count, Long::sum));
+  /** For each node (upper half) and second, the messages that it has accepted or handled. */
+  private final Long2LongOpenHashMap nodeCounts = new Long2LongOpenHashMap();
+
+  void addSample(int node, int second, SortedMap<String, Long> counters) {
+    addCounters(second, counters);
+    addNodeCount(node, second, counters.getOrDefault(LedgerCounters.ACCEPTED, 0L));
+    addNodeCount(node, second, counters.getOrDefault(LedgerCounters.HANDLED, 0L));
   }
 
   void addAll(LedgerSums other) {
     other.countersBySecond.forEach(this::addCounters);
+    other.nodeCounts.forEach(nodeCounts::addTo);
   }
 
   /** Counts a step of a traced message, whose other end only another machine may know. */
-  void addStep(OneWayStep step) {
+  void addStep(int node, OneWayStep step) {
+    addNodeCount(node, LedgerIds.getSecond(step.id()), 1);
     boolean isAccepted = step.detail() instanceof OneWayStep.Accepted;
     String name = isAccepted ? LedgerCounters.ACCEPTED : LedgerCounters.HANDLED;
     if (step.detail() instanceof OneWayStep.Dropped dropped) {
@@ -44,20 +52,32 @@ final class LedgerSums {
     if (bounds.getSecondCount() == 0) {
       return rows;
     }
+    long peakNodeCount = nodeCounts.values().longStream().max().orElse(0);
     countersBySecond.forEach(
         (second, counters) -> {
           long startNanos = measurement.getSecondNanos(second);
           long deadlineNanos = bounds.findDeadline(startNanos + Limits.SECOND);
+          long failureCount = bounds.listFailures(startNanos, deadlineNanos).count();
           rows.add(
               new LedgerRow(
                   second,
                   startNanos,
                   counters,
-                  bounds.hasFailure(startNanos, deadlineNanos, failure -> true),
+                  failureCount > 0,
+                  failureCount,
+                  peakNodeCount,
                   bounds.isObserved(deadlineNanos),
                   bounds.isUndisturbed(startNanos, deadlineNanos)));
         });
     return rows;
+  }
+
+  private void addCounters(int second, SortedMap<String, Long> counters) {
+    counters.forEach((name, count) -> getCounters(second).merge(name, count, Long::sum));
+  }
+
+  private void addNodeCount(int node, int second, long count) {
+    nodeCounts.addTo((long) node << Integer.SIZE | second, count);
   }
 
   private SortedMap<String, Long> getCounters(int second) {

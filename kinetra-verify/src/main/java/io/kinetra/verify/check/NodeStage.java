@@ -122,7 +122,7 @@ final class NodeStage {
       case STATE -> onState(nowNanos, node, state);
       case LOAD -> onLoad(nowNanos, node);
       case ONE_WAY -> onOneWay(nowNanos, node);
-      case LEDGER -> onLedger();
+      case LEDGER -> onLedger(node);
       case NOTE -> onNote(nowNanos, node);
       case VIOLATION -> onViolation(nowNanos, node);
       case FAULT, PHASE, CONDITION, ROUTE, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
@@ -217,13 +217,13 @@ final class NodeStage {
     if (context.getAssumedNodes().isEmpty()) {
       outbox.add(step.target().id(), new NameEvent.OneWay(nowNanos, node, step));
     } else {
-      statistics.getLedger().addStep(step);
+      statistics.getLedger().addStep(node, step);
     }
   }
 
-  private void onLedger() {
+  private void onLedger(int node) {
     LoadSample sample = LoadSample.read(event);
-    statistics.getLedger().addCounters(sample.second(), sample.counters());
+    statistics.getLedger().addSample(node, sample.second(), sample.counters());
   }
 
   private void onNote(long nowNanos, int node) {

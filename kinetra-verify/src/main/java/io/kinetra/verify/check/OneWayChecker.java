@@ -6,7 +6,7 @@ import io.kinetra.trace.OneWayStep;
 import io.kinetra.trace.Records;
 import io.kinetra.verify.report.OneWayMessages;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,6 +58,14 @@ final class OneWayChecker {
 
   private record Drop(long sentNanos, NameEvent.OneWay event, OneWayStep.Dropped detail) {}
 
+  /** When a node first was a name's host or primary, and a bound on its generations as such. */
+  private record Role(long startNanos, int maxGeneration) {
+    Role merge(Role other) {
+      return new Role(
+          Math.min(startNanos, other.startNanos), Math.max(maxGeneration, other.maxGeneration));
+    }
+  }
+
   private final CheckContext context;
   private final ClusterStage cluster;
   private final NameTable names;
@@ -68,8 +76,8 @@ final class OneWayChecker {
   private final Map<Long, LateHandling> lateHandlingsByName = new HashMap<>();
   private final List<Drop> drops = new ArrayList<>();
 
-  /** The hashes of a name and a former host or primary, to which a cached route may still lead. */
-  private final LongOpenHashSet formerHosts = new LongOpenHashSet();
+  /** By the hash of a name and a host or primary, to which a cached route may still lead. */
+  private final Long2ObjectOpenHashMap<Role> roles = new Long2ObjectOpenHashMap<>();
 
   private final SortedMap<String, Long> droppedCounts = new TreeMap<>();
   private long acceptedCount;
@@ -90,7 +98,10 @@ final class OneWayChecker {
   void onTransition(Activation activation) {
     Activation former = activation.hasEnded() ? activation : activation.previous;
     if (former != null) {
-      formerHosts.add(hashHost(former.nameId, former.getHost()));
+      roles.merge(
+          hashHost(former.nameId, former.getHost()),
+          new Role(former.startNanos, former.generation),
+          Role::merge);
     }
   }
 
@@ -99,7 +110,10 @@ final class OneWayChecker {
     MessageKey key = new MessageKey(step.sender(), step.id());
     if (step.detail() instanceof OneWayStep.Accepted route) {
       acceptedCount++;
-      formerHosts.add(hashPrimary(event, route.primary()));
+      roles.merge(
+          hashPrimary(event, route.primary()),
+          new Role(event.timeNanos(), route.viewNumber()),
+          Role::merge);
       OpenMessage message = new OpenMessage(event);
       openMessages.put(key, message);
       backlogs.computeIfAbsent(StreamKey.of(step), unused -> new Backlog()).messages.add(message);
@@ -198,8 +212,9 @@ final class OneWayChecker {
     }
     long lastNanos =
         overtaker == null ? bounds.findDeadline(findWaitEnd(message)) : overtaker.timeNanos();
-    if (bounds.hasFailure(
-        sentNanos, lastNanos, failure -> mayBeOnPath(failure, message.acceptance, lastNanos))) {
+    if (bounds
+        .listFailures(sentNanos, lastNanos)
+        .anyMatch(failure -> mayBeOnPath(failure, message.acceptance, lastNanos))) {
       unknownCount++;
     } else if (!bounds.isObserved(
         overtaker == null ? lastNanos : lastNanos + TransitBounds.TRANSIT_NANOS)) {
@@ -246,8 +261,8 @@ final class OneWayChecker {
     if (node == acceptance.node()
         || node == route.primary()
         || route.backups().contains(node)
-        || formerHosts.contains(hashPrimary(acceptance, node))
-        || formerHosts.contains(hashHost(nameId, node))) {
+        || hadRole(failure, hashPrimary(acceptance, node), lastNanos)
+        || hadRole(failure, hashHost(nameId, node), lastNanos)) {
       return true;
     }
     Activation owner = names.findNewest(nameId);
@@ -261,6 +276,14 @@ final class OneWayChecker {
         || cluster
             .getFailures()
             .mayHaveOtherShards(failure, route.viewNumber(), acceptance.timeNanos(), lastNanos);
+  }
+
+  /** A route names a generation, so it leads to no later one of the same node. */
+  private boolean hadRole(FailureHistory.Failure failure, long roleHash, long lastNanos) {
+    Role role = roles.get(roleHash);
+    return role != null
+        && role.startNanos() - context.getLimits().clockErrorNanos() <= lastNanos
+        && failure.generation <= role.maxGeneration();
   }
 
   private static long hashHost(long nameId, int host) {

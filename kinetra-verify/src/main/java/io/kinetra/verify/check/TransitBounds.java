@@ -2,7 +2,7 @@ package io.kinetra.verify.check;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * How long a one-way message may be in transit, and when it may be dropped, by the faults of a run.
@@ -77,16 +77,13 @@ final class TransitBounds {
     return truth.holdsThroughout(startNanos, endNanos, TransitBounds::isHealthy);
   }
 
-  /** Returns whether {@code test} accepts a failure that overlaps the two times. */
-  boolean hasFailure(long startNanos, long endNanos, Predicate<FailureHistory.Failure> test) {
-    for (FailureHistory.Failure failure : failures) {
-      if (failure.startNanos <= endNanos + slackNanos
-          && failure.endNanos >= startNanos - slackNanos
-          && test.test(failure)) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns the failures that overlap the two times. */
+  Stream<FailureHistory.Failure> listFailures(long startNanos, long endNanos) {
+    return failures.stream()
+        .filter(
+            failure ->
+                failure.startNanos <= endNanos + slackNanos
+                    && failure.endNanos >= startNanos - slackNanos);
   }
 
   private static boolean isHealthy(Situation situation) {

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  * @param startNanos the run time at which the second begins
  * @param counters see {@link LedgerCounters}
  * @param hasFailure whether a node failed while they may have been in transit
+ * @param failureCount the number of those failures, or 0 in the report of an earlier release
+ * @param peakNodeCount the most messages that one node accepted and handled in a second of the run
  * @param isDue whether they had to end before the run did
  * @param isUndisturbed whether no fault allowed a drop for another reason than overload
  */
@@ -27,8 +29,13 @@ public record LedgerRow(
     long startNanos,
     SortedMap<String, Long> counters,
     boolean hasFailure,
+    long failureCount,
+    long peakNodeCount,
     @JsonProperty("is_due") boolean isDue,
     @JsonProperty("is_undisturbed") boolean isUndisturbed) {
+
+  /** A node can lose the messages that it sends or hosts, and as many as a primary or backup. */
+  private static final int PEAK_COUNTS_PER_FAILURE = 2;
 
   /** Returns one row for each second, which is the sum of its {@code rows}. */
   static List<LedgerRow> mergeRows(Stream<LedgerRow> rows) {
@@ -84,6 +91,17 @@ public record LedgerRow(
                   + " were handled or dropped"
                   + (messages.accepted() == endedCount ? ", with other ids" : "")));
     }
+    long explainedCount = PEAK_COUNTS_PER_FAILURE * failureCount * peakNodeCount;
+    if (isDue && failureCount > 0 && messages.unknown() > explainedCount) {
+      violations.add(
+          createViolation(
+              "S10",
+              messages.unknown()
+                  + " one-way messages of this second were neither handled nor dropped, but "
+                  + failureCount
+                  + " failed nodes explain at most "
+                  + explainedCount));
+    }
     if (isUndisturbed
         && messages.countDropped() > getCount(LedgerCounters.getDroppedName(Refusal.OVERLOADED))) {
       violations.add(
@@ -113,6 +131,8 @@ public record LedgerRow(
         startNanos,
         OneWayMessages.addCounts(counters, other.counters),
         hasFailure || other.hasFailure,
+        Math.max(failureCount, other.failureCount),
+        Math.max(peakNodeCount, other.peakNodeCount),
         isDue && other.isDue,
         isUndisturbed && other.isUndisturbed);
   }

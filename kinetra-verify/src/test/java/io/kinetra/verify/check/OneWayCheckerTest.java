@@ -99,6 +99,43 @@ class OneWayCheckerTest {
         .isEqualTo(expectedLostCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1002, 1", "2002, 0"})
+  void countsALeaveAsAFailureIfAnotherSideEvictsTheNodeLater(long viewId, int expectedLostCount) {
+    history.useAvailablePolicy().changeView(6, List.of(0, 1, 2, 3), List.of(0, 1, 2));
+    history.member(6, 0, 4, 1, 0, MemberStatus.LEFT, MemberCause.VIEW);
+    View lateView =
+        new View(2, viewId, 5, IntStream.range(0, 4).mapToObj(firstView::getMember).toList());
+    history.atNode(8, 3, trace -> trace.onView(toNanos(8), firstView, lateView));
+    history.atNode(5, 4, trace -> trace.recordOneWayAccepted(toNanos(5), KEY, 1));
+    assertThat(history.process(7, 4, ProcessEvent.STOP).check(60).oneWayMessages().lost())
+        .isEqualTo(expectedLostCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "the sender has used it, 0, 2, false, 0",
+    "only another sender has used it, 2, 2, false, 1",
+    "the sender uses it only after the loss, 0, 8, false, 1",
+    "the sender has used an earlier generation, 0, 2, true, 1"
+  })
+  void acceptsALossOnlyIfARouteCanLeadToTheFormerPrimary(
+      String description, int sender, double seconds, boolean hasRejoined, int expectedLostCount) {
+    history.evictLastNode(0.3).changeView(0.4, List.of(0, 1, 2, 3, 4), List.of(0, 1, 2, 3, 4));
+    View currentView = history.getView();
+    View source = hasRejoined ? firstView : currentView;
+    View primaryView = new View(source.getNumber(), 2_000, 5, List.of(source.getMember(4)));
+    accept(seconds, sender, primaryView, 9);
+    history.atNode(
+        seconds, 1, trace -> trace.recordOneWayHandled(toNanos(seconds), KEY, sender, 9, 1));
+    accept(3, 0, currentView, 1);
+    accept(4, 0, currentView, 2);
+    handle(4.1, 2);
+    assertThat(history.process(3.5, 4, ProcessEvent.CRASH).check(16).oneWayMessages().lost())
+        .as(description)
+        .isEqualTo(expectedLostCount);
+  }
+
   @Test
   void rejectsALossIfOnlyABystanderCrashed() {
     accept(3, 1);
@@ -196,6 +233,14 @@ class OneWayCheckerTest {
     history.process(3.5, 1, ProcessEvent.CRASH).assertAccepted(16);
   }
 
+  @ParameterizedTest
+  @CsvSource({"60, PASS", "10, FAIL"})
+  void limitsTheLossThatOneFailedNodeExplains(int handledCount, Verdict expected) {
+    IntStream.range(0, 5).forEach(node -> count(node, "accepted=100 handled=" + handledCount));
+    history.process(3.5, 4, ProcessEvent.CRASH).evictLastNode(6);
+    assertThat(history.check(45).verdict()).isEqualTo(expected);
+  }
+
   /** Returns a name whose primary and backups are not on node 4. */
   private static ActorKey findKeyOutsideLastNode() {
     ShardTable shards = ShardTable.EMPTY.advanceTo(new ScriptedHistory().getView());
@@ -211,11 +256,15 @@ class OneWayCheckerTest {
   }
 
   private void accept(double seconds, long id) {
+    accept(seconds, 0, firstView, id);
+  }
+
+  private void accept(double seconds, int sender, View view, long id) {
     history.atNode(
         seconds,
-        0,
+        sender,
         trace -> {
-          trace.setViewSource(() -> firstView);
+          trace.setViewSource(() -> view);
           trace.recordOneWayAccepted(toNanos(seconds), KEY, id);
         });
   }

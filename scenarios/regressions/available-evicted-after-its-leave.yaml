@@ -1,6 +1,6 @@
-# S10: the one-way message_id=1-0-176 to name=session-13 was neither handled nor dropped, and no node on its path had failed by time_ns=58312184134
+# S10: the checker missed that a node, after leaving one side, was evicted by the side that still sent to it.
 version: 1
-name: small
+name: available-evicted-after-its-leave
 seed: 841502834
 duration: 66s
 cluster: {nodes: 5, machines: 5}
