@@ -2,7 +2,7 @@ package io.kinetra.sim;
 
 import io.kinetra.core.model.View;
 
-/** Follows the views of a scenario run without changing its trace. */
+/** Follows the views and moves of a scenario run without changing its trace. */
 @FunctionalInterface
 public interface ViewObserver {
   /** Ignores every view. */
@@ -14,4 +14,7 @@ public interface ViewObserver {
    * @param timeNanos the scenario time, or -1 before the load has started
    */
   void onView(long timeNanos, int node, View view);
+
+  /** Reports that an actor has moved from node {@code source} to node {@code target}. */
+  default void onMove(long timeNanos, int source, int target, long pauseNanos) {}
 }

@@ -1,10 +1,15 @@
 package io.kinetra.sim;
 
 import io.kinetra.api.Application;
+import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.MoveCause;
+import io.kinetra.core.model.Member;
 import io.kinetra.core.model.View;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.Scenario;
+import io.kinetra.sim.fabric.FabricAddresses;
 import io.kinetra.sim.fabric.NodeSoftware;
 import io.kinetra.sim.fabric.ProcessObserver;
 import io.kinetra.sim.fabric.SimulatedNode;
@@ -74,6 +79,7 @@ final class WorkloadDriver implements NodeSoftware {
             sampler,
             process::spendCpu);
     workloads[node] = workload;
+    process.getDataTrace().addListener(createMoveListener(process.getNode()));
     if (loadStartNanos != NOT_STARTED) {
       startLoad(process);
     }
@@ -129,10 +135,28 @@ final class WorkloadDriver implements NodeSoftware {
 
   @Override
   public void onView(SimulatedNode node, View view) {
-    observer.onView(
-        loadStartNanos == NOT_STARTED ? -1 : node.getNowNanos() - loadStartNanos,
-        node.getIndex(),
-        view);
+    observer.onView(getScenarioNanos(node), node.getIndex(), view);
+  }
+
+  private EventSink createMoveListener(SimulatedNode node) {
+    return new EventSink() {
+      @Override
+      public void onMove(
+          long nowNanos,
+          String kindName,
+          ActorKey key,
+          long fencingToken,
+          Member target,
+          MoveCause cause,
+          long pauseNanos) {
+        int targetNode = FabricAddresses.findNode(target.address(), workloads.length);
+        observer.onMove(getScenarioNanos(node), node.getIndex(), targetNode, pauseNanos);
+      }
+    };
+  }
+
+  private long getScenarioNanos(SimulatedNode node) {
+    return loadStartNanos == NOT_STARTED ? -1 : node.getNowNanos() - loadStartNanos;
   }
 
   void registerNames(List<SimulatedProcess> processes) {

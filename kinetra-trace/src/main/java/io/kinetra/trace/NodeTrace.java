@@ -8,6 +8,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
@@ -59,9 +60,9 @@ public final class NodeTrace implements EventSink {
     this.toRunTime = toRunTime;
   }
 
-  /** Passes the moves, the load and the dead letters of this loop to {@code listener} too. */
-  public void setListener(EventSink listener) {
-    this.listener = listener;
+  /** Passes the moves, the load and the dead letters of this loop to {@code added} too. */
+  public void addListener(EventSink added) {
+    listener = CompositeEventSink.of(List.of(listener, added));
   }
 
   /** Leaves out the route changes of the names outside {@code newSample}. */

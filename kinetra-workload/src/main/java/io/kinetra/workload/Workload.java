@@ -85,7 +85,7 @@ public final class Workload implements Application {
     relays = relay == null ? null : new Relays(scenario, relay, sessions, cpuSpender);
     instruments
         .trace()
-        .setListener(
+        .addListener(
             CompositeEventSink.of(
                 List.of(
                     sessions.getMeter(),

@@ -7,7 +7,9 @@ import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.Ranking;
 import io.kinetra.core.model.View;
 import io.kinetra.scenario.Fault;
+import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.Selection;
 import io.kinetra.sim.fabric.FabricAddresses;
 import io.kinetra.trace.WorkloadNames;
 import io.kinetra.workload.Workload;
@@ -23,6 +25,7 @@ final class AimedFaultGenerator {
   private static final long MICROSECOND = 1_000;
   private static final int MAX_RELAY_COUNT = 3;
   private static final int MAX_NAME_RANK = 3;
+  private static final int MOVE_PERCENT = 25;
 
   private final Scenario scenario;
   private final ViewLog log;
@@ -36,6 +39,10 @@ final class AimedFaultGenerator {
 
   /** Returns a fault that starts at or after {@code earliestNanos}. */
   Fault generateFault(long earliestNanos) {
+    List<ViewLog.Move> moves = log.listMovesAfter(earliestNanos);
+    if (!moves.isEmpty() && draws.drawChance(MOVE_PERCENT)) {
+      return aimAtMove(draws.drawElement(moves));
+    }
     List<ViewLog.Decision> decisions = log.listDecisionsAfter(earliestNanos);
     ViewLog.Decision decision;
     long atNanos;
@@ -52,6 +59,22 @@ final class AimedFaultGenerator {
     FaultKind kind = draws.drawElement(ScheduleGenerator.DISRUPTIVE_KINDS);
     return new FaultFactory(scenario.cluster(), draws)
         .createFault(kind, atNanos, drawTargets(decision, atNanos));
+  }
+
+  /** Hits one end of {@code move}. Half the faults let the target start but not confirm. */
+  private Fault aimAtMove(ViewLog.Move move) {
+    long offsetNanos = move.pauseNanos() * draws.drawInteger(0, 100) / 100;
+    long atNanos = (move.endNanos() - offsetNanos) / MICROSECOND * MICROSECOND;
+    if (draws.drawChance(50)) {
+      FaultEffect cut =
+          new FaultEffect.Loss(1, 1, 0, Selection.ofNodes(move.target()), Selection.ALL);
+      return new Fault(atNanos, draws.drawLengthNanos(), 0, cut);
+    }
+    return new FaultFactory(scenario.cluster(), draws)
+        .createFault(
+            draws.drawElement(ScheduleGenerator.DISRUPTIVE_KINDS),
+            atNanos,
+            List.of(draws.drawChance(50) ? move.source() : move.target()));
   }
 
   /** Returns an offset into the vote, the view's spread, the registry's rebuild or the fence. */

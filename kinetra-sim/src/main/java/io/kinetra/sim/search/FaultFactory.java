@@ -21,6 +21,11 @@ final class FaultFactory {
   /** Within the lease's assumed drift, even if five drifts on one node add up. */
   private static final int MAX_DRIFT_PPM = 1_000;
 
+  /**
+   * The workload's requests make longer datagrams than this, and probes and leases shorter ones.
+   */
+  private static final int MIN_REQUEST_BYTES = 120;
+
   private final ClusterSpec cluster;
   private final Draws draws;
 
@@ -114,6 +119,26 @@ final class FaultFactory {
   List<Fault> createDeploy(long atNanos) {
     int batchSize = draws.drawLogUniform(1, Math.max(1, cluster.nodeCount() / 2));
     return List.of(createRepeatedAction(FaultKind.LEAVE, atNanos, new Selection.Random(batchSize)));
+  }
+
+  /**
+   * Returns a slow drain at time 0, when no route is cached, to nodes that the others' requests do
+   * not reach. Actors then move to where earlier requests, which later ones have overtaken, arrive.
+   */
+  List<Fault> createDrainToStalledNodes() {
+    List<Integer> order = draws.drawPermutation(cluster.nodeCount());
+    int leaverCount = order.size() / 4;
+    Selection leavers = select(order.subList(0, leaverCount));
+    List<Integer> others = order.subList(leaverCount, order.size());
+    Selection stalled = select(others.subList(0, others.size() / 2));
+    long lengthNanos = draws.drawMillis(1_500, 3_000);
+    FaultEffect loss = new FaultEffect.Loss(1, 1, MIN_REQUEST_BYTES, select(others), stalled);
+    FaultEffect delay =
+        new FaultEffect.Delay(draws.drawMillis(100, 190), 0, leavers, Selection.ALL);
+    return List.of(
+        new Fault(0, lengthNanos, 0, loss),
+        new Fault(0, lengthNanos, 0, delay),
+        createRestart(0, leavers));
   }
 
   /** Returns a split that outlasts the detection bound, with a crash on its small side. */

@@ -149,6 +149,10 @@ public final class ScheduleGenerator {
       faults.addAll(factory.createWireUpgrade(drawStartNanos()));
     }
     List.copyOf(faults).forEach(this::addColdStart);
+    boolean hasHotNames = setup.workload().requestRate() > setup.workload().actorCount();
+    if (hasHotNames && setup.cluster().nodeCount() >= 4 && draws.drawChance(40)) {
+      faults.addAll(factory.createDrainToStalledNodes());
+    }
     return addFaults(setup, faults);
   }
 

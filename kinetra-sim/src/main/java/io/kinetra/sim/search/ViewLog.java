@@ -8,11 +8,15 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The first installation of each view in one single-threaded run. */
+/** The first installation of each view, and the moves, in one single-threaded run. */
 final class ViewLog implements ViewObserver {
   /** {@code node} installed the view first, so it is the one that proposed it. */
   record Decision(long timeNanos, int node, View view) {}
 
+  /** A move whose source had the target's confirmation at {@code endNanos}. */
+  record Move(long endNanos, int source, int target, long pauseNanos) {}
+
+  private final List<Move> moves = new ArrayList<>();
   private final List<Decision> decisions = new ArrayList<>();
   private final LongSet viewIds = new LongOpenHashSet();
 
@@ -21,6 +25,15 @@ final class ViewLog implements ViewObserver {
     if (view.getMemberCount() > 0 && viewIds.add(view.getId())) {
       decisions.add(new Decision(timeNanos, node, view));
     }
+  }
+
+  @Override
+  public void onMove(long timeNanos, int source, int target, long pauseNanos) {
+    moves.add(new Move(timeNanos, source, target, pauseNanos));
+  }
+
+  List<Move> listMovesAfter(long timeNanos) {
+    return moves.stream().filter(move -> move.endNanos() - move.pauseNanos() > timeNanos).toList();
   }
 
   /** Returns a value above every fencing token of the run, as an operator finds it in the logs. */

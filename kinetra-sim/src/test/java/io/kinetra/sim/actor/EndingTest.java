@@ -158,6 +158,29 @@ class EndingTest {
   }
 
   @Test
+  void holdsAcceptedMessagesWhileTheirHostIsEvicted() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 5).start()) {
+      List<ActorRef<Command, Long>> refs = getOnDemandRefs(40);
+      refs.forEach(ref -> getValue(cluster.create(1, ref, Placement.LOCAL)));
+      startSender(cluster.pause(1), refs, 20, false);
+
+      cluster.runUntil(
+          "the eviction",
+          TIMEOUT,
+          () -> cluster.getProcess(0).getClusterState().view().getMemberCount() == 4);
+      List<Long> earlierValues = List.copyOf(sentValues);
+      cluster.pause(3).runFor(Duration.ofSeconds(2)).resume(3).runFor(Duration.ofSeconds(3));
+      isSending = false;
+      cluster.runFor(Duration.ofSeconds(1));
+
+      assertThat(ledger.deadLetters).isEmpty();
+      sentValues.removeAll(earlierValues);
+      refs.forEach(
+          ref -> assertThat(ledger.getLatestActor(ref).values).containsSequence(sentValues));
+    }
+  }
+
+  @Test
   void releasesAndMovesWhileAnotherActorsPeerIsPaused() {
     try (SimulatedCluster cluster = ledger.createBuilder(1, 5).start()) {
       ActorRef<Command, Long> bystander = createActor(cluster, "bystander-", 4, 4);
