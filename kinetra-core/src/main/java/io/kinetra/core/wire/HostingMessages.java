@@ -4,6 +4,7 @@ import static io.kinetra.core.wire.Encoded.Form.OPTIONAL;
 import static io.kinetra.core.wire.Encoded.Form.REST;
 
 import io.kinetra.core.codec.ActorKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages that move an actor to another node, or keep it from starting. */
@@ -27,9 +28,15 @@ public final class HostingMessages {
       ActorKey key,
       long token,
       @Encoded(OPTIONAL) byte @Nullable [] state,
-      byte[] watermarks,
-      @Encoded(REST) byte[] messages)
+      List<Watermark> watermarks,
+      @Encoded(REST) List<MovedMessage> messages)
       implements DataMessage {}
+
+  /** The actor refuses this caller's messages whose first id is lower. */
+  public record Watermark(int slot, int generation, long firstId) {}
+
+  /** A message of the caller in {@code slot}, whose {@code generation} is 0 if it has left. */
+  public record MovedMessage(int slot, int generation, Envelope envelope) {}
 
   /** Answers a {@link Migrate}. */
   public record Migrated(Answer answer, ActorKey key) implements DataMessage {}

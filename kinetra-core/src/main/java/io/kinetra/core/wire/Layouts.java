@@ -55,6 +55,14 @@ public final class Layouts {
     addLayout(byte[].class, WireReader::readBytes, (value, writer) -> writer.writeBytes(value));
     addLayout(IntList.class, SlotLists::read, SlotLists::write);
     addLayout(ActorKey.class, ActorKey::read, ActorKey::write);
+    addLayout(
+        Envelope.class,
+        reader -> Envelope.readWithType(new WireReader().wrap(reader.readBytes())),
+        (envelope, writer) -> {
+          WireWriter body = new WireWriter(0).writeByte(envelope.type().getCode());
+          envelope.write(body);
+          writer.writeBytes(body.toByteArray());
+        });
     addLayout(MemberEntry.class, MemberEntry::read, MemberEntry::write);
     addLayout(MemberProfile.class, MemberProfile::read, MemberProfile::write);
     addLayout(MemberRecord.class, MemberRecord::read, MemberRecord::write);

@@ -95,9 +95,15 @@ class DataMessageTest {
             true,
             "18 01 02 03 01 0400000000000000 05"),
         new Golden(
-            new HostingMessages.Migrate(KEY, 1, new byte[] {0x77}, new byte[] {0x11}, PAYLOAD),
+            new HostingMessages.Migrate(
+                KEY,
+                1,
+                new byte[] {0x77},
+                List.of(new HostingMessages.Watermark(2, 3, 4)),
+                List.of(
+                    new HostingMessages.MovedMessage(5, 6, createEnvelope(DataMessageType.TELL)))),
             true,
-            "19 KEY 01 01 0177 0111 5566"),
+            "19 KEY 01 01 0177 01 020304 05 06 0e 00 ac02 00 00 KEY 5566"),
         new Golden(
             new RegistryMessages.TakenHashes(
                 2, List.of(new RegistryMessages.ShardHashes(1, List.of(3)))),

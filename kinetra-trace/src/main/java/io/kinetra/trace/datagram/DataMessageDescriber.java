@@ -39,10 +39,16 @@ final class DataMessageDescriber {
       case "reason" -> fields.put(name, ((Enum<?>) value).name().toLowerCase(Locale.ROOT));
       case "answer" -> fields.put("accepted", value != HostingMessages.Answer.REJECTED);
       case "shards" -> fields.put("shard_count", ((List<?>) value).size());
-      case "payload", "state", "messages" ->
+      case "payload", "state" ->
           fields.put(
               "payload_size",
               (int) fields.getOrDefault("payload_size", 0) + ((byte[]) value).length);
+      case "messages" -> {
+        for (Object message : (List<?>) value) {
+          byte[] payload = ((HostingMessages.MovedMessage) message).envelope().payload();
+          describeComponent("payload", payload, fields);
+        }
+      }
       case "envelope", "load", "moved" -> describeRecord(value, fields);
       default -> {}
     }

@@ -18,7 +18,6 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,16 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts, suspends, resumes and ends the actors of this node, and tells their executors. */
 final class Activations extends DataComponent {
-  /** A request to stop for a move, and the timer that ends its wait. */
-  private record PendingHandOver(HandOver input, Cancellable timer) {}
-
   private final Registrar<HostedActor> registrar;
   private final Moves moves;
   private final Mailboxes mailboxes;
   private final Subscriptions subscriptions;
-
-  private final Object2ObjectOpenHashMap<HostedActor, PendingHandOver> handOvers =
-      new Object2ObjectOpenHashMap<>(0);
 
   /** The current generation, or the previous one while the node is not a member. */
   private int lastGeneration;
@@ -108,7 +101,6 @@ final class Activations extends DataComponent {
 
   /** Drops the record unless it holds a suspended actor, which the next generation reclaims. */
   void handleGenerationEnd(HostedActor actor) {
-    cancelHandOver(actor);
     if (actor.phase != HostedActor.SUSPENDED) {
       completeStart(actor, Refusal.UNAVAILABLE);
       registrar.release(actor);
@@ -124,13 +116,16 @@ final class Activations extends DataComponent {
     }
   }
 
-  void requestHandOver(HostedActor actor, HandOverRequest request) {
+  Cancellable requestHandOver(HostedActor actor, HandOverRequest request) {
     HandOver input = new HandOver(request);
     Cancellable timer =
         time.scheduleAfter(
             request.maxWaitNanos(), () -> mailboxes.add(actor, new Input.HandOverTimeout(input)));
-    handOvers.put(actor, new PendingHandOver(input, timer));
     mailboxes.add(actor, input);
+    return () -> {
+      input.cancel();
+      timer.cancel();
+    };
   }
 
   void handleStarted(HostedActor actor) {
@@ -140,7 +135,6 @@ final class Activations extends DataComponent {
   }
 
   void handleDeclined(HostedActor actor, boolean isBusy) {
-    cancelHandOver(actor);
     moves.departures.handleDecline(actor, isBusy ? MoveResult.BUSY : MoveResult.IMMOVABLE);
   }
 
@@ -153,7 +147,6 @@ final class Activations extends DataComponent {
     if (actor.isEnded()) {
       return;
     }
-    cancelHandOver(actor);
     actor.phase = HostedActor.ENDED;
     actor.hostedKind.actorCount--;
     actor.hostedKind.failureCount += reason == StopReason.FAILED ? 1 : 0;
@@ -219,14 +212,6 @@ final class Activations extends DataComponent {
     mailbox.urgentInput = input;
     mailbox.cancelTurn();
     mailboxes.schedule(mailbox);
-  }
-
-  private void cancelHandOver(HostedActor actor) {
-    PendingHandOver pending = handOvers.isEmpty() ? null : handOvers.remove(actor);
-    if (pending != null) {
-      pending.input().cancel();
-      pending.timer().cancel();
-    }
   }
 
   private void completeStart(HostedActor actor, @Nullable Refusal refusal) {

@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Owner;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ActivationRecord;
@@ -134,8 +135,8 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   }
 
   @Override
-  protected void requestHandOver(HandOverRequest request) {
-    hostedKind.runtime.activations.requestHandOver(this, request);
+  protected Cancellable requestHandOver(HandOverRequest request) {
+    return hostedKind.runtime.activations.requestHandOver(this, request);
   }
 
   @Override

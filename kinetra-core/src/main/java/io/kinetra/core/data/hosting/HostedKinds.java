@@ -5,7 +5,6 @@ import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.migration.ActorHost;
-import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Registrar;
@@ -105,10 +104,8 @@ final class HostedKinds implements ActorHost {
   }
 
   @Override
-  public MovableActor claim(ActorKey key, @Nullable Predecessor predecessor, PendingStart start) {
-    HostedActor actor = createActor(key, start);
-    registrar.claim(actor, predecessor);
-    return actor;
+  public void claim(ActorKey key, @Nullable Predecessor predecessor, PendingStart start) {
+    registrar.claim(createActor(key, start), predecessor);
   }
 
   @Override

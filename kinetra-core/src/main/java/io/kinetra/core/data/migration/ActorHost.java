@@ -21,7 +21,7 @@ public interface ActorHost {
   /**
    * Adds an activation, in place of any record of {@code key}, that starts once it has the name.
    */
-  MovableActor claim(ActorKey key, @Nullable Predecessor predecessor, PendingStart start);
+  void claim(ActorKey key, @Nullable Predecessor predecessor, PendingStart start);
 
   /** Returns whether this node awaits no effect. */
   boolean areEffectsComplete();

@@ -13,9 +13,11 @@ import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.HostingMessages.Answer;
+import io.kinetra.core.wire.HostingMessages.Watermark;
 import io.kinetra.core.wire.Predecessor;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ public final class Arrivals extends DataComponent {
   /** One activation that waits for its name. */
   private final class Arrival implements PendingStart {
     private final byte @Nullable [] state;
+    private final List<Watermark> watermarks;
 
     /** The first messages, which stay their previous holder's unless the actor starts. */
     private final ArrayDeque<BufferedMessage> messages;
@@ -41,9 +44,11 @@ public final class Arrivals extends DataComponent {
 
     Arrival(
         byte @Nullable [] state,
+        List<Watermark> watermarks,
         ArrayDeque<BufferedMessage> messages,
         Consumer<@Nullable Refusal> listener) {
       this.state = state;
+      this.watermarks = watermarks;
       this.messages = messages;
       this.listener = listener;
       BufferedMessage first = state == null ? messages.peek() : null;
@@ -73,6 +78,7 @@ public final class Arrivals extends DataComponent {
       if (creation != null) {
         messages.remove();
       }
+      watermarks.forEach(actor::addWatermark);
       deliverAll(actor, messages);
     }
 
@@ -148,14 +154,14 @@ public final class Arrivals extends DataComponent {
       listener.accept(Refusal.UNAVAILABLE);
     } else {
       Predecessor predecessor = new Predecessor(slot, generation, message.token(), 0);
-      Arrival arrival =
-          new Arrival(
-              message.state(),
-              BufferedMessage.decodeAll(message.messages(), time.getNowNanos()),
-              listener);
+      ArrayDeque<BufferedMessage> messages = new ArrayDeque<>(message.messages().size());
+      message
+          .messages()
+          .forEach(moved -> messages.add(new BufferedMessage(moved, time.getNowNanos())));
+      Arrival arrival = new Arrival(message.state(), message.watermarks(), messages, listener);
       arrival.origin =
           returnFailureListener == null && message.state() != null ? predecessor : null;
-      claim(key, predecessor, Watermarks.decode(message.watermarks()), arrival);
+      claim(key, predecessor, arrival);
     }
   }
 
@@ -181,31 +187,27 @@ public final class Arrivals extends DataComponent {
             refuseAll(messages, new Outcome.Refused<>(isCreation ? refusal : Refusal.UNAVAILABLE));
           }
         };
-    claim(envelope.key(), null, null, null, messages, listener);
+    claim(envelope.key(), null, new Arrival(null, List.of(), messages, listener));
   }
 
   /**
-   * Claims {@code key}, and starts its actor with {@code state}, or else for the first message. It
-   * empties {@code messages} if the name is granted. {@code listener} receives null after the
-   * start, or what {@link PendingStart#onRefused} does.
+   * Starts the actor of {@code departure} here again, with its state or else for its first message.
+   * It empties the messages if the name is granted. {@code listener} receives null after the start,
+   * or what {@link PendingStart#onRefused} does.
    */
-  void claim(
-      ActorKey key,
-      @Nullable Predecessor predecessor,
-      byte @Nullable [] state,
-      @Nullable Watermarks watermarks,
-      ArrayDeque<BufferedMessage> messages,
-      Consumer<@Nullable Refusal> listener) {
-    claim(key, predecessor, watermarks, new Arrival(state, messages, listener));
+  void restart(Departure departure, int offerViewNumber, Consumer<@Nullable Refusal> listener) {
+    MovableActor actor = departure.actor;
+    int generation = cluster.getState().generation();
+    claim(
+        actor.getKey(),
+        new Predecessor(
+            cluster.getSelfSlot(), generation, actor.getFencingToken(), offerViewNumber),
+        new Arrival(departure.state, actor.listWatermarks(), departure.messages, listener));
   }
 
-  private void claim(
-      ActorKey key,
-      @Nullable Predecessor predecessor,
-      @Nullable Watermarks watermarks,
-      Arrival arrival) {
+  private void claim(ActorKey key, @Nullable Predecessor predecessor, Arrival arrival) {
     directory.removeMoveHint(key);
-    host.claim(key, predecessor, arrival).watermarks = watermarks;
+    host.claim(key, predecessor, arrival);
   }
 
   /** Empties {@code messages} into the mailbox of {@code actor}. */

@@ -1,12 +1,9 @@
 package io.kinetra.core.data.migration;
 
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
-import java.util.ArrayDeque;
-import java.util.Collection;
+import io.kinetra.core.wire.HostingMessages.MovedMessage;
 
 /**
  * A message that this node has accepted for an actor that is ending.
@@ -18,30 +15,12 @@ public record BufferedMessage(int slot, int generation, Envelope envelope, long 
   /** At least the encoded length, and roughly the memory, beyond the payload. */
   private static final int OVERHEAD_BYTES = 320;
 
-  /** Writes for each message the slot, the generation and the length-prefixed, typed envelope. */
-  static byte[] encodeAll(Collection<BufferedMessage> messages) {
-    WireWriter writer = new WireWriter(0);
-    for (BufferedMessage message : messages) {
-      writer.writeVarLong(message.slot).writeVarLong(message.generation).writeInt(0);
-      int start = writer.getLength();
-      message.envelope.write(writer.writeByte(message.envelope.type().getCode()));
-      writer.setInt(start - Integer.BYTES, writer.getLength() - start);
-    }
-    return writer.toByteArray();
+  BufferedMessage(MovedMessage moved, long receivedNanos) {
+    this(moved.slot(), moved.generation(), moved.envelope(), receivedNanos);
   }
 
-  static ArrayDeque<BufferedMessage> decodeAll(byte[] bytes, long nowNanos) {
-    ArrayDeque<BufferedMessage> messages = new ArrayDeque<>(0);
-    WireReader reader = new WireReader().wrap(bytes);
-    while (reader.getRemaining() > 0) {
-      int slot = reader.readVarInt();
-      int generation = reader.readVarInt();
-      int length = reader.readInt();
-      Envelope envelope =
-          Envelope.readWithType(new WireReader().wrap(bytes, reader.skip(length), length));
-      messages.add(new BufferedMessage(slot, generation, envelope, nowNanos));
-    }
-    return messages;
+  MovedMessage toMoved() {
+    return new MovedMessage(slot, generation, envelope);
   }
 
   public boolean hasCaller(View view) {

@@ -53,6 +53,9 @@ final class Departure {
   /** Ends the preparation, and later the wait of buffered requests. */
   Cancellable timer = () -> {};
 
+  /** Withdraws the request to stop. */
+  Cancellable handOver = () -> {};
+
   /** Whether the state goes back to {@link #targetSlot}, because the actor failed to start here. */
   boolean isReturn;
 

@@ -76,7 +76,7 @@ public final class Departures extends DataComponent {
   private final ArrayDeque<Departure> prepared = new ArrayDeque<>();
 
   /** The moves from STOPPING on, and the stops from FLUSHED on. */
-  private final List<Departure> active = new ArrayList<>();
+  private final ObjectLinkedOpenHashSet<Departure> active = new ObjectLinkedOpenHashSet<>(0);
 
   /** For each actor that came back, the members on which it failed to start. */
   private final Object2ObjectOpenHashMap<ActorKey, IntSet> failedSlotsByName =
@@ -110,11 +110,11 @@ public final class Departures extends DataComponent {
     this.buffers = buffers;
   }
 
-  /** Returns the number of moves and stops that are not complete. */
   public DurationHistogram copyPauses() {
     return pauses.copy();
   }
 
+  /** Returns the number of moves and stops that are not complete. */
   public int getPendingCount() {
     return pending.size();
   }
@@ -191,8 +191,8 @@ public final class Departures extends DataComponent {
     int primary = actor.isRegistered() ? cluster.getPrimary(actor.getKey()) : -1;
     Departure departure =
         actor.departure == null ? addStop(actor, primary, result -> {}) : actor.departure;
-    boolean isActive = departure.phase == Phase.STOPPING;
-    if (!isActive) {
+    departure.handOver.cancel();
+    if (departure.phase != Phase.STOPPING) {
       buffers.startBuffering(departure);
     }
     departure.phase = Phase.STOPPED;
@@ -209,9 +209,7 @@ public final class Departures extends DataComponent {
         actor.getKey(),
         () -> {
           departure.phase = Phase.FLUSHED;
-          if (!isActive) {
-            active.add(departure);
-          }
+          active.add(departure);
         });
   }
 
@@ -346,7 +344,7 @@ public final class Departures extends DataComponent {
       departure.phase = Phase.STOPPING;
       buffers.startBuffering(departure);
       active.add(departure);
-      actor.requestHandOver(departure.request);
+      departure.handOver = actor.requestHandOver(departure.request);
     }
   }
 
@@ -416,8 +414,8 @@ public final class Departures extends DataComponent {
               actor.getKey(),
               actor.getFencingToken(),
               departure.state,
-              Watermarks.encode(actor.watermarks, cluster.getView()),
-              BufferedMessage.encodeAll(departure.messages)));
+              actor.listWatermarks(),
+              departure.messages.stream().map(BufferedMessage::toMoved).toList()));
       departure.phase = Phase.OFFERED;
       departure.targetSlot = target;
       departure.targetGeneration = cluster.getView().getGeneration(target);
@@ -487,16 +485,9 @@ public final class Departures extends DataComponent {
   private void restartLocally(Departure departure, int offerViewNumber) {
     MovableActor actor = departure.actor;
     if (actor.isRegistered()) {
-      arrivals.claim(
-          actor.getKey(),
-          new Predecessor(
-              cluster.getSelfSlot(),
-              cluster.getState().generation(),
-              actor.getFencingToken(),
-              offerViewNumber),
-          departure.state,
-          actor.watermarks,
-          departure.messages,
+      arrivals.restart(
+          departure,
+          offerViewNumber,
           refusal -> {
             if (offerViewNumber == 0) { // Otherwise the failed target may have handled them.
               arrivals.refuseAll(departure.messages, DeadLetters.LEASE_LOST);
@@ -525,6 +516,7 @@ public final class Departures extends DataComponent {
   private void finish(Departure departure, MoveResult result) {
     departure.phase = Phase.FINISHED;
     departure.timer.cancel();
+    departure.handOver.cancel();
     departure.actor.departure = null;
     pending.remove(departure);
     if (result == MoveResult.MOVED || result == MoveResult.ENDED) {

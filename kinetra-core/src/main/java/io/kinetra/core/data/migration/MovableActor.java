@@ -1,17 +1,25 @@
 package io.kinetra.core.data.migration;
 
+import io.kinetra.api.Cancellable;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.registry.Registration;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.HostingMessages.Watermark;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The data loop's record of an activation, as far as moves are concerned. */
 public abstract class MovableActor extends Registration {
   @Nullable Departure departure;
 
-  @Nullable Watermarks watermarks;
+  /**
+   * By slot, the callers whose last message was {@link Envelope#OVERTAKING}. Only faults cause such
+   * messages, so this is null for most actors. It moves with the actor.
+   */
+  private @Nullable Int2ObjectOpenHashMap<Watermark> watermarks;
 
   protected MovableActor(ActorKey key) {
     super(key);
@@ -25,7 +33,7 @@ public abstract class MovableActor extends Registration {
    * Asks the running actor to stop after the messages that it has received. It answers through
    * {@link Departures#handleEnd} or {@link Departures#handleDecline}.
    */
-  protected abstract void requestHandOver(HandOverRequest request);
+  protected abstract Cancellable requestHandOver(HandOverRequest request);
 
   /** Passes a message that was buffered to the actor, which has not ended. */
   protected abstract void deliverBuffered(BufferedMessage message);
@@ -44,12 +52,28 @@ public abstract class MovableActor extends Registration {
 
   /** Returns false if a later message of the caller in {@code slot} has overtaken this one. */
   public final boolean tryAcceptInOrder(View view, int slot, Envelope envelope) {
-    if (watermarks == null && !envelope.hasFlag(Envelope.OVERTAKING)) {
-      return true;
+    if (watermarks != null) {
+      Watermark mark = watermarks.get(slot);
+      if (mark != null
+          && mark.generation() == view.getGeneration(slot)
+          && envelope.firstId() < mark.firstId()) {
+        return false;
+      }
+      watermarks.remove(slot);
+      watermarks = watermarks.isEmpty() ? null : watermarks;
     }
-    Watermarks marks = watermarks == null ? new Watermarks() : watermarks;
-    boolean isAccepted = marks.tryAccept(view, slot, envelope);
-    watermarks = marks.isEmpty() ? null : marks;
-    return isAccepted;
+    if (envelope.hasFlag(Envelope.OVERTAKING)) {
+      addWatermark(new Watermark(slot, view.getGeneration(slot), envelope.firstId()));
+    }
+    return true;
+  }
+
+  final void addWatermark(Watermark mark) {
+    watermarks = watermarks == null ? new Int2ObjectOpenHashMap<>(1) : watermarks;
+    watermarks.put(mark.slot(), mark);
+  }
+
+  final List<Watermark> listWatermarks() {
+    return watermarks == null ? List.of() : List.copyOf(watermarks.values());
   }
 }

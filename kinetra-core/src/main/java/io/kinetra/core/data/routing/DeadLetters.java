@@ -28,10 +28,8 @@ public final class DeadLetters extends DataComponent {
   /** Kind ids come from the network, so all that no member runs share one name. */
   private static final String UNKNOWN_KIND_NAME = "unknown";
 
-  private static final List<Refusal> REASONS = List.of(Refusal.values());
-
   private final Int2ObjectOpenHashMap<String> kindNames = new Int2ObjectOpenHashMap<>(0);
-  private final Map<String, long[]> countsByKind = new TreeMap<>();
+  private final Map<String, Map<Refusal, Long>> countsByKind = new TreeMap<>();
   private Consumer<DeadLetter> listener = letter -> {};
 
   DeadLetters(DataContext context) {
@@ -46,8 +44,8 @@ public final class DeadLetters extends DataComponent {
   public void drop(ActorKey key, byte[] payload, Outcome.Refused<?> refusal) {
     String kindName = kindNames.getOrDefault(key.getKindId(), UNKNOWN_KIND_NAME);
     countsByKind
-        .computeIfAbsent(kindName, unused -> new long[REASONS.size()])[
-        REASONS.indexOf(refusal.reason())]++;
+        .computeIfAbsent(kindName, unused -> new TreeMap<>())
+        .merge(refusal.reason(), 1L, Long::sum);
     DeadLetter letter = new DeadLetter(kindName, key, payload, refusal.reason(), refusal.detail());
     events.onDeadLetter(time.getNowNanos(), letter);
     listener.accept(letter);
@@ -57,13 +55,9 @@ public final class DeadLetters extends DataComponent {
   public List<DeadLetterCount> getCounts() {
     List<DeadLetterCount> result = new ArrayList<>();
     countsByKind.forEach(
-        (kindName, counts) -> {
-          for (int index = 0; index < counts.length; index++) {
-            if (counts[index] > 0) {
-              result.add(new DeadLetterCount(kindName, REASONS.get(index), counts[index]));
-            }
-          }
-        });
+        (kindName, counts) ->
+            counts.forEach(
+                (reason, count) -> result.add(new DeadLetterCount(kindName, reason, count))));
     return result;
   }
 

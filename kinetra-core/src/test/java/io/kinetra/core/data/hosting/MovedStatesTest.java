@@ -22,7 +22,7 @@ class MovedStatesTest {
   void writesAndReadsTheGoldenBytes() {
     MovedStates states = new MovedStates(Schema.fromBytes(HEX.parseHex(SCHEMA)));
     byte[] claim = {0x77};
-    String expected = STATE + "0177" + "1b" + SCHEMA + "00" + "09000000" + "4d4f5645447ec1ff";
+    String expected = "0177" + "1b" + SCHEMA + "00" + STATE;
 
     assertThat(HEX.formatHex(states.wrapState(this, HEX.parseHex(STATE), claim)))
         .isEqualTo(expected);

@@ -2,6 +2,9 @@ package io.kinetra.core.data.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Cancellable;
+import io.kinetra.api.Owner;
+import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
@@ -15,7 +18,37 @@ import org.junit.jupiter.api.Test;
 class WatermarksTest {
   private static final View VIEW = createView(1);
 
-  private final Watermarks watermarks = new Watermarks();
+  private final MovableActor actor = new IdleActor();
+
+  private static final class IdleActor extends MovableActor {
+    IdleActor() {
+      super(ActorKey.of("k", "a"));
+    }
+
+    @Override
+    public String getKindName() {
+      return "k";
+    }
+
+    @Override
+    public boolean isRunning() {
+      return true;
+    }
+
+    @Override
+    protected Cancellable requestHandOver(HandOverRequest request) {
+      return () -> {};
+    }
+
+    @Override
+    protected void deliverBuffered(BufferedMessage message) {}
+
+    @Override
+    protected void onGranted() {}
+
+    @Override
+    protected void onDenied(Owner winner) {}
+  }
 
   private static View createView(int generationOfSlot0) {
     return new View(
@@ -34,23 +67,23 @@ class WatermarksTest {
 
   @BeforeEach
   void acceptAnOvertakingMessage() {
-    assertThat(watermarks.tryAccept(VIEW, 0, createTell(10, Envelope.OVERTAKING))).isTrue();
+    assertThat(actor.tryAcceptInOrder(VIEW, 0, createTell(10, Envelope.OVERTAKING))).isTrue();
   }
 
   @Test
   void refusesOnlyEarlierMessagesOfTheSameCaller() {
-    assertThat(watermarks.tryAccept(VIEW, 0, createTell(9, 0))).isFalse();
-    assertThat(watermarks.tryAccept(VIEW, 1, createTell(9, 0))).isTrue();
-    assertThat(watermarks.tryAccept(createView(2), 0, createTell(9, 0))).isTrue();
-    assertThat(watermarks.tryAccept(VIEW, 0, createTell(11, 0))).isTrue();
-    assertThat(watermarks.isEmpty()).isTrue();
+    assertThat(actor.tryAcceptInOrder(VIEW, 0, createTell(9, 0))).isFalse();
+    assertThat(actor.tryAcceptInOrder(VIEW, 1, createTell(9, 0))).isTrue();
+    assertThat(actor.tryAcceptInOrder(createView(2), 0, createTell(9, 0))).isTrue();
+    assertThat(actor.tryAcceptInOrder(VIEW, 0, createTell(11, 0))).isTrue();
+    assertThat(actor.listWatermarks()).isEmpty();
   }
 
   @Test
-  void survivesAMoveWhileTheCallerIsAMember() {
-    Watermarks moved = Watermarks.decode(Watermarks.encode(watermarks, VIEW));
+  void survivesAMove() {
+    MovableActor successor = new IdleActor();
+    actor.listWatermarks().forEach(successor::addWatermark);
 
-    assertThat(moved.tryAccept(VIEW, 0, createTell(9, 0))).isFalse();
-    assertThat(Watermarks.encode(watermarks, createView(2))).isEmpty();
+    assertThat(successor.tryAcceptInOrder(VIEW, 0, createTell(9, 0))).isFalse();
   }
 }

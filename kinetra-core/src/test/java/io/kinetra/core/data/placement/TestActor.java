@@ -1,5 +1,6 @@
 package io.kinetra.core.data.placement;
 
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Owner;
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
@@ -37,7 +38,9 @@ final class TestActor extends PlacedActor {
   }
 
   @Override
-  protected void requestHandOver(HandOverRequest request) {}
+  protected Cancellable requestHandOver(HandOverRequest request) {
+    return () -> {};
+  }
 
   @Override
   protected void deliverBuffered(BufferedMessage message) {}
