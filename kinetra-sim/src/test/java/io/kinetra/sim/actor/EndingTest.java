@@ -180,6 +180,20 @@ class EndingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void routesThroughTheLeaderUntilTheOtherMembersHaveDrained(int host) {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 3).start()) {
+      ActorRef<Command, Long> ref = createActor(cluster, "actor-", 0, host);
+      getValue(cluster.ask(host, ref, ledger.createScript(ActorContext::holdMessages)));
+
+      cluster.leave(0, 1, 2).runFor(Duration.ofSeconds(1));
+
+      assertThat(findHost(cluster, ref)).isEqualTo(host);
+      cluster.runUntil("all nodes to stop", TIMEOUT, () -> cluster.getProcesses().isEmpty());
+    }
+  }
+
   @Test
   void releasesAndMovesWhileAnotherActorsPeerIsPaused() {
     try (SimulatedCluster cluster = ledger.createBuilder(1, 5).start()) {

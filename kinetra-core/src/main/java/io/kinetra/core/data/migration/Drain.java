@@ -12,6 +12,8 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.Ranking;
+import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -214,9 +216,17 @@ public final class Drain extends DataComponent {
         : Mode.SHUT_DOWN_WITHOUT_HOST;
   }
 
-  /** A leaving node routes nothing, so it first waits for its effects, which can take long. */
+  /**
+   * A leaving node routes nothing, so it first waits for what can take long: its effects, and while
+   * all members drain, the leader also for the others, since nobody can remove it.
+   */
   private void leave() {
-    if (!host.areEffectsComplete()) {
+    View view = cluster.getView();
+    boolean isLeader =
+        !isLeaving
+            && hosts.isClusterStopping()
+            && Ranking.rankSlots(view)[0] == cluster.getSelfSlot();
+    if (!host.areEffectsComplete() || (isLeader && view.getMemberCount() > 1)) {
       return;
     }
     if (!isLeaving) {

@@ -224,6 +224,12 @@ public final class OutputLog extends DataComponent {
     if (!cluster.getState().isMember()) {
       waiters.clear();
       isLeaving = false;
+    } else if (cluster.isDraining() && !isLeaving) {
+      // A joiner assumes that it has missed this node's last exchange.
+      cluster
+          .getView()
+          .listSlots(slot -> !cluster.getShards().hasSameMember(slot, previous))
+          .forEach(this::sendSync);
     }
     scheduleScan();
     time.scheduleAt(cluster.getState().fenceNanos(), this::scheduleScan);

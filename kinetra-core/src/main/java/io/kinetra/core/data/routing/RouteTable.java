@@ -29,10 +29,8 @@ final class RouteTable extends DataComponent {
   private final OutputLog outputs;
   private final AbandonedRoutes abandoned;
 
+  /** Includes the members that drained before this node joined, until they say otherwise. */
   private final IntOpenHashSet leavingSlots = new IntOpenHashSet();
-
-  /** The members that drained before this node joined, and so may leave without telling it. */
-  private final IntOpenHashSet earlyDrainingSlots = new IntOpenHashSet(0);
 
   /** For each slot, the id of the last message without a cached route, or 0 once it is flushed. */
   private long[] lastDefaultIds = new long[0];
@@ -96,20 +94,23 @@ final class RouteTable extends DataComponent {
       }
     }
     defaults.handleView(previous);
-    earlyDrainingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
+    leavingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
     View view = cluster.getView();
     for (int slot = 0;
         previous.getView().getMemberCount() == 0 && slot < view.getSlotCount();
         slot++) {
       if (view.isOccupied(slot) && view.isDraining(slot)) {
-        earlyDrainingSlots.add(slot);
+        leavingSlots.add(slot);
       }
     }
-    leavingSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
   }
 
-  void markLeaving(int slot) {
-    leavingSlots.add(slot);
+  void setLeaving(int slot, boolean isLeaving) {
+    if (isLeaving) {
+      leavingSlots.add(slot);
+    } else {
+      leavingSlots.remove(slot);
+    }
   }
 
   /**
@@ -221,14 +222,6 @@ final class RouteTable extends DataComponent {
 
   /** Returns whether a message to {@code slot} might arrive after that member's last exchange. */
   boolean isLeaving(int slot) {
-    if (!leavingSlots.isEmpty() && leavingSlots.contains(slot)) {
-      return true;
-    }
-    // A draining member gets messages for names that it does not host only as a primary, while all
-    // drain, or as the former primary of a joiner's shards.
-    return !earlyDrainingSlots.isEmpty()
-        && earlyDrainingSlots.contains(slot)
-        && (cluster.getView().isDraining(cluster.getShards().getPrimary(0))
-            || cluster.getState().settledViewNumber() < cluster.getState().generation());
+    return !leavingSlots.isEmpty() && leavingSlots.contains(slot);
   }
 }

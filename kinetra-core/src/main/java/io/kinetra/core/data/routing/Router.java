@@ -119,9 +119,7 @@ public final class Router extends DataComponent {
       routeChanges.handleFlushed(slot, flushed);
 
     } else if (message instanceof RoutingMessages.Sync sync) {
-      if (sync.isLeaving()) {
-        routes.markLeaving(slot);
-      }
+      routes.setLeaving(slot, sync.isLeaving());
       sender.send(slot, new RoutingMessages.Synced(sync.id()));
     } else {
       outputs.handleSynced(slot, ((RoutingMessages.Synced) message).id());
