@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** Holds the messages of names whose route is changing, and sends them again in order. */
 final class RouteChanges extends DataComponent {
   /**
-   * How long an unresponsive member may take to return a one-way message before it is overtaken.
+   * How long a member that is not marked dead may keep a name's requests waiting, by not returning
+   * a one-way message. The name must answer within 15 s.
    */
-  static final long ONE_WAY_FLUSH_TIMEOUT_NANOS = 4_000_000_000L;
+  static final long ONE_WAY_FLUSH_TIMEOUT_NANOS = 10_000_000_000L;
 
   private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
   private static final long MIN_BACKOFF_NANOS = 1_000_000;
@@ -45,7 +46,11 @@ final class RouteChanges extends DataComponent {
       new Outcome.Refused<>(Refusal.UNAVAILABLE, "no host took the message");
 
   /** A message with its {@link OutputLog#getSourceId}. */
-  private record Held(Envelope envelope, int source) {}
+  private record Held(Envelope envelope, int source) {
+    boolean isOneWay() {
+      return envelope.type() == DataMessageType.TELL;
+    }
+  }
 
   /** One name's held messages; the bounced ones are older than those never sent. */
   private static final class RouteChange {
@@ -185,9 +190,12 @@ final class RouteChanges extends DataComponent {
 
   /** A message that is overtaken is refused, which only the caller of a request can make up for. */
   private boolean canAbandon(RouteChange change) {
+    if (cluster.isMarkedDead(change.oldSlot)
+        || !outputs.hasOneWayMessage(change.oldSlot, change.key)) {
+      return true;
+    }
     return time.getNowNanos() - change.startNanos >= ONE_WAY_FLUSH_TIMEOUT_NANOS
-        || cluster.isMarkedDead(change.oldSlot)
-        || !outputs.hasOneWayMessage(change.oldSlot, change.key);
+        && change.unsent.stream().anyMatch(held -> !held.isOneWay());
   }
 
   private void abandonFlushes(Predicate<RouteChange> filter) {
@@ -293,22 +301,21 @@ final class RouteChanges extends DataComponent {
     // A member that the view shows as draining is the route only if the whole cluster stops.
     return routes.isLeaving(slot)
         ? !cluster.getView().isDraining(slot)
-        : cluster.isMarkedDead(slot) && held.envelope().type() == DataMessageType.TELL;
+        : cluster.isMarkedDead(slot) && held.isOneWay();
   }
 
   /** Sends or refuses {@code held}; {@code attempt} is that of the name's oldest message. */
   private boolean tryResend(Held held, int slot, int attempt, boolean isAlone) {
     Envelope message = take(held);
     Envelope retry = message.createRetry(routes.allocateId(), routes.getFlags(message.key()));
-    boolean isOneWay = message.type() == DataMessageType.TELL;
     if (cluster.isMarkedDead(slot)
         || routes.isLeaving(slot)
-        || (isOneWay && attempt >= MAX_ONE_WAY_ATTEMPT_COUNT)) {
+        || (held.isOneWay() && attempt >= MAX_ONE_WAY_ATTEMPT_COUNT)) {
       refuse(message, UNREACHABLE);
       return false;
     }
     int sentSlot = slot;
-    if (isOneWay) {
+    if (held.isOneWay()) {
       sender.send(slot, retry);
     } else {
       Request request = requests.find(message.id());

@@ -120,14 +120,38 @@ class RouterTest {
   }
 
   @Test
-  void overtakesAOneWayMessageOnlyAfterALongStallAndThenCountsIt() {
+  void waitsForALiveMemberThatMayReturnAOneWayMessage() {
+    Envelope first = stallPrimaryWithAOneWayMessage();
+    tell(2);
+    fixture.runForMillis(30_000);
+    router.handleStall(PRIMARY);
+    fixture.unreachableSlots.clear();
+    fixture.runForMillis(10_000);
+    Flush flush = take(PRIMARY, Flush.class).get(0);
+
+    bounce(PRIMARY, first, HOST);
+    router.handleMessage(PRIMARY, new Flushed(flush.id(), flush.key()));
+
+    assertThat(take(HOST, Envelope.class))
+        .extracting(envelope -> (int) envelope.payload()[0])
+        .containsExactly(1, 2);
+  }
+
+  private Envelope stallPrimaryWithAOneWayMessage() {
     tell(1);
     Envelope first = take(PRIMARY, Envelope.class).get(0);
     fixture.unreachableSlots.set(PRIMARY);
     ask();
     fixture.runForMillis(3_000);
+    return first;
+  }
+
+  @Test
+  void overtakesAOneWayMessageOnlyForLongDelayedRequestsAndThenCountsIt() {
+    Envelope first = stallPrimaryWithAOneWayMessage();
     tell(2);
-    fixture.runForMillis(3_000);
+    ask();
+    fixture.runForMillis(9_000);
     router.handleStall(PRIMARY);
     assertThat(take(findBackup(), Envelope.class)).isEmpty();
 
@@ -199,7 +223,7 @@ class RouterTest {
     for (int count = Config.DEFAULT.get(DataConfig.ROUTE_CACHE_SIZE) / 2; count > 1; count--) {
       cache.put(ActorKey.of("kind", "other-" + count), PRIMARY, 1);
     }
-    fixture.runForMillis(5_000);
+    fixture.runForMillis(11_000);
     cache.put(SOURCE, HOST, 1);
     fixture.installView(2, slot -> slot != HOST, 1, ClusterState.NO_FENCE);
 
