@@ -5,9 +5,11 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +19,13 @@ final class FailureMonitor implements EventSink {
   private static final int MIN_FAILED_NAME_COUNT = 3;
 
   private static final int MAX_FAILED_NAME_COUNT = 10_000;
+  private static final int MAX_ORIGIN_COUNT = 64;
   private static final long PROBLEM_EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Map<String, Long> failedStartsByKind = new TreeMap<>();
   private final Set<ActorKey> failedNames = new HashSet<>();
+  private final Set<String> exceptionSubjects = new HashSet<>();
+  private final Set<String> exceptionOrigins = new TreeSet<>();
   private long startCount;
   private long failedStartCount;
   private long exceptionCount;
@@ -56,6 +61,21 @@ final class FailureMonitor implements EventSink {
   public synchronized void onApplicationFailure(long nowNanos, String subject, Throwable failure) {
     exceptionCount++;
     lastException = subject + ": " + failure;
+    if (exceptionSubjects.size() < MAX_FAILED_NAME_COUNT) {
+      exceptionSubjects.add(subject);
+    }
+    if (exceptionOrigins.size() < MAX_ORIGIN_COUNT) {
+      exceptionOrigins.add(describeOrigin(failure));
+    }
+  }
+
+  /** Omits the line number, which differs between releases. */
+  private static String describeOrigin(Throwable failure) {
+    StackTraceElement[] frames = failure.getStackTrace();
+    return failure.getClass().getName()
+        + (frames.length == 0
+            ? ""
+            : " in " + frames[0].getClassName() + "." + frames[0].getMethodName());
   }
 
   synchronized NodeStatus.Failures getFailures() {
@@ -65,7 +85,9 @@ final class FailureMonitor implements EventSink {
         new TreeMap<>(failedStartsByKind),
         lastFailedStart,
         exceptionCount,
-        lastException);
+        lastException,
+        exceptionSubjects.size(),
+        List.copyOf(exceptionOrigins));
   }
 
   /**

@@ -79,6 +79,8 @@ public record NodeStatus(
    *
    * @param failedStarts the count for each kind
    * @param exceptionCount the exceptions of actors, codecs and callbacks, and the stuck handlers
+   * @param exceptionSubjectCount the distinct actors and tasks that had those, up to 10,000
+   * @param exceptionOrigins their first 64 distinct classes, each with the method that threw it
    */
   public record Failures(
       long startCount,
@@ -86,7 +88,9 @@ public record NodeStatus(
       Map<String, Long> failedStarts,
       String lastFailedStart,
       long exceptionCount,
-      String lastException) {}
+      String lastException,
+      int exceptionSubjectCount,
+      List<String> exceptionOrigins) {}
 
   /** One member of the node's view, with the node's opinion of it. */
   public record MemberInfo(

@@ -9,9 +9,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Judges restarted nodes by their failed starts and exceptions. An application may have some of
@@ -24,6 +26,7 @@ final class HealthWatch {
   private static final int CANARY_SOURCE_COUNT = 3;
 
   private static final int MIN_START_COUNT = 16;
+  private static final String ORIGINS_POINTER = "/failures/exception_origins";
 
   /** With any usual failures, a node may have this many times as many, and this many more. */
   private static final int TOLERANCE = 3;
@@ -59,10 +62,12 @@ final class HealthWatch {
 
   private final ClusterClient client;
   private final Map<Signal, Double> usualShares = new EnumMap<>(Signal.class);
+  private final Set<JsonNode> usualOrigins = new HashSet<>();
 
   /** {@code statuses} are those of the nodes before the restart. */
   HealthWatch(ClusterClient client, List<JsonNode> statuses) {
     this.client = client;
+    statuses.forEach(status -> status.at(ORIGINS_POINTER).forEach(usualOrigins::add));
     for (Signal signal : Signal.values()) {
       double[] shares =
           statuses.stream()
@@ -96,7 +101,7 @@ final class HealthWatch {
     for (Signal signal : Signal.values()) {
       Double share = usualShares.get(signal);
       long count = status.at(signal.countPointer).asLong();
-      if (count
+      if ((signal == Signal.EXCEPTIONS ? countIndependentExceptions(status) : count)
           > (share == null
               ? 0
               : TOLERANCE
@@ -112,6 +117,17 @@ final class HealthWatch {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * One actor can repeat an exception many times, as with a failing reminder, so actors are counted
+   * if the previous release threw the same exceptions.
+   */
+  private long countIndependentExceptions(JsonNode status) {
+    long count = status.at(Signal.EXCEPTIONS.countPointer).asLong();
+    return status.at(ORIGINS_POINTER).valueStream().allMatch(usualOrigins::contains)
+        ? status.at("/failures/exception_subject_count").asLong(count)
+        : count;
   }
 
   /** Throws if one of the nodes at {@code addresses} has a problem. */

@@ -21,6 +21,28 @@ class HealthWatchTest {
     assertThat(watch.findProblem(createStatus(count)).isPresent()).isEqualTo(isUnhealthy);
   }
 
+  @ParameterizedTest
+  @CsvSource({"onReminder, 3, false", "onReminder, 4, true", "onMessage, 1, true"})
+  void toleratesAFewActorsThatRepeatAnExceptionOfThePreviousRelease(
+      String origin, int subjectCount, boolean isUnhealthy) {
+    HealthWatch watch =
+        new HealthWatch(
+            null, List.of(createStatus(0), createStatus(0), createStatus(2, "onReminder", 1)));
+
+    assertThat(watch.findProblem(createStatus(50, origin, subjectCount)).isPresent())
+        .isEqualTo(isUnhealthy);
+  }
+
+  private static JsonNode createStatus(int exceptionCount, String origin, int subjectCount) {
+    JsonNode status = createStatus(exceptionCount);
+    status
+        .withObjectProperty("failures")
+        .put("exception_subject_count", subjectCount)
+        .putArray("exception_origins")
+        .add(origin);
+    return status;
+  }
+
   private static JsonNode createStatus(int exceptionCount) {
     ObjectNode status = JsonNodeFactory.instance.objectNode();
     status.putObject("failures").put("exception_count", exceptionCount);
