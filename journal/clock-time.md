@@ -24,3 +24,12 @@ is not reported as far off is right. Taking the least offset of a process's head
 with one, so old headers count as 500 ms uncertain instead.
 
 The two new header fields are optional and last, so the format versions stay, and 0.1.0 skips them.
+
+## Recordings with missing parts
+
+Replaying the independent check's recordings gave false violations in five of nine runs, although nothing diverged.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Two owners (S1) and early starts (P4) | A killed node lost the last 200 ms of its recording, with the stops of actors that had just moved away | A note marks the last second of a recording, and no later start is compared with its activations. A gap would also have ended the check of P2 |
+| A clock error of 163 s, which also postponed every crash | A node had lost its disk. Its successor sent the same bytes, such as the first ack of a path probe, and they were matched with earlier receipts | The error ignores receipts that are over 1 s earlier than all others |

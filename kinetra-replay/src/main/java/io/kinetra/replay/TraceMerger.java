@@ -15,6 +15,7 @@ import io.kinetra.trace.ActorSelector;
 import io.kinetra.trace.BlockFileWriter;
 import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.Records;
 import io.kinetra.trace.RunDirectory;
 import io.kinetra.trace.TraceWriter;
 import java.io.IOException;
@@ -171,11 +172,23 @@ final class TraceMerger {
           process.endNanos() + history.clockErrorNanos(),
           node,
           process.hasLeft() ? ProcessEvent.STOP : ProcessEvent.CRASH);
+      if (!process.hasLeft()) {
+        markUnflushed(process, process.endNanos());
+      }
     } else if (process.gaps().isEmpty()
         && history.endNanos() - process.recordedEndNanos() > MIN_MISSING_NANOS) {
       markGap(
           node, new Interval(process.recordedEndNanos(), history.endNanos()), "the recording ends");
+    } else {
+      markUnflushed(process, process.recordedEndNanos());
     }
+  }
+
+  private void markUnflushed(ProcessHistory process, long endNanos) {
+    long timeNanos = Math.max(process.startNanos(), endNanos - ProcessSurvey.MAX_UNFLUSHED_NANOS);
+    marks.add(
+        new Mark(
+            timeNanos, () -> writer.recordNote(timeNanos, process.node(), Records.UNFLUSHED_NOTE)));
   }
 
   private void markEvent(long timeNanos, int node, ProcessEvent event) {

@@ -7,6 +7,7 @@ import io.kinetra.node.NodeConfig;
 import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.sim.SimulationOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +64,25 @@ class ClockTimeTest {
                     expectedTimes.get(getKey(event)),
                     Instant.parse((String) event.get("wall_time"))))
         .allSatisfy(difference -> assertThat(difference.abs()).isLessThanOrEqualTo(error));
+  }
+
+  @Test
+  void ignoresDatagramsOfAnUnrecordedProcessThatItsSuccessorRepeats() throws IOException {
+    Path nodes = directory.resolve("nodes");
+    Recordings.record(
+        nodes,
+        "{duration: 40s, cluster: {nodes: 5}, faults: [{at: 20s, type: crash, nodes: [3], restart_after: 5s, disk: empty}]}");
+    try (Stream<Path> files = Files.list(nodes.resolve("node-0003"))) {
+      for (Path file : files.sorted().limit(2).toList()) {
+        Files.delete(file);
+      }
+    }
+
+    ReplayReport report =
+        new Replay(List.of(nodes), message -> {}).run(directory.resolve("replay"), List.of());
+
+    assertThat(report.processCount()).isEqualTo(5);
+    assertThat(Duration.ofNanos(report.wallClock().errorNanos())).isLessThan(Duration.ofMillis(20));
   }
 
   private static List<Object> getKey(Map<String, Object> event) {

@@ -64,6 +64,9 @@ public final class Records {
   /** The text of the note that a restarted real process has opened its sockets. */
   public static final String SOCKETS_OPEN_NOTE = "opened its sockets";
 
+  /** The text of the note that a process's later entries may not have reached its recording. */
+  public static final String UNFLUSHED_NOTE = "its later events may be unrecorded";
+
   public static String readNote(TraceEvent event) {
     return event.openBody().readString();
   }

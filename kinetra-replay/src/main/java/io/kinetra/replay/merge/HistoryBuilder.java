@@ -11,6 +11,7 @@ import io.kinetra.replay.source.Warnings;
 import io.kinetra.scenario.DiskState;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.WallClock;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +32,9 @@ final class HistoryBuilder {
 
   /** The least error that is assumed for the clocks. */
   private static final long MIN_CLOCK_ERROR_NANOS = 1_000_000;
+
+  /** A clock's error changes by less than this between two datagrams. */
+  private static final long OUTLIER_NANOS = 1_000_000_000;
 
   /** The last hints that a process stored may not have reached its disk. */
   private static final int RECENT_HINT_COUNT = 2;
@@ -249,9 +253,12 @@ final class HistoryBuilder {
     return isOld ? DiskState.STALE : DiskState.INTACT;
   }
 
-  /** Returns twice the most by which a datagram seems to arrive before it was sent. */
+  /**
+   * Returns twice the most by which a datagram seems to arrive before it was sent. An outlier is no
+   * error of the clocks: its send is unrecorded, and a later process has sent the same bytes.
+   */
   private long measureClockError(ProcessSurvey receiver) {
-    long errorNanos = MIN_CLOCK_ERROR_NANOS;
+    LongArrayList earlyTimes = new LongArrayList();
     for (int i = 0; i < receiver.received.getCount(); i++) {
       long send = receiver.received.getMatch(i);
       if (send != DatagramLog.NO_MATCH) {
@@ -259,10 +266,17 @@ final class HistoryBuilder {
         long earlyNanos =
             toRunTime(sender, sender.sent.getLocalNanos(DatagramLog.getIndex(send)))
                 - toRunTime(receiver, receiver.received.getLocalNanos(i));
-        errorNanos = Math.max(errorNanos, 2 * earlyNanos);
+        if (earlyNanos > 0) {
+          earlyTimes.add(earlyNanos);
+        }
       }
     }
-    return errorNanos;
+    earlyTimes.sort(null);
+    long maxEarlyNanos = 0;
+    for (long earlyNanos : earlyTimes) {
+      maxEarlyNanos = earlyNanos - maxEarlyNanos > OUTLIER_NANOS ? maxEarlyNanos : earlyNanos;
+    }
+    return Math.max(MIN_CLOCK_ERROR_NANOS, 2 * maxEarlyNanos);
   }
 
   private List<Interval> toRunTimes(ProcessSurvey survey, List<Interval> intervals) {

@@ -40,7 +40,7 @@ public final class ProcessSurvey {
   /**
    * A control loop's recording that ends earlier than this before its data loop's is incomplete.
    */
-  private static final long MAX_UNFLUSHED_NANOS = 1_000_000_000;
+  public static final long MAX_UNFLUSHED_NANOS = 1_000_000_000;
 
   RecordedProcess process;
   final DatagramLog sent = new DatagramLog();

@@ -123,7 +123,7 @@ final class NodeStage {
       case LOAD -> onLoad(nowNanos, node);
       case ONE_WAY -> onOneWay(nowNanos, node);
       case LEDGER -> onLedger(node);
-      case NOTE -> onNote(nowNanos, node);
+      case NOTE -> onNote(nowNanos, node, state);
       case VIOLATION -> onViolation(nowNanos, node);
       case FAULT, PHASE, CONDITION, ROUTE, FAILURE, TELL, CALLER, MOVE, STEP, EXCEPTION -> {}
     }
@@ -226,9 +226,12 @@ final class NodeStage {
     statistics.getLedger().addSample(node, sample.second(), sample.counters());
   }
 
-  private void onNote(long nowNanos, int node) {
-    if (Records.readNote(event).equals(Records.SOCKETS_OPEN_NOTE)) {
+  private void onNote(long nowNanos, int node, NodeState state) {
+    String note = Records.readNote(event);
+    if (note.equals(Records.SOCKETS_OPEN_NOTE)) {
       outbox.add(new ClusterEvent.SocketsOpen(nowNanos, node));
+    } else if (note.equals(Records.UNFLUSHED_NOTE)) {
+      state.process.beginUnflushed(nowNanos);
     }
   }
 

@@ -113,6 +113,9 @@ final class OwnershipChecker {
   }
 
   private void checkPair(NameEvent.Transition transition, Activation other, long nowNanos) {
+    if (isExclusive && other.process.isUnflushed(transition.timeNanos())) {
+      return;
+    }
     Activation activation = transition.activation();
     String action = Records.formatConstant(transition.event());
     if (other.isRunning(nowNanos)) {

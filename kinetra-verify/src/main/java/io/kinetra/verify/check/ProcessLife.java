@@ -12,6 +12,7 @@ final class ProcessLife {
   private long leaseExpiryNanos = Limits.LONG_AGO;
   private long endNanos = Limits.NEVER;
   private long gapNanos = Limits.NEVER;
+  private long unflushedNanos = Limits.NEVER;
   private long resumeNanos = Limits.LONG_AGO;
 
   ProcessLife(int node) {
@@ -39,6 +40,15 @@ final class ProcessLife {
   /** Notes that events are missing, after which nothing about this process can be concluded. */
   void beginGap(long nowNanos) {
     gapNanos = Math.min(gapNanos, nowNanos);
+  }
+
+  /** Notes that a replay may lack the later stops of this process's activations. */
+  void beginUnflushed(long nowNanos) {
+    unflushedNanos = nowNanos;
+  }
+
+  boolean isUnflushed(long timeNanos) {
+    return timeNanos >= unflushedNanos;
   }
 
   /** Sets the end of the latest pause; {@link Limits#NEVER} during one. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.View;
+import io.kinetra.trace.Records;
 import io.kinetra.verify.report.Report;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,17 @@ class OwnershipCheckerTest {
             .actor(18, 1, 2, ActorEvent.STARTED)
             .assertRejected(25, "S1", "started while activation=4:1");
     assertThat(report.overlapCount()).isEqualTo(1);
+  }
+
+  @Test
+  void acceptsAMissingStopOnlyAfterTheFlushedPartOfARecording() {
+    history.add(5, 4, writer -> writer.recordNote(5_000_000_000L, 4, Records.UNFLUSHED_NOTE));
+
+    history.actor(6, 1, 3, ActorEvent.STARTED).assertAccepted(10);
+    history
+        .actor(3, 1, 2, ActorEvent.STARTED)
+        .actor(4, 1, 2, ActorEvent.STOPPED)
+        .assertRejected(10, "S1", "started while");
   }
 
   @Test
