@@ -16,3 +16,6 @@ An application may always have some exceptions, so the limit is relative to the 
 would let a bad node from an earlier attempt excuse the next one.
 
 `/health/ready` counts failed names rather than failed starts. Otherwise a client that retries one damaged wallet could take every node out of its load balancer.
+
+The median raised a false alarm in the independent check: one failing reminder throws five times in its first 8 s, and two of three members had no such actor.
+A higher tolerance would only move the limit. Nodes now report where their exceptions are thrown, and an actor that repeats one of the previous release counts once.

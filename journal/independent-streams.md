@@ -43,6 +43,12 @@ The router is found by its forwarded-frames metric. It was not always the machin
 | A lost majority ended only when its JVMs answered (684a4f5) | Kept for the actors that a recovery may lose, since the survivors' leases last that long. Undone for the 30 s deadlines, which had no need of it |
 | Garbage lasts 10 s instead of 2 s behind routers (684a4f5) | Kept. A longer fault is stricter |
 | A state may be lost if its source is killed within 250 ms after it stopped (844ea09) | Kept. Only the source has the state then |
+| A stream may have a gap if the source of a move froze within 250 ms, and no node dropped a message of the gap | Added, and read by a second reader. See below |
+| A state may be lost if any node fails within 250 ms of the actor's stop for a move | Added, and read by a second reader. Twice, a node failed within 1 ms of a stop. The docs allow that loss for the target, which the actors' logs cannot name |
+
+The unexplained gaps of `moves` came from a source that froze 15 ms after it had sent the state. Its mailbox moved along, so the messages on both sides of a gap
+were handled at the target, and the check did not count the source as an endpoint. Senders without the redirect lost 300 messages there until the eviction, and one
+with it lost the two in flight. S10 allows both.
 
 The delivery schedules first ended a crash of the store when the server ran. PgBouncer refuses clients for up to 15 s longer, which reached into the
 next fault and gave 595 violations. The crash now ends when a client gets through the pooler.

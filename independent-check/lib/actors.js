@@ -7,9 +7,6 @@ import { CONVERGENCE_MS, DEADLINE_MS, FAILOVER_MS, groupBy, listPairs } from "./
 /** The time after SIGCONT in which a handler that had passed its lease check may still run. */
 const FROZEN_HANDLER_MS = 250;
 
-/** The time after its stop for a move in which an actor's state may still be only at the source. */
-const MOVE_MS = 250;
-
 /** @type {Record<string, Check>} */
 export const ACTOR_CHECKS = {
   *"at-most-once"({ handlingsById, requestsById }) {
@@ -102,6 +99,17 @@ export const ACTOR_CHECKS = {
     }
   },
 
+  *"suspended-idle"({ activations }) {
+    for (const { events } of activations) {
+      const callback = listPairs(events).find(
+        ([previous, next]) =>
+          previous.type === "stop" ||
+          (previous.type === "suspend" && next.type !== "resume" && next.type !== "stop"),
+      );
+      yield [!callback, callback];
+    }
+  },
+
   *"answers-current"(history) {
     for (const request of history.requests) {
       if (request.outcome === "ok" && request.operation !== "tell") {
@@ -165,10 +173,7 @@ export const ACTOR_CHECKS = {
             last.detail === "MIGRATED" &&
             last.timeMs <= next.timeMs
           : (!next && (last?.type !== "stop" || last.timeMs > history.endMs)) ||
-            history.mayBeLost(
-              activation,
-              next?.timeMs ?? (last?.timeMs ?? 0) + (last?.detail === "MIGRATED" ? MOVE_MS : 0),
-            );
+            history.mayBeLost(activation, next?.timeMs ?? last?.timeMs ?? 0);
       yield [!gap && isContinued, gap, last, next];
     }
   },

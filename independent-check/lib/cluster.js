@@ -8,6 +8,7 @@ import { overloadNode } from "./overload.js";
 import { Postgres } from "./postgres.js";
 import { APPLICATION_JAR, KEY_FILE, Processes, waitUntilOk } from "./processes.js";
 import { getNowMs } from "./record.js";
+import { replayRecordings } from "./replay.js";
 import { findRouter } from "./routers.js";
 import { waitForAgreement } from "./statuses.js";
 
@@ -70,7 +71,11 @@ export class Cluster {
       });
     }
     for (const step of this.schedule.steps) {
-      await this.#runFault(step);
+      const { concurrentStep, durationMs } = step;
+      await Promise.all([
+        this.#runFault(step),
+        concurrentStep && sleep(durationMs / 4).then(() => this.#runFault(concurrentStep)),
+      ]);
     }
   }
 
@@ -80,6 +85,13 @@ export class Cluster {
     await this.#processes.stop(
       this.nodes.map((node) => `node-${node}`),
       "SIGKILL",
+    );
+  }
+
+  replayRecordings() {
+    return replayRecordings(
+      this.#processes,
+      this.nodes.map((node) => `data-${node}/recordings`),
     );
   }
 

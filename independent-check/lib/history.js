@@ -16,6 +16,8 @@ export const EVICTING_FAULTS = ["kill", "long-pause", "split", "one-way-split", 
 
 /** The default `actor.request_timeout`, and the documented allowance for noticing it late. */
 export const DEADLINE_MS = 2_000 + 1_000;
+/** The time after an actor's stop for a move in which its state and messages may be at the source. */
+export const MOVE_MS = 250;
 export const FAILOVER_MS = 15_000;
 export const CONVERGENCE_MS = 30_000;
 
@@ -56,7 +58,9 @@ export class History {
     events,
     nodeCount = NODES.length,
     segments = [],
+    streamDrops = [],
     endMs = Infinity,
+    replay,
     delivery = {
       tells: [],
       events: [],
@@ -65,8 +69,10 @@ export class History {
     },
   }) {
     this.delivery = delivery;
+    this.replay = replay;
     this.nodes = [...Array(nodeCount).keys()];
     this.segments = segments;
+    this.dropsByStream = groupBy(streamDrops, ({ token, actor }) => `${token} ${actor}`);
     this.endMs = endMs;
     this.statuses = statuses;
     this.requests = requests;
@@ -129,12 +135,23 @@ export class History {
   }
 
   /**
-   * Returns whether a fault allows `activation` to have lost its name by `timeMs`.
+   * Returns whether a fault allows `activation` to have lost its name by `timeMs`. Any node can be
+   * the target of a move that is under way when a fault begins.
    *
    * @param {Activation} activation
    * @param {number} timeMs
    */
-  mayBeLost({ start }, timeMs) {
-    return this.hasFault(EVICTING_FAULTS, start.node, start.timeMs, timeMs);
+  mayBeLost({ start, events, successor }, timeMs) {
+    const last = events.at(-1) ?? start;
+    const isMoveInterrupted =
+      last.type === "stop" &&
+      last.detail === "MIGRATED" &&
+      last.timeMs <= timeMs &&
+      successor?.start.detail !== "MIGRATED" &&
+      this.faults.some(
+        ({ kind, startMs }) =>
+          EVICTING_FAULTS.includes(kind) && Math.abs(startMs - last.timeMs) <= MOVE_MS,
+      );
+    return isMoveInterrupted || this.hasFault(EVICTING_FAULTS, start.node, start.timeMs, timeMs);
   }
 }

@@ -66,7 +66,7 @@ function runAllSchedules(directory, basePort) {
     const { status } = spawnSync(process.execPath, [...process.argv.slice(1, 2), ...options], {
       stdio: "inherit",
     });
-    return status === 0 || status === 1 ? status : process.exit(3);
+    return status === 0 || status === 1 ? status : 3;
   });
   return Math.max(...exitStatuses);
 }

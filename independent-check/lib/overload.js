@@ -13,6 +13,7 @@ import { fetchMetricSum } from "./metrics.js";
 const CAPACITY = 5_000;
 const FLOODER_COUNT = 10;
 const RECOVERY_MS = 5_000;
+const MAX_FAILOVER_DELAY_MS = 2_000;
 
 /**
  * Offers `share` of the capacity for `durationMs`, and returns the outcomes of the period before.
@@ -76,8 +77,45 @@ export async function overloadNode({ gateways, addresses }, node, durationMs) {
   return { durationMs, during, afterwards: await offerLoad(gateway, host, 0, 0), admitShares };
 }
 
+/**
+ * Returns the time from `kill` until each counter of its node had answered again.
+ *
+ * @param {import("./history.js").History} history
+ * @param {import("./record.js").Fault} kill
+ */
+function measureFailover({ activations, requests }, { nodes, startMs }) {
+  const answerTimes = activations
+    .filter(
+      ({ start, successor }) =>
+        start.actor.startsWith("counter/") &&
+        nodes.includes(start.node) &&
+        start.timeMs < startMs &&
+        (successor?.start.timeMs ?? Infinity) > startMs,
+    )
+    .map(
+      ({ start }) =>
+        requests.find(
+          ({ actor, operation, outcome, sentMs, token }) =>
+            sentMs > startMs &&
+            actor === start.actor &&
+            operation === "call" &&
+            outcome === "ok" &&
+            token !== start.token,
+        )?.endedMs ?? Infinity,
+    );
+  return answerTimes.length > 0 ? Math.max(...answerTimes) - startMs : NaN;
+}
+
 /** @type {Record<string, Check>} */
 export const OVERLOAD_CHECKS = {
+  *"failover-undelayed"(history) {
+    const kills = history.faults.filter(({ kind }) => kind === "kill");
+    const [usualMs = NaN, ...overloadedTimes] = kills.map((kill) => measureFailover(history, kill));
+    for (const overloadedMs of overloadedTimes) {
+      yield [overloadedMs <= usualMs + MAX_FAILOVER_DELAY_MS, { usualMs, overloadedMs }];
+    }
+  },
+
   *"overload-answers"({ faults }) {
     for (const overload of faults.flatMap((fault) => fault.overload ?? [])) {
       yield [(overload.during.OK ?? 0) >= (0.7 * CAPACITY * overload.durationMs) / 1_000, overload];

@@ -62,8 +62,8 @@ import { readSegments } from "./streams/record.js";
  * @property {number} unauthenticatedCount
  * @property {{node: number, generation: number, refutation: number, status: string}[]} members
  *
- * @typedef {{requests: Request[], updates: Update[], faults: Fault[], statuses: Status[], policy?: "available", hasStreams?: boolean, endMs?: number, delivery?: import("./delivery/checks.js").DeliveryRecord}} ClientRecord
- * @typedef {ClientRecord & {events: ActorEvent[], nodeCount?: number, segments?: import("./streams/record.js").Segment[]}} RunRecord
+ * @typedef {{requests: Request[], updates: Update[], faults: Fault[], statuses: Status[], policy?: "available", hasStreams?: boolean, endMs?: number, replay?: import("./replay.js").Replay, delivery?: import("./delivery/checks.js").DeliveryRecord}} ClientRecord
+ * @typedef {ClientRecord & {events: ActorEvent[], streamDrops?: ActorEvent[], nodeCount?: number, segments?: import("./streams/record.js").Segment[]}} RunRecord
  */
 
 const FORMAT_VERSION = 2;
@@ -101,6 +101,7 @@ export function readRecord(directory) {
       ...record.delivery,
       events: readEvents(directory, "couriers", addresses),
     },
+    streamDrops: readEvents(directory, "stream-drops", addresses),
     nodeCount: addresses.length,
     segments: [...readSegments(directory, addresses)],
   };

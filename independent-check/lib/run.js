@@ -37,11 +37,12 @@ export async function recordSchedule(directory, basePort, schedule) {
     record.statuses = [...statuses];
     writeRecord(directory, record, addresses);
   }
+  record.replay = await cluster.replayRecordings();
   if (store) {
     await cluster.restart();
     const saves = { appends: writers.appends, phases: [], finalStates: await writers.readStates() };
     const tells = clients.requests.filter(({ actor }) => isCourier(actor));
     record.delivery = { tells, events: [], deadLetterCounts, saves };
-    writeRecord(directory, record, addresses);
   }
+  writeRecord(directory, record, addresses);
 }

@@ -11,6 +11,7 @@
  * @property {"empty" | "old"} [disk] what a killed node finds in its data directory
  * @property {Fault["actor"]} [actor]
  * @property {boolean} [targetsRouter] whether only the router among `nodes` is affected
+ * @property {Step} [concurrentStep] a fault that begins a quarter of `durationMs` after this one
  * @property {boolean} [omitsRecover] whether a lost majority must recover without the command
  *
  * @typedef {object} Schedule
@@ -172,6 +173,10 @@ export const SCHEDULES = {
       createStep("kill", [1], 6_000, 10_000),
       createStep("overload", [1], 20_000, 2_000),
       createStep("drain", [2], 0, 3_000),
+      {
+        ...createStep("overload", [0], 20_000, 2_000),
+        concurrentStep: createStep("kill", [3], 8_000, 0),
+      },
     ],
   },
   delivery: createDeliverySchedule("direct"),

@@ -5,6 +5,7 @@ import { ISOLATION_CHECKS } from "./isolation.js";
 import { MEMBERSHIP_CHECKS } from "./membership.js";
 import { ACTOR_CHECKS } from "./actors.js";
 import { OVERLOAD_CHECKS } from "./overload.js";
+import { REPLAY_CHECKS } from "./replay.js";
 import { BYSTANDER_CHECKS, ROUTER_CHECKS, STREAM_CHECKS } from "./streams/checks.js";
 import { TOLERANCE_CHECKS } from "./tolerance.js";
 
@@ -33,14 +34,20 @@ const POLICY_INDEPENDENT_NAMES = [
  *
  * @param {RunRecord} record
  */
-function selectChecks({ faults, policy, hasStreams, delivery }) {
+function selectChecks({ faults, policy, hasStreams, delivery, replay }) {
   const deliveryChecks = delivery && { ...DELIVERY_CHECKS, ...SAVE_CHECKS };
+  const replayChecks = replay && REPLAY_CHECKS;
   const commonChecks = { ...ACTOR_CHECKS, ...MEMBERSHIP_CHECKS };
   if (policy === "available") {
     const entries = Object.entries(commonChecks).filter(([name]) =>
       POLICY_INDEPENDENT_NAMES.includes(name),
     );
-    return { ...Object.fromEntries(entries), ...AVAILABLE_CHECKS, ...deliveryChecks };
+    return {
+      ...Object.fromEntries(entries),
+      ...AVAILABLE_CHECKS,
+      ...deliveryChecks,
+      ...replayChecks,
+    };
   }
   const kinds = new Set(faults.map(({ kind }) => kind));
   if (delivery && !kinds.has("kill")) {
@@ -54,6 +61,7 @@ function selectChecks({ faults, policy, hasStreams, delivery }) {
     ...(kinds.has("overload") && { ...OVERLOAD_CHECKS, ...BYSTANDER_CHECKS }),
     ...(hasStreams && { ...STREAM_CHECKS, ...BYSTANDER_CHECKS }),
     ...deliveryChecks,
+    ...replayChecks,
   };
 }
 

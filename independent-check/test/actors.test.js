@@ -109,6 +109,11 @@ const CORRUPTIONS = [
     "a resume after the successor's start",
     (f) => f.addEvent(7_500, 0, "counter/0", "9", "resume", 2),
   ],
+  [
+    "suspended-idle",
+    "a handling during a suspension",
+    (f) => f.addEvent(15, 0, "counter/0", "9", "suspend", 1),
+  ],
   ["answers-current", "a stale lookup", (f) => (f.lookup.token = "9")],
   ["answers-current", "an unknown owner", (f) => (f.lookup.token = "12")],
   ["one-create-wins", "two winners", (f) => Object.assign(f.loser, f.winner)],

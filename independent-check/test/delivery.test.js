@@ -35,11 +35,14 @@ function createRecord() {
   const first = createEvent("handle", 1);
   const third = createEvent("handle", 3);
   const fire = createEvent("fire", 2);
+  const unwatch = createEvent("unwatch", 2);
   const passivation = createEvent("stop", 6, "FINISHED", "durable-courier/idle-0");
   const events = [
     first,
     createEvent("schedule", 1),
     fire,
+    createEvent("watch", 1),
+    unwatch,
     createEvent("handle", 2),
     third,
     createEvent("handle", 4),
@@ -59,7 +62,7 @@ function createRecord() {
   };
   /** @type {RunRecord} */
   const record = { requests: [], events: [], updates: [], statuses: [], faults: [kill], delivery };
-  return { record, delivery, first, third, fire, passivation };
+  return { record, delivery, first, third, fire, unwatch, passivation };
 }
 
 testChecks(DELIVERY_CHECKS, createRecord, [
@@ -78,5 +81,6 @@ testChecks(DELIVERY_CHECKS, createRecord, [
   ["tells-ordered", "an overtaken message", (f) => (f.first.timeMs = 25_000)],
   ["dead-letters-counted", "an uncounted drop", (f) => f.delivery.deadLetterCounts.fill(0)],
   ["timers-survive-moves", "a timer that a move ended", (f) => (f.fire.type = "none")],
+  ["watches-survive-moves", "a watch that a move ended", (f) => (f.unwatch.type = "none")],
   ["activations-end", "a run without passivation", (f) => (f.passivation.type = "none")],
 ]);

@@ -1,3 +1,6 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { checkRecord } from "../lib/verdicts.js";
 import { BYSTANDER_CHECKS, ROUTER_CHECKS, STREAM_CHECKS } from "../lib/streams/checks.js";
 import { testChecks } from "./support.js";
 
@@ -71,3 +74,19 @@ const CORRUPTIONS = [
 ];
 
 testChecks({ ...STREAM_CHECKS, ...BYSTANDER_CHECKS, ...ROUTER_CHECKS }, createRecord, CORRUPTIONS);
+
+test("stream-complete accepts only an uncounted loss at a source that fails just after a move", () => {
+  const { record, target, kill } = createRecord();
+  const position = { sequence: 300, sentMs: 3_000, handledMs: 3_001 };
+  record.segments?.push({ ...target, first: position, last: position });
+  const getVerdict = () => checkRecord(record, STREAM_CHECKS).at(-1)?.verdict;
+
+  Object.assign(kill, { nodes: [2], startMs: 500, endMs: 5_000 });
+  assert.equal(getVerdict(), "VIOLATED");
+  kill.startMs = 201;
+  assert.equal(getVerdict(), "held");
+  record.streamDrops = [
+    { timeMs: 0, node: 1, actor: "sink/0", token: "1", type: "drop", count: 250, detail: "" },
+  ];
+  assert.equal(getVerdict(), "VIOLATED");
+});

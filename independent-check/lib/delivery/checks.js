@@ -80,6 +80,29 @@ function findFault({ faults }, kinds, { sentMs }) {
   );
 }
 
+/**
+ * Checks that only a drain moves an activation between an event of `beginType` and one of `endType`.
+ *
+ * @param {History} history
+ * @param {string} beginType
+ * @param {string} endType
+ * @returns {ReturnType<Check>}
+ */
+function* checkUninterrupted(history, beginType, endType) {
+  const { events } = history.delivery;
+  for (const group of groupBy(events, ({ actor, token }) => `${actor} ${token}`).values()) {
+    const last = group.findLast(({ type }) => type === beginType || type === endType);
+    const move = group.find(({ type, detail }) => type === "stop" && detail === "MIGRATED");
+    if (last) {
+      const isInterrupted =
+        last.type === beginType &&
+        move &&
+        !history.hasFault(["drain"], move.node, move.timeMs, move.timeMs);
+      yield [!isInterrupted, last, move];
+    }
+  }
+}
+
 /** @type {Record<string, Check>} */
 export const DELIVERY_CHECKS = {
   *"tells-end-once"({ delivery: { tells, events } }) {
@@ -148,20 +171,9 @@ export const DELIVERY_CHECKS = {
     }
   },
 
-  *"timers-survive-moves"(history) {
-    const { events } = history.delivery;
-    for (const group of groupBy(events, ({ actor, token }) => `${actor} ${token}`).values()) {
-      const timer = group.findLast(({ type }) => type === "schedule" || type === "fire");
-      const move = group.find(({ type, detail }) => type === "stop" && detail === "MIGRATED");
-      if (timer) {
-        const isInterrupted =
-          timer.type === "schedule" &&
-          move &&
-          !history.hasFault(["drain"], move.node, move.timeMs, move.timeMs);
-        yield [!isInterrupted, timer, move];
-      }
-    }
-  },
+  "timers-survive-moves": (history) => checkUninterrupted(history, "schedule", "fire"),
+
+  "watches-survive-moves": (history) => checkUninterrupted(history, "watch", "unwatch"),
 
   /** Shows that the other checks had something to judge. */
   *"activations-end"(history) {

@@ -1,7 +1,14 @@
 // The names to which clients send one-way messages; `Courier.java` says what each prefix does.
 
 /** Busy pairs attract automatic moves, and the many idle durable ones passivate. */
-const NAME_COUNTS = { "": 9, "moving-": 6, "stopping-": 4, "timer-": 3, "idle-": 30 };
+const NAME_COUNTS = {
+  "": 9,
+  "moving-": 6,
+  "stopping-": 4,
+  "timer-": 3,
+  "watching-": 3,
+  "idle-": 30,
+};
 
 const GROUPS = [
   ...["courier", "durable-courier"].flatMap((kind) =>

@@ -14,6 +14,25 @@ import { OLD_ACTORS } from "./writers.js";
 
 const LOCK_MS = 12_000;
 const MAX_CONNECTIONS_PER_NODE = 4;
+const GRACE_PERIOD_MS = 8_000;
+
+/**
+ * Calls a `Ticker`, and adds the index of its host to the result.
+ *
+ * @param {Deployment} deployment
+ * @param {Writers} writers
+ * @param {string} name
+ */
+async function readTicker(deployment, writers, name, gracePeriodMs = 0) {
+  const result = await writers.repeatRequest(`ticker/${name}/read`, {
+    gracePeriodMs,
+    blocks: false,
+  });
+  return {
+    ...result,
+    node: NODES.find((node) => deployment.getAddress(node) === result.value.host),
+  };
+}
 
 /** @type {Record<string, (deployment: Deployment, writers: Writers) => AsyncIterable<[boolean, ...unknown[]]>>} */
 export const OPERATIONS = {
@@ -44,7 +63,7 @@ export const OPERATIONS = {
     const { processes, postgres } = deployment;
     await processes.run("key", "generate", "other.key");
     await postgres.runSql("CREATE DATABASE other");
-    const outsiders = [5, 6, 7, 8];
+    const outsiders = [5, 6, 7, 8, 9];
     deployment.startNode(5, { key_file: "other.key" });
     deployment.startNode(6, { cluster_name: "other" });
     deployment.startNode(
@@ -53,6 +72,7 @@ export const OPERATIONS = {
       { KINETRA_STORE_URL: postgres.url.replace("/postgres?", "/other?") },
     );
     deployment.startNode(8, {}, { CHECK_VERSION: "3" });
+    deployment.startNode(9, { "config.wire.max_version": 4 });
     const readyNodes = new Set();
     for (const endMs = getNowMs() + FAILOVER_MS; getNowMs() < endMs; await sleep(100)) {
       for (const node of outsiders) {
@@ -115,6 +135,48 @@ export const OPERATIONS = {
       exitStatuses.includes(3) &&
       deployment.processes.readLog(`node-${exitStatuses.indexOf(3)}`).includes("immovable");
     yield [exitStatuses.toSorted().join() === "0,0,3" && isNamed, { exitStatuses, isNamed }];
+  },
+
+  async *"a timer across a pause"(deployment, writers) {
+    const { node } = await readTicker(deployment, writers, "paused");
+    await deployment.processes.pause(listNames([node]), 1_500);
+    await sleep(3_000);
+    const { value } = await readTicker(deployment, writers, "paused");
+    yield [Math.abs(value.tickCount + value.skippedCount - value.elapsedCount) <= 1, value];
+    // The pause has 75 periods, and a burst would run them instead of skipping them.
+    yield [value.skippedCount >= 70, value];
+  },
+
+  async *"a grace period"(deployment, writers) {
+    const before = await readTicker(deployment, writers, "finishing", GRACE_PERIOD_MS);
+    const restart = deployment.restartNode(before.node, "SIGTERM");
+    await sleep(GRACE_PERIOD_MS - 2_000);
+    const during = await writers.repeatRequest("ticker/finishing");
+    const exitStatus = await restart;
+    yield [
+      during.fencing_token === before.fencing_token && exitStatus === 0,
+      before,
+      during,
+      { exitStatus },
+    ];
+  },
+
+  async *"an actor that blocks the data loop"(deployment, writers) {
+    const { node } = await readTicker(deployment, writers, "blocking");
+    const blockActor = () =>
+      writers.sendRequest("ticker/blocking/read", { gracePeriodMs: 0, blocks: true });
+    const timer = setInterval(blockActor, 100);
+    const exit = deployment.processes.waitForExit(`node-${node}`);
+    const exitStatus = await Promise.race([exit, sleep(FAILOVER_MS)]);
+    await sleep(FAILOVER_MS);
+    clearInterval(timer);
+    yield [exitStatus === 3, { exitStatus }];
+    for (const other of NODES.filter((index) => index !== node)) {
+      yield [await deployment.isOk(other, "/health/ready"), { other }];
+    }
+    await deployment.restartNode(node, "SIGKILL");
+    const result = await blockActor();
+    yield [result.reason === "quarantined", result];
   },
 
   async *"a deploy of misread types"(deployment) {

@@ -1,5 +1,5 @@
 // The promises about routers and planned moves, judged from numbered streams of one-way messages.
-import { DEADLINE_MS, EVICTING_FAULTS, groupBy, listPairs } from "../history.js";
+import { DEADLINE_MS, EVICTING_FAULTS, MOVE_MS, groupBy, listPairs } from "../history.js";
 
 /**
  * @import { Check, History } from "../history.js"
@@ -35,6 +35,29 @@ const getLineage = ({ stream, firstToken }) => `${stream} ${firstToken}`;
 function hasFailedEndpoint(history, previous, next) {
   return [previous.senderNode, previous.hostNode, next.hostNode].some((node) =>
     history.hasFault(EVICTING_FAULTS, node, previous.last.sentMs, next.first.handledMs),
+  );
+}
+
+/**
+ * Returns whether a gap began just after a move whose source then failed, and no node dropped a
+ * message of it. The sender then had not learned of the move.
+ *
+ * @param {History} history
+ * @param {Segment} previous
+ * @param {Segment} next
+ */
+function isLostAtSource(history, { stream, token, last }, { first }) {
+  return (
+    history.segments.some(
+      (source) =>
+        source.stream === stream &&
+        BigInt(source.token) < BigInt(token) &&
+        Math.abs(last.sentMs - source.last.handledMs) <= MOVE_MS &&
+        history.hasFault(EVICTING_FAULTS, source.hostNode, last.sentMs, last.sentMs + MOVE_MS),
+    ) &&
+    !history.dropsByStream
+      .get(stream)
+      ?.some(({ count }) => count > last.sequence && count < first.sequence)
   );
 }
 
@@ -85,7 +108,8 @@ export const STREAM_CHECKS = {
   *"stream-complete"(history) {
     for (const [previous, next] of listNeighbours(history.segments, getLineage, "sequence")) {
       if (previous.learnsOfRefusals && !hasFailedEndpoint(history, previous, next)) {
-        yield [next.first.sequence <= previous.last.sequence + 1, previous, next];
+        const isComplete = next.first.sequence <= previous.last.sequence + 1;
+        yield [isComplete || isLostAtSource(history, previous, next), previous, next];
       }
     }
   },

@@ -28,11 +28,12 @@ final class ActorLog {
         context, context.getSelf().toString(), context.getFencingToken(), type, count, detail);
   }
 
-  void appendDeadLetter(ActorSystem system, DeadLetter letter, long id) {
+  /** The line has {@code senderId} in the column of the token. */
+  void appendDeadLetter(ActorSystem system, DeadLetter letter, long senderId, long id) {
     appendLine(
         system,
         letter.kindName() + "/" + letter.getName(),
-        0,
+        senderId,
         "drop",
         id,
         letter.reason() + " " + letter.detail().replaceAll("\\s", " "));

@@ -103,7 +103,7 @@ public final class CheckApplication implements GatewayApplication {
     kinds.forEach(builder::addKind);
     journalKinds.forEach(builder::addKind);
     alarmKinds.forEach(builder::addKind);
-    builder.addKind(Flooder.KIND).addKind(Flooder.WORKER_KIND);
+    builder.addKind(Flooder.KIND).addKind(Flooder.WORKER_KIND).addKind(Ticker.KIND);
     if (System.getenv("CHECK_COURIERS") != null) {
       courierKinds.forEach(builder::addKind);
       builder.addDeadLetterHandler(this::logDeadLetter);
@@ -117,7 +117,7 @@ public final class CheckApplication implements GatewayApplication {
     for (ActorKind<Courier.Letter, Long> kind : courierKinds) {
       Courier.Letter letter = deadLetter.decodeMessage(kind);
       if (letter != null) {
-        courierLog.appendDeadLetter(system, deadLetter, letter.id());
+        courierLog.appendDeadLetter(system, deadLetter, 0, letter.id());
       }
     }
   }
@@ -130,6 +130,14 @@ public final class CheckApplication implements GatewayApplication {
             .withActivationOnDemand()
             .withParallelExecution();
     builder.addKind(sinkKind);
+    ActorLog dropLog = new ActorLog("stream-drops");
+    builder.addDeadLetterHandler(
+        (system, deadLetter) -> {
+          Item item = deadLetter.decodeMessage(sinkKind);
+          if (item != null) {
+            dropLog.appendDeadLetter(system, deadLetter, item.senderId(), item.sequence());
+          }
+        });
     builder.addStartTask(system -> new StreamSender(system, sinkKind).startSendingToAll());
   }
 
@@ -148,6 +156,7 @@ public final class CheckApplication implements GatewayApplication {
                 .expose(kind)
                 .addMethod("increment", Courier.Letter.class, (caller, body) -> body));
     routes.expose(Flooder.KIND).addMethod("flood", Flooder.Request.class, (caller, body) -> body);
+    routes.expose(Ticker.KIND).addMethod("read", Ticker.Request.class, (caller, body) -> body);
     alarmKinds.forEach(
         kind -> routes.expose(kind).addMethod("set", Alarm.Request.class, (caller, body) -> body));
     journalKinds.forEach(

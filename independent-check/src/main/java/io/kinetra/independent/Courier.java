@@ -4,6 +4,7 @@ import io.kinetra.api.Actor;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Owner;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Logs each one-way message, and forwards those of clients to a partner. The prefix of its name
- * selects what else it does: {@code moving-}, {@code stopping-}, {@code timer-} or {@code
- * pinning-}.
+ * selects what else it does: {@code moving-}, {@code stopping-}, {@code timer-}, {@code watching-}
+ * or {@code pinning-}.
  */
 final class Courier implements Actor<Courier.Letter, Long> {
   /** A client's message has a positive {@code id}, and the forwarded one has its negative. */
@@ -56,6 +57,8 @@ final class Courier implements Actor<Courier.Letter, Long> {
 
   private final ActorLog log;
   private boolean hasTimer;
+  private @Nullable Cancellable watch;
+  private long watchEndNanos;
 
   private Courier(ActorLog log) {
     this.log = log;
@@ -107,10 +110,32 @@ final class Courier implements Actor<Courier.Letter, Long> {
             hasTimer = false;
             log.append(context, "fire", letter.id(), "");
           });
+    } else if (name.startsWith("watching-") && letter.id() > 0) {
+      toggleWatch(context);
     } else if (name.startsWith("stopping-")
         && context.getRandom().nextInt(MEAN_MESSAGES_PER_STOP) == 0) {
       context.stop();
     }
+  }
+
+  /** Watches the partner for a while. No timer ends the watch, since that would prevent a move. */
+  private void toggleWatch(ActorContext<Letter, Long> context) {
+    if (watch == null) {
+      log.append(context, "watch", 0, "");
+      watchEndNanos = context.getNanoTime() + TIMER_DELAY.toNanos();
+      ActorRef<Letter, Long> self = context.getSelf();
+      watch =
+          context.watch(
+              self.kind().getRef(self.getName() + "-partner"), () -> logWatchEnd(context));
+    } else if (context.getNanoTime() > watchEndNanos) {
+      watch.cancel();
+      logWatchEnd(context);
+    }
+  }
+
+  private void logWatchEnd(ActorContext<Letter, Long> context) {
+    watch = null;
+    log.append(context, "unwatch", 0, "");
   }
 
   @Override
