@@ -13,6 +13,7 @@ import io.kinetra.core.model.View;
 public final class ClusterContext {
   private final LoopTime time;
   private final LinkLayer links;
+  private final ShardTransitions transitions;
   private ClusterState state = ClusterState.INITIAL;
   private ShardTable shards = ShardTable.EMPTY;
   private boolean isDraining;
@@ -20,16 +21,21 @@ public final class ClusterContext {
   public ClusterContext(LoopTime time, LinkLayer links) {
     this.time = time;
     this.links = links;
+    transitions = new ShardTransitions(this, time);
   }
 
   /** Installs {@code next}, with a new shard table if its view differs. */
   public void installState(ClusterState next) {
+    ShardTable previous = shards;
     state = next;
     isDraining = next.isMember() && next.view().isDraining(next.selfSlot());
     if (!next.isMember()) {
       shards = ShardTable.EMPTY;
     } else if (next.view().getNumber() != shards.getView().getNumber()) {
       shards = shards.advanceTo(next.view());
+    }
+    if (!shards.equals(previous)) {
+      transitions.handleView(previous);
     }
   }
 
@@ -44,6 +50,10 @@ public final class ClusterContext {
 
   public ShardTable getShards() {
     return shards;
+  }
+
+  public ShardTransitions getTransitions() {
+    return transitions;
   }
 
   /** Returns the slot of the primary of the shard of {@code key}. */

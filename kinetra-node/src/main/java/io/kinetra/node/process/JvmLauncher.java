@@ -37,10 +37,20 @@ public final class JvmLauncher implements AutoCloseable {
           "--enable-native-access=ALL-UNNAMED");
 
   /**
-   * Without the optimizing compiler, a node has its full speed seconds after its start. With it, 30
-   * JVMs on 8 cores profile and compile for over a minute; see journal/fleet-first-compiler.md.
+   * Halve the optimizing compiler's work, which 30 JVMs on 8 cores otherwise need minutes for. They
+   * are only for such machines, because they cost a saturated loop speed; see
+   * journal/fleet-compilers.md.
    */
-  private static final List<String> CROWDED_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+  private static final List<String> CROWDED_OPTIONS =
+      List.of(
+          "-XX:MaxInlineLevel=4",
+          "-XX:InlineSmallCode=600",
+          "-XX:FreqInlineSize=100",
+          "-XX:LoopOptsCount=5",
+          "-XX:LoopUnrollLimit=0",
+          // Compile branches that were never taken, or a first fault discards the hot code.
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0");
 
   private final Set<Process> children = ConcurrentHashMap.newKeySet();
   private final Thread shutdownHook = new Thread(this::killChildren, "kinetra-launcher-shutdown");

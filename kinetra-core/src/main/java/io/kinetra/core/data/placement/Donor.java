@@ -2,7 +2,6 @@ package io.kinetra.core.data.placement;
 
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
-import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.random.SeededRandom;
@@ -19,7 +18,8 @@ final class Donor extends DataComponent {
   /** A donation looks at about this many actors, which takes under a millisecond. */
   private static final int SAMPLE_SIZE = 1_024;
 
-  private static final long COLLECTION_NANOS = 25_000_000_000L;
+  /** How long after the last transition to a member its actors may still be on their way. */
+  private static final long ARRIVAL_NANOS = 2_000_000_000;
 
   /** One answer to a request for load. */
   private final class Donation {
@@ -71,7 +71,6 @@ final class Donor extends DataComponent {
   private final LoadMeter meter;
   private final Mover mover;
   private final Predicate<PlacedActor> isHeldByMachine;
-  private long collectionEndNanos;
 
   Donor(
       DataContext context,
@@ -88,36 +87,23 @@ final class Donor extends DataComponent {
     this.isHeldByMachine = isHeldByMachine;
   }
 
-  void handleView(ShardTable previous) {
-    ShardTable shards = cluster.getShards();
-    for (int slot = 0;
-        slot < cluster.getView().getSlotCount() && registrar.getCount() > 0;
-        slot++) {
-      if (cluster.getView().isOccupied(slot)
-          && (!shards.hasSameMember(slot, previous) || previous.getView().isStarting(slot))) {
-        collectionEndNanos = time.getNowNanos() + COLLECTION_NANOS;
-      }
-    }
-  }
-
   /**
    * Starts to move groups that cost at most {@code maxCost} together; returns their load. Actors
    * whose primary is the target go first, because callers then reach them in one hop, and those
    * whose primary is this node go last.
    */
   Load donate(int slot, long maxCost, int maxIdleCount) {
-    if (maxCost <= 0 || !mover.canStartMoves()) {
+    // A member that gains shards gets their actors anyway.
+    if (maxCost <= 0
+        || !mover.canStartMoves()
+        || cluster.getView().isStarting(slot)
+        || cluster.getTransitions().isGaining(slot, ARRIVAL_NANOS)) {
       return Load.NONE;
     }
     List<? extends PlacedActor> sample = registrar.listSample(random.nextInt(), SAMPLE_SIZE);
     Donation donation = new Donation(slot, maxCost, maxIdleCount);
     donation.addGroups(sample, primary -> primary == slot);
-    // A target that has gained shards first collects their actors from all donors.
-    boolean isCollecting =
-        cluster.getView().isStarting(slot)
-            || (time.getNowNanos() < collectionEndNanos
-                && !cluster.isShedding(cluster.getSelfSlot()));
-    if (donation.actorCount == 0 && !isCollecting) {
+    if (donation.actorCount == 0) {
       donation.addGroups(sample, primary -> primary != cluster.getSelfSlot());
       donation.addGroups(sample, primary -> true);
     }

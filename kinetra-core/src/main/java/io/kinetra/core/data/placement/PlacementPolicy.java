@@ -153,10 +153,10 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
 
   public void handleView(ShardTable previous, boolean hasLostShards) {
     if (hasLostShards && isEnabled && !cluster.isDraining()) {
-      followers.addLostShards(previous);
+      followers.addLostShards();
     }
     exchange.handleView();
-    donor.handleView(previous);
+
     balancer.retainPeers(
         slot -> cluster.getShards().hasSameMember(slot, previous) && exchange.isPeer(slot));
     if (previous.getView().getMemberCount() == 0) {

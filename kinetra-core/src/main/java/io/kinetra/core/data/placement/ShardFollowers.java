@@ -3,27 +3,34 @@ package io.kinetra.core.data.placement;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.ShardTransitions;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.event.MoveCause;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Moves the actors of the shards that a joiner has taken from this node after them, unless they
- * have peers here. That balances the load, and spares their callers a redirect.
+ * Moves the actors of the shards that a joiner has taken from this node after them, as their
+ * transitions end. A group follows its hub. That balances the load, and spares the callers a
+ * redirect.
  */
 final class ShardFollowers extends DataComponent {
-  /** A member of a large cluster has about 13 donors, and so receives 260 actors a second. */
-  private static final int MOVES_PER_TARGET_AND_ROUND = 5;
+  private record Follower(PlacedActor actor, long dueNanos) {}
 
-  private static final long TIMEOUT_NANOS = 60_000_000_000L;
+  /** Moves begin this long before the callers change their route, because they take time. */
+  private static final long LEAD_NANOS = 750_000_000;
+
+  private static final long RETRY_NANOS = 1_000_000_000;
+
+  private static final long TIMEOUT_NANOS = 90_000_000_000L;
 
   private final Registrar<? extends PlacedActor> registrar;
   private final Mover mover;
   private final Predicate<PlacedActor> isHeldByMachine;
-  private final Int2ObjectLinkedOpenHashMap<ArrayDeque<PlacedActor>> actorsByTarget =
-      new Int2ObjectLinkedOpenHashMap<>(0);
+  private final ObjectHeapPriorityQueue<Follower> followers =
+      new ObjectHeapPriorityQueue<>(Comparator.comparingLong(Follower::dueNanos));
   private long expiryNanos;
 
   ShardFollowers(
@@ -37,42 +44,51 @@ final class ShardFollowers extends DataComponent {
     this.isHeldByMachine = isHeldByMachine;
   }
 
-  /** Queues the actors of the shards that this node had in {@code previous} and has lost. */
-  void addLostShards(ShardTable previous) {
-    int selfSlot = cluster.getSelfSlot();
+  /** Queues the actors of the shards that this node has lost in the current view. */
+  void addLostShards() {
     expiryNanos = time.getNowNanos() + TIMEOUT_NANOS;
     for (PlacedActor actor : registrar.listAll()) {
-      int primary = cluster.getPrimary(actor.getKey());
-      if (primary != selfSlot
-          && previous.getPrimary(ShardTable.getShard(actor.getKey())) == selfSlot) {
-        actorsByTarget.computeIfAbsent(primary, unused -> new ArrayDeque<>()).add(actor);
+      ShardTransitions.Transition transition =
+          cluster.getTransitions().find(ShardTable.getShard(actor.getKey()));
+      if (transition != null
+          && transition.formerSlot() == cluster.getSelfSlot()
+          && transition.viewNumber() == cluster.getView().getNumber()) {
+        followers.enqueue(new Follower(actor, transition.endNanos() - LEAD_NANOS));
       }
     }
   }
 
   /** An idle node moves nothing, because redirects cost it little. */
   void runRound(boolean isIdle) {
-    actorsByTarget.values().removeIf(queue -> queue.isEmpty() || time.getNowNanos() > expiryNanos);
-    if (!isIdle) {
-      actorsByTarget.forEach(this::startMoves);
+    long nowNanos = time.getNowNanos();
+    if (nowNanos > expiryNanos) {
+      followers.clear();
+      followers.trim();
+    }
+    Groups groups = new Groups(registrar::find, nowNanos);
+    while (!isIdle
+        && !followers.isEmpty()
+        && followers.first().dueNanos() <= nowNanos
+        && mover.canStartMoves()) {
+      PlacedActor actor = followers.dequeue().actor();
+      int slot = cluster.getPrimary(actor.getKey());
+      if (actor.isEnded() || slot == cluster.getSelfSlot() || !mover.isKindMovable(actor)) {
+        continue;
+      }
+      List<PlacedActor> group = mover.canMove(actor, slot) ? groups.takeGroup(actor) : List.of();
+      if (group.isEmpty() || isHubOfMovableGroup(actor, group)) {
+        if (group.stream().allMatch(member -> mover.canMove(member, slot))) {
+          group.forEach(member -> mover.startMove(member, slot, MoveCause.LOAD));
+        }
+        // Even a move that has started may be postponed.
+        followers.enqueue(new Follower(actor, nowNanos + RETRY_NANOS));
+      }
     }
   }
 
-  private void startMoves(int slot, ArrayDeque<PlacedActor> queue) {
-    Groups groups = new Groups(registrar::find, time.getNowNanos());
-    for (int count = Math.min(MOVES_PER_TARGET_AND_ROUND, queue.size());
-        count > 0
-            && mover.canStartMoves()
-            && cluster.getView().isOccupied(slot)
-            && !cluster.isShedding(slot);
-        count--) {
-      PlacedActor actor = queue.remove();
-      if (cluster.getPrimary(actor.getKey()) == slot
-          && mover.canMove(actor, slot)
-          && groups.takeGroup(actor).size() == 1
-          && !isHeldByMachine.test(actor)) {
-        mover.startMove(actor, slot, MoveCause.LOAD);
-      }
-    }
+  private boolean isHubOfMovableGroup(PlacedActor actor, List<PlacedActor> group) {
+    return group.get(0).equals(actor)
+        && group.size() < Groups.MAX_SIZE
+        && group.stream().noneMatch(isHeldByMachine);
   }
 }

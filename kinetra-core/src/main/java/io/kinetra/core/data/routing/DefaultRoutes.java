@@ -4,12 +4,14 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.ShardTransitions;
 import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * Chooses the member for a name without a cached route. That is the shard's primary, unless it
- * would delay or refuse calls to the names that run elsewhere.
+ * Chooses the member for a name without a cached route. That is its shard's <em>default host</em>:
+ * the primary, or during a transition the former primary. Another member stands in if the default
+ * host would delay or refuse calls to the names that run elsewhere.
  */
 final class DefaultRoutes extends DataComponent {
   /** How long the names of shards that a member has gained count as running elsewhere. */
@@ -32,12 +34,6 @@ final class DefaultRoutes extends DataComponent {
 
   private long failoverEndNanos;
 
-  /** The table of the previous view until the current one has settled, and then the empty one. */
-  private ShardTable formerShards = ShardTable.EMPTY;
-
-  /** For each slot, until when its shards count as having names that run elsewhere. */
-  private long[] remoteNameExpiryNanos = new long[0];
-
   private int[] detourBudgets = new int[0];
   private long[] refusalExpiryNanos = new long[0];
   private long lastRefusalExpiryNanos;
@@ -48,17 +44,14 @@ final class DefaultRoutes extends DataComponent {
 
   void handleView(ShardTable previous) {
     ShardTable shards = cluster.getShards();
-    formerShards = cluster.getState().isMember() ? previous : ShardTable.EMPTY;
-    remoteNameExpiryNanos = Arrays.copyOf(remoteNameExpiryNanos, cluster.getView().getSlotCount());
-    refusalExpiryNanos = Arrays.copyOf(refusalExpiryNanos, remoteNameExpiryNanos.length);
-    detourBudgets = Arrays.copyOf(detourBudgets, remoteNameExpiryNanos.length);
+    refusalExpiryNanos = Arrays.copyOf(refusalExpiryNanos, cluster.getView().getSlotCount());
+    detourBudgets = Arrays.copyOf(detourBudgets, refusalExpiryNanos.length);
+    if (shards.equals(ShardTable.EMPTY) || previous.equals(ShardTable.EMPTY)) {
+      return;
+    }
     BitSet orphaned = new BitSet(0);
-    for (int shard : hasFormerShards() ? shards.listMovedShards(previous) : new int[0]) {
-      if (!shards.hasSameMember(previous.getPrimary(shard), previous)) {
-        orphaned.set(shard);
-      } else {
-        remoteNameExpiryNanos[shards.getPrimary(shard)] = time.getNowNanos() + GAIN_TIMEOUT_NANOS;
-      }
+    for (int shard : shards.listMovedShards(previous)) {
+      orphaned.set(shard, !shards.hasSameMember(previous.getPrimary(shard), previous));
     }
     if (!orphaned.isEmpty()) {
       orphanedShards = orphaned;
@@ -81,14 +74,16 @@ final class DefaultRoutes extends DataComponent {
         && !cluster.isUnresponsive(slot);
   }
 
-  /** Notes that a name in a shard of {@code primary} runs on another member. */
-  void noteRemoteName(int primary) {
-    addToBudget(primary, DETOURS_PER_REMOTE_NAME);
-  }
-
-  /** Notes that a backup has returned a message that was meant for {@code primary}. */
-  void noteNeedlessDetour(int primary) {
-    addToBudget(primary, -1);
+  /**
+   * Notes that {@code bouncerSlot} has returned a message and named {@code suggestedSlot} or -1.
+   */
+  void noteBounce(int shard, int suggestedSlot, int bouncerSlot) {
+    int host = getDefaultHost(shard);
+    if (suggestedSlot >= 0 && suggestedSlot != host) {
+      addToBudget(host, DETOURS_PER_REMOTE_NAME);
+    } else if (bouncerSlot != host && bouncerSlot == selectSlot(shard)) {
+      addToBudget(host, -1);
+    }
   }
 
   void noteRefusal(int slot) {
@@ -99,47 +94,39 @@ final class DefaultRoutes extends DataComponent {
   }
 
   int selectSlot(int shard) {
+    int host = getDefaultHost(shard);
     int primary = cluster.getShards().getPrimary(shard);
-    if (hasFormerShards()) {
-      int former = formerShards.getPrimary(shard);
-      if (cluster.getState().settledViewNumber() >= cluster.getView().getNumber()) {
-        formerShards = ShardTable.EMPTY;
-      } else if (former != primary && canKeepRoute(former)) {
-        return former; // The new primary may not have installed the view, and lacks the entries.
-      }
+    if (!isBehind(host) || !(cluster.isUnresponsive(host) || isDetourUseful(host))) {
+      return host;
     }
     return isBehind(primary) ? selectBackup(shard, primary) : primary;
   }
 
-  /** A name on a shedding primary pays for the detour, so there must be names that gain by it. */
+  private int getDefaultHost(int shard) {
+    ShardTransitions.Transition transition = cluster.getTransitions().find(shard);
+    return transition == null ? cluster.getShards().getPrimary(shard) : transition.formerSlot();
+  }
+
+  /** A name on a shedding host pays for the detour, so there must be names that gain by it. */
+  private boolean isDetourUseful(int host) {
+    return (detourBudgets[host] > 0 || cluster.getTransitions().isGaining(host, GAIN_TIMEOUT_NANOS))
+        && !cluster.isShedding(cluster.getSelfSlot());
+  }
+
   private int selectBackup(int shard, int primary) {
-    boolean isUnresponsive = cluster.isUnresponsive(primary);
-    if ((detourBudgets[primary] > 0 || time.getNowNanos() < remoteNameExpiryNanos[primary])
-        && !cluster.isShedding(cluster.getSelfSlot())) {
-      for (int rank = 0; rank < ShardTable.BACKUP_COUNT; rank++) {
-        int backup = cluster.getShards().findBackup(shard, rank);
-        if (backup >= 0 && !isBehind(backup)) {
-          return backup;
-        }
+    for (int rank = 0; rank < ShardTable.BACKUP_COUNT && isDetourUseful(primary); rank++) {
+      int backup = cluster.getShards().findBackup(shard, rank);
+      if (backup >= 0 && !isBehind(backup)) {
+        return backup;
       }
     }
-    int backup = isUnresponsive ? cluster.getShards().findBackup(shard) : -1;
+    int backup = cluster.isUnresponsive(primary) ? cluster.getShards().findBackup(shard) : -1;
     return backup < 0 || cluster.isUnresponsive(backup) ? primary : backup;
   }
 
   private void addToBudget(int slot, int count) {
     detourBudgets[slot] =
         Math.max(0, Math.min(detourBudgets[slot] + count, 2 * DETOURS_PER_REMOTE_NAME));
-  }
-
-  private boolean hasFormerShards() {
-    return !formerShards.equals(ShardTable.EMPTY);
-  }
-
-  private boolean canKeepRoute(int slot) {
-    return cluster.getShards().hasSameMember(slot, formerShards)
-        && !cluster.getView().isDraining(slot)
-        && !cluster.isUnresponsive(slot);
   }
 
   private boolean isBehind(int slot) {

@@ -185,13 +185,8 @@ final class RouteTable extends DataComponent {
   int reroute(ActorKey key, int suggestedSlot, int bouncerSlot) {
     int shard = ShardTable.getShard(key);
     int primary = cluster.getShards().getPrimary(shard);
-    if (suggestedSlot >= 0 && suggestedSlot != primary) {
-      defaults.noteRemoteName(primary);
-    }
+    defaults.noteBounce(shard, suggestedSlot, bouncerSlot);
     int defaultSlot = defaults.selectSlot(shard);
-    if (suggestedSlot < 0 && bouncerSlot == defaultSlot && bouncerSlot != primary) {
-      defaults.noteNeedlessDetour(primary);
-    }
     int slot = suggestedSlot;
     if (slot < 0 || isLeaving(slot)) {
       // A backup without a hint implies that the primary hosts the name, if any node does.
