@@ -18,8 +18,8 @@ final class Donor extends DataComponent {
   /** A donation looks at about this many actors, which takes under a millisecond. */
   private static final int SAMPLE_SIZE = 1_024;
 
-  /** How long after the last transition to a member its actors may still be on their way. */
-  private static final long ARRIVAL_NANOS = 2_000_000_000;
+  /** For this long, the smoothed load of a member understates the actors of its new shards. */
+  private static final long ARRIVAL_NANOS = 12_000_000_000L;
 
   /** One answer to a request for load. */
   private final class Donation {
@@ -97,13 +97,13 @@ final class Donor extends DataComponent {
     if (maxCost <= 0
         || !mover.canStartMoves()
         || cluster.getView().isStarting(slot)
-        || cluster.getTransitions().isGaining(slot, ARRIVAL_NANOS)) {
+        || cluster.getTransitions().isGaining(slot, 0)) {
       return Load.NONE;
     }
     List<? extends PlacedActor> sample = registrar.listSample(random.nextInt(), SAMPLE_SIZE);
     Donation donation = new Donation(slot, maxCost, maxIdleCount);
     donation.addGroups(sample, primary -> primary == slot);
-    if (donation.actorCount == 0) {
+    if (donation.actorCount == 0 && !cluster.getTransitions().isGaining(slot, ARRIVAL_NANOS)) {
       donation.addGroups(sample, primary -> primary != cluster.getSelfSlot());
       donation.addGroups(sample, primary -> true);
     }

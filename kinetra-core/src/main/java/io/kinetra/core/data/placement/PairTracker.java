@@ -26,7 +26,12 @@ final class PairTracker {
   private static final int MAX_EDGES_PER_ACTOR = 256;
   private static final int MIN_SAMPLES_PER_SECOND = 2_048;
   private static final int MAX_SAMPLES_PER_SECOND = 65_536;
-  private static final int SAMPLES_PER_ACTOR_SECOND = 2;
+  private static final int SAMPLES_PER_ACTOR_SECOND = 1;
+
+  /** After a failover, the restarted actors' messages are remote until their pairs are found. */
+  private static final int SAMPLES_PER_NEW_ACTOR = 32;
+
+  private static final double EXTRA_SAMPLING_NANOS = 1.5e9;
 
   /** A hash stays in the filter for about this many seconds. */
   private static final int FILTER_SECONDS = 4;
@@ -43,6 +48,8 @@ final class PairTracker {
 
   private int countdown = 1;
   private long sampledMessageCount;
+  private int lastActorCount;
+  private double extraSampleCount;
   private long lastMaintenanceNanos;
   private double dueDecayCount;
   private int decayIndex;
@@ -118,7 +125,15 @@ final class PairTracker {
             Math.min(
                 MAX_SAMPLES_PER_SECOND,
                 Math.max(MIN_SAMPLES_PER_SECOND, (long) SAMPLES_PER_ACTOR_SECOND * actorCount));
-    stride = 1 + (int) (sampledMessageCount * 1e9 / elapsedNanos / targetSampleRate);
+    extraSampleCount =
+        extraSampleCount * Math.max(0, 1 - elapsedNanos / EXTRA_SAMPLING_NANOS)
+            + SAMPLES_PER_NEW_ACTOR * Math.max(0, actorCount - lastActorCount);
+    lastActorCount = actorCount;
+    double sampleRate =
+        Math.min(
+            MAX_SAMPLES_PER_SECOND,
+            targetSampleRate + extraSampleCount * 1e9 / EXTRA_SAMPLING_NANOS);
+    stride = 1 + (int) (sampledMessageCount * 1e9 / elapsedNanos / sampleRate);
     sampledMessageCount = 0;
     dueDecayCount += tracked.size() * Math.min(1, (double) elapsedNanos / DECAY_INTERVAL_NANOS);
     for (; dueDecayCount >= 1 && !tracked.isEmpty(); dueDecayCount--) {
