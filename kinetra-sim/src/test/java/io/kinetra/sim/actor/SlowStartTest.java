@@ -132,6 +132,48 @@ class SlowStartTest {
   }
 
   @Test
+  void redirectsFewCallsWhileActorsFollowTheirShards() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 120).start()) {
+      List<ActorRef<Command, Long>> refs =
+          IntStream.range(0, 2_000)
+              .mapToObj(index -> ledger.onDemandKind.getRef("match-" + index))
+              .toList();
+      cluster.partition(IntStream.range(0, 80).toArray(), IntStream.range(80, 120).toArray());
+      cluster.runFor(Duration.ofSeconds(8));
+      refs.forEach(ref -> cluster.ask(79, ref, new Append(1)));
+      cluster.heal().runUntil("a rejoin", TIMEOUT, () -> getView(cluster).getMemberCount() == 120);
+
+      // No caller asks a name twice, so no route is cached.
+      List<Outcome<Long>> outcomes = new ArrayList<>();
+      for (int round = 0; round < 300; round++) {
+        List<ActorRef<Command, Long>> targets =
+            refs.subList(round % 20 * 100, round % 20 * 100 + 100);
+        cluster
+            .execute(
+                round / 20,
+                system -> targets.forEach(ref -> system.ask(ref, new Append(1), outcomes::add)))
+            .runFor(Duration.ofMillis(50));
+      }
+
+      assertThat(outcomes).hasSize(30_000).hasOnlyElementsOfType(Outcome.Ok.class);
+      assertThat(outcomes.subList(28_000, 30_000))
+          .filteredOn(next -> cluster.findNode(((Outcome.Ok<Long>) next).host()) >= 80)
+          .hasSizeGreaterThan(600);
+      assertThat(
+              IntStream.range(0, 15)
+                  .mapToLong(
+                      caller ->
+                          cluster
+                              .getProcess(caller)
+                              .getDataLoop()
+                              .getStatus()
+                              .routing()
+                              .bounceCount()))
+          .allMatch(count -> count < 100);
+    }
+  }
+
+  @Test
   void startsANewAddressSlowlyOnlyAfterTheClusterHasFormed() {
     try (SimulatedCluster cluster = ledger.createBuilder(1, 4).setSpareNodeCount(2).start()) {
       int earlySlot = runUntilMember(cluster.restart(4), 4);
