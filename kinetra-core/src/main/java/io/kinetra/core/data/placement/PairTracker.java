@@ -29,9 +29,9 @@ final class PairTracker {
   private static final int SAMPLES_PER_ACTOR_SECOND = 1;
 
   /** After a failover, the restarted actors' messages are remote until their pairs are found. */
-  private static final int SAMPLES_PER_NEW_ACTOR = 32;
+  private static final int SAMPLES_PER_NEW_ACTOR = 96;
 
-  private static final double EXTRA_SAMPLING_NANOS = 1.5e9;
+  private static final double EXTRA_SAMPLING_NANOS = 4e9;
 
   /** A hash stays in the filter for about this many seconds. */
   private static final int FILTER_SECONDS = 4;
