@@ -35,6 +35,7 @@ final class PeerGate {
   final AdmitShare share = new AdmitShare();
 
   private long episodeEndNanos;
+  private long lastRequestNanos;
   private double requestCredit;
   private double oneWayCredit;
   private int maxCost;
@@ -52,7 +53,8 @@ final class PeerGate {
   boolean tryAdmitRequest(
       long nowNanos, int level, int senderCount, int length, long flow, boolean isLinkQueued) {
     int cost = MESSAGE_COST + length;
-    long gapNanos = EPISODE_GAP_NANOS - Math.max(0, episodeEndNanos - nowNanos);
+    long gapNanos = Math.min(nowNanos - lastRequestNanos, EPISODE_GAP_NANOS);
+    lastRequestNanos = nowNanos;
     double minShare = Math.min(1, (double) gapNanos / MAX_REQUEST_INTERVAL_NANOS / senderCount);
     continueEpisode(nowNanos, cost, flow);
     leadingFlow = lead == 0 ? flow : leadingFlow;
