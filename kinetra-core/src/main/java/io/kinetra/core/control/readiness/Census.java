@@ -34,6 +34,7 @@ final class Census {
   private int pingCount;
   private long deadlineNanos = Durations.NEVER;
   private boolean isFailing = true;
+  private boolean isPadded;
 
   Census(Config config, PeerCycle peers) {
     this.peers = peers;
@@ -45,6 +46,11 @@ final class Census {
     return isFailing;
   }
 
+  /** Makes the pings of a small census full-size, until one passes. */
+  void padPings() {
+    isPadded = true;
+  }
+
   /** Starts a census unless one runs. */
   void start(long nowNanos) {
     deadlineNanos =
@@ -54,6 +60,7 @@ final class Census {
   /** Ends any census with the result {@code hasFailed}. */
   void finish(boolean hasFailed) {
     isFailing = hasFailed;
+    isPadded &= hasFailed;
     pingedPeers.clear();
     pingedPeers.trim();
     answeredPeers.clear();
@@ -91,7 +98,8 @@ final class Census {
     }
     deadlineNanos = nowNanos + tickNanos;
     // A large census first waits for the view that usually makes it needless.
-    long sampleTickCount = timeoutTickCount / (peerCount > PINGS_PER_PEER * MIN_BATCH_SIZE ? 1 : 2);
+    boolean isLarge = peerCount > PINGS_PER_PEER * MIN_BATCH_SIZE;
+    long sampleTickCount = timeoutTickCount / (isLarge ? 1 : 2);
     boolean isSample = tickCount++ < sampleTickCount && !isFailing;
     int maxPingCount =
         pingCount
@@ -106,7 +114,7 @@ final class Census {
       pingedPeers.add(peer);
       if (!answeredPeers.contains(peer)) {
         pingCount++;
-        peers.send(peer, new PathProbe(PathProbe.CENSUS_NUMBER, /* isPadded= */ false));
+        peers.send(peer, new PathProbe(PathProbe.CENSUS_NUMBER, isPadded && !isLarge));
       }
     }
   }

@@ -54,6 +54,7 @@ final class PathTest {
   private long lastTrialNanos = Durations.DISTANT_PAST;
   private long lastPassNanos;
   private long deadlineNanos;
+  private boolean isFullSizeLost;
 
   PathTest(Config config, PeerCycle peers) {
     this.peers = peers;
@@ -79,6 +80,11 @@ final class PathTest {
     return lastPassNanos;
   }
 
+  /** Returns whether the last answered trial lacks the answer to its full-size probe. */
+  boolean isFullSizeLost() {
+    return isFullSizeLost;
+  }
+
   /** Starts a check within a round. */
   void requestCheck() {
     deadlineNanos = Math.min(deadlineNanos, lastTrialNanos + roundNanos);
@@ -92,6 +98,7 @@ final class PathTest {
     } else if (trial.ackMask() != BOTH_ACKS) {
       int ackMask = trial.ackMask() | (ack.isPadded() ? 2 : 1);
       trials.put(ack.number(), new Trial(trial.startNanos(), ackMask));
+      isFullSizeLost = ackMask == 1;
       lastPassNanos = ackMask == BOTH_ACKS ? nowNanos : lastPassNanos;
       sum.add(ackMask == BOTH_ACKS ? -passCredit : 0);
     }

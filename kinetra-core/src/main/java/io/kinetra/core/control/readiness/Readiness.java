@@ -13,6 +13,7 @@ import io.kinetra.core.model.View;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.PathMessages.PathProbe;
 import io.kinetra.core.wire.PathMessages.PathProbeAck;
+import it.unimi.dsi.fastutil.objects.ObjectSet;
 import java.util.List;
 
 /**
@@ -217,6 +218,9 @@ public final class Readiness {
     } else if (hasLoss || census.isFailing()) {
       census.start(nowNanos);
     }
+    if (peers.isMember() && paths.isFullSizeLost()) {
+      census.padPings();
+    }
     paths.poll(nowNanos);
     census.poll(nowNanos);
     Impairment verdict = findImpairment(nowNanos);
@@ -246,6 +250,11 @@ public final class Readiness {
       return Impairment.DATA_LOOP;
     }
     if (!peers.isMember() || mayJoin()) {
+      return Impairment.NONE;
+    }
+    // The older of two members is a quorum by itself, so a bad path counts against the other.
+    if (context.config().getSplitPolicy().hasOneHistory()
+        && peers.formsQuorumWith(ObjectSet.of())) {
       return Impairment.NONE;
     }
     return paths.isFailing() ? Impairment.PATHS : Impairment.REACH;
