@@ -4,8 +4,7 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.ControlMessage;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -22,9 +21,8 @@ public final class Broadcast {
   private final Messenger messenger;
   private ObjectLinkedOpenHashSet<NodeAddress> pendingAddresses = new ObjectLinkedOpenHashSet<>(0);
   private @Nullable ControlMessage message;
-  private List<byte[]> datagrams = new ArrayList<>();
-  private NodeAddress[] roundAddresses = new NodeAddress[0];
-  private int roundIndex;
+  private List<byte[]> datagrams = List.of();
+  private final ArrayDeque<NodeAddress> roundAddresses = new ArrayDeque<>(0);
   private int roundLimit;
   private int remainingRoundCount;
   private long retryNanos;
@@ -66,7 +64,7 @@ public final class Broadcast {
 
   /** Stops sending to {@code address}, and returns whether it was pending. */
   public boolean acknowledge(NodeAddress address) {
-    return message != null && pendingAddresses.remove(address);
+    return pendingAddresses.remove(address);
   }
 
   public boolean isAcknowledged() {
@@ -74,31 +72,22 @@ public final class Broadcast {
   }
 
   public void stop() {
-    if (message != null) {
-      message = null;
-      pendingAddresses = new ObjectLinkedOpenHashSet<>(0);
-      datagrams = new ArrayList<>();
-      roundAddresses = new NodeAddress[0];
-      roundIndex = 0;
-      deadlineNanos = Durations.NEVER;
-    }
+    pendingAddresses = new ObjectLinkedOpenHashSet<>(0);
+    roundAddresses.clear();
+    deadlineNanos = Durations.NEVER;
   }
 
   public void poll(long nowNanos) {
     if (nowNanos < deadlineNanos || message == null) {
       return;
     }
-    if (roundIndex == roundAddresses.length) {
+    if (roundAddresses.isEmpty()) {
       datagrams = messenger.encode(message);
-      roundAddresses =
-          Arrays.copyOf(
-              pendingAddresses.toArray(new NodeAddress[0]),
-              Math.min(roundLimit, pendingAddresses.size()));
+      pendingAddresses.stream().limit(roundLimit).forEach(roundAddresses::add);
       roundLimit = UNLIMITED;
-      roundIndex = 0;
     }
-    for (; roundIndex < roundAddresses.length; roundIndex++) {
-      NodeAddress address = roundAddresses[roundIndex];
+    for (; !roundAddresses.isEmpty(); roundAddresses.remove()) {
+      NodeAddress address = roundAddresses.element();
       if (pendingAddresses.contains(address)
           && !messenger.trySendPaced(nowNanos, address, datagrams)) {
         deadlineNanos = messenger.getPacingDeadlineNanos();

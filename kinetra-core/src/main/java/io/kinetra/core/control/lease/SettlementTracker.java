@@ -5,6 +5,8 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.wire.LeaseMessages.ViewSettled;
+import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
@@ -25,8 +27,10 @@ final class SettlementTracker {
   private final int[] pendingCounts;
 
   private final int[] settledViewNumbers;
-  private int minViewNumber = NO_REPORT;
-  private int membersAtMinimumCount;
+
+  /** The number of members whose last report has each view number. */
+  private final Int2IntSortedMap memberCounts = new Int2IntAVLTreeMap();
+
   private boolean isAnnouncementDue;
 
   SettlementTracker(LeaseSender sender, Lease lease, int[] settledViewNumbers) {
@@ -38,7 +42,7 @@ final class SettlementTracker {
     Arrays.fill(completions, new ViewCompletion(NO_REPORT));
     pendingCounts = new int[view.getSlotCount()];
     this.settledViewNumbers = Arrays.copyOf(settledViewNumbers, view.getSlotCount());
-    membersAtMinimumCount = view.getMemberCount();
+    memberCounts.put(NO_REPORT, view.getMemberCount());
   }
 
   /** Returns the tracker for the next view, in which all members must report again. */
@@ -54,11 +58,11 @@ final class SettlementTracker {
     completions[slot] = completion;
     addToPendingCounts(completion, 1);
     addToPendingCounts(previous, -1);
-    if (previous.viewNumber() == minViewNumber
-        && completion.viewNumber() > minViewNumber
-        && --membersAtMinimumCount == 0) {
-      recomputeMinimum();
-      isAnnouncementDue = true;
+    int minViewNumber = memberCounts.firstIntKey();
+    memberCounts.mergeInt(completion.viewNumber(), 1, Math::addExact);
+    if (memberCounts.mergeInt(previous.viewNumber(), -1, Math::addExact) == 0) {
+      memberCounts.remove(previous.viewNumber());
+      isAnnouncementDue |= previous.viewNumber() == minViewNumber;
     }
     announceIfDue();
   }
@@ -94,22 +98,12 @@ final class SettlementTracker {
       return;
     }
     isAnnouncementDue = false;
+    int minViewNumber = memberCounts.firstIntKey();
     IntPredicate isNewlySettled =
         slot -> pendingCounts[slot] == 0 && settledViewNumbers[slot] < minViewNumber;
     announcement.start(
         new ViewSettled(view.getRef(), minViewNumber), view, isNewlySettled.and(sender::isPeer), 1);
     view.listSlots(isNewlySettled).forEach(slot -> settledViewNumbers[slot] = minViewNumber);
     lease.recordSettledView(settledViewNumbers[sender.selfSlot]);
-  }
-
-  private void recomputeMinimum() {
-    minViewNumber = Integer.MAX_VALUE;
-    for (int slot = 0; slot < view.getSlotCount(); slot++) {
-      int viewNumber = completions[slot].viewNumber();
-      if (view.isOccupied(slot) && viewNumber <= minViewNumber) {
-        membersAtMinimumCount = viewNumber < minViewNumber ? 1 : membersAtMinimumCount + 1;
-        minViewNumber = viewNumber;
-      }
-    }
   }
 }

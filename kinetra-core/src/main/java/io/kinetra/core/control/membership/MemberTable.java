@@ -19,7 +19,6 @@ import it.unimi.dsi.fastutil.ints.IntSets;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectSet;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class MemberTable {
   /** The number of consecutive slots that share one anti-entropy digest. */
   static final int BUCKET_SIZE = 32;
-
-  private static final List<MemberStatus> STATUSES =
-      List.of(MemberStatus.LEFT, MemberStatus.ALIVE, MemberStatus.SUSPECT, MemberStatus.DEAD);
-  private static final byte VACANT = 0;
-  private static final byte ALIVE = 1;
-  private static final byte SUSPECT = 2;
-  private static final byte DEAD = 3;
 
   private final EventSink events;
   private final Int2IntOpenHashMap deadRefutations = new Int2IntOpenHashMap();
@@ -53,7 +45,7 @@ public final class MemberTable {
 
   private View view = View.EMPTY;
   private int selfSlot = -1;
-  private byte[] statuses = new byte[0];
+  private MemberStatus[] statuses = new MemberStatus[0];
   private int[] refutations = new int[0];
   private IntList occupiedSlots = IntList.of();
   private int selfRank;
@@ -97,10 +89,9 @@ public final class MemberTable {
       MemberStatus status,
       MemberCause cause,
       int reporterSlot) {
-    byte code = (byte) STATUSES.indexOf(status);
-    if (statuses[slot] == VACANT
+    if (!view.isOccupied(slot)
         || refutation < refutations[slot]
-        || (refutation == refutations[slot] && code <= statuses[slot])) {
+        || (refutation == refutations[slot] && status.compareTo(statuses[slot]) <= 0)) {
       throw new IllegalStateException(
           ("slot="
                   + slot
@@ -111,7 +102,7 @@ public final class MemberTable {
               + (" cannot change to refutation=" + refutation + " and status=" + status));
     }
     verifiedSlots.remove(slot);
-    store(slot, refutation, code);
+    store(slot, refutation, status);
     report(nowNanos, slot, status, cause, reporterSlot);
   }
 
@@ -141,15 +132,15 @@ public final class MemberTable {
   }
 
   public MemberStatus getStatus(int slot) {
-    return STATUSES.get(slot >= 0 && slot < statuses.length ? statuses[slot] : VACANT);
+    return view.isOccupied(slot) ? statuses[slot] : MemberStatus.LEFT;
   }
 
   boolean isAlive(int slot) {
-    return statuses[slot] == ALIVE;
+    return statuses[slot] == MemberStatus.ALIVE;
   }
 
   boolean isDead(int slot) {
-    return statuses[slot] == DEAD;
+    return statuses[slot] == MemberStatus.DEAD;
   }
 
   /** Returns whether this node is a member of the view. */
@@ -242,7 +233,8 @@ public final class MemberTable {
 
   /** Returns whether {@code slot} differs from what a view alone implies: alive at refutation 0. */
   boolean isModified(int slot) {
-    return slot < statuses.length && (refutations[slot] != 0 || statuses[slot] >= SUSPECT);
+    return slot < statuses.length
+        && (refutations[slot] != 0 || statuses[slot] == MemberStatus.SUSPECT || isDead(slot));
   }
 
   private IntList findChangedSlots(View next) {
@@ -259,14 +251,14 @@ public final class MemberTable {
   }
 
   private void removeMember(long nowNanos, int slot, boolean hasLeft) {
-    if (statuses[slot] != DEAD) {
+    if (statuses[slot] != MemberStatus.DEAD) {
       report(nowNanos, slot, hasLeft ? MemberStatus.LEFT : MemberStatus.DEAD, MemberCause.VIEW, -1);
     }
     removedRefutations.putAndMoveToLast(hashMember(slot), refutations[slot]);
     if (removedRefutations.size() > View.MAX_SLOT_COUNT) {
       removedRefutations.removeFirstInt();
     }
-    store(slot, 0, VACANT);
+    store(slot, 0, MemberStatus.LEFT);
     verifiedSlots.remove(slot);
     if (deadRefutations.containsKey(slot)) {
       deadRefutations.remove(slot);
@@ -277,9 +269,9 @@ public final class MemberTable {
   private void addMember(long nowNanos, int slot) {
     int removedRefutation = removedRefutations.getOrDefault(hashMember(slot), -1);
     if (slot != selfSlot && removedRefutation >= 0) {
-      store(slot, removedRefutation, DEAD);
+      store(slot, removedRefutation, MemberStatus.DEAD);
     } else {
-      store(slot, 0, ALIVE);
+      store(slot, 0, MemberStatus.ALIVE);
       report(nowNanos, slot, MemberStatus.ALIVE, MemberCause.VIEW, -1);
     }
   }
@@ -293,18 +285,21 @@ public final class MemberTable {
     }
   }
 
-  private void store(int slot, int refutation, byte status) {
-    if (status == DEAD ? deadSlots.add(slot) : statuses[slot] == DEAD && deadSlots.remove(slot)) {
+  private void store(int slot, int refutation, MemberStatus status) {
+    if (status == MemberStatus.DEAD
+        ? deadSlots.add(slot)
+        : statuses[slot] == MemberStatus.DEAD && deadSlots.remove(slot)) {
       deadSlotsSnapshot = null;
     }
     int previousHash = hashEntry(slot);
-    aliveCount += (status == ALIVE ? 1 : 0) - (statuses[slot] == ALIVE ? 1 : 0);
+    aliveCount +=
+        (status == MemberStatus.ALIVE ? 1 : 0) - (statuses[slot] == MemberStatus.ALIVE ? 1 : 0);
     statuses[slot] = status;
     refutations[slot] = refutation;
     int hashChange = previousHash ^ hashEntry(slot);
     bucketDigests[slot / BUCKET_SIZE] ^= hashChange;
     digest ^= hashChange;
-    if (status == DEAD) {
+    if (status == MemberStatus.DEAD) {
       deadRefutations.put(slot, refutation);
       deadSnapshot = null;
     }
@@ -314,7 +309,7 @@ public final class MemberTable {
     if (!isModified(slot)) {
       return 0;
     }
-    long state = 2L * refutations[slot] + (statuses[slot] >= SUSPECT ? 1 : 0);
+    long state = 2L * refutations[slot] + (isAlive(slot) ? 0 : 1);
     return (int) SeededRandom.deriveSeed(hashMember(slot), state);
   }
 
