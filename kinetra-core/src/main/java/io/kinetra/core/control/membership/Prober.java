@@ -24,8 +24,13 @@ import org.jspecify.annotations.Nullable;
  * <p>This class alone marks a member of the view dead, and only when a probe of its own expires. A
  * report from another node starts a probe and can shorten it to the minimum, never further.
  *
- * <p>One budget limits the probes that start in a tick, besides the round's: reports first, then
- * earlier verdicts, then the sweep. No tick runs while nothing is outstanding.
+ * <p>Each silent member adds a fixed number of visits to the <em>sweep</em>. That branching process
+ * dies out when few members are lost, and covers all of them within a few probe timeouts when many
+ * are, with no threshold in between. The visits cycle through the slots, so a mass failure ends
+ * with a pass that finds the members that failed just after their first visit.
+ *
+ * <p>A budget limits the probes that start in a tick, besides the round's: reports first, then the
+ * sweep. No tick runs while nothing is outstanding.
  */
 final class Prober {
   /** The nonce of a ping or ack that belongs to no probe. */
@@ -54,7 +59,7 @@ final class Prober {
   private final EventSink events;
   private final SeededRandom random;
   private final ProbeTimeline timeline;
-  private final Sweep sweep;
+  private final SlotCycle sweepOrder;
   private final long tickNanos;
   private final int helperCount;
   private final int sweepFactor;
@@ -62,6 +67,7 @@ final class Prober {
   private final boolean isVerifying;
   private final Int2ObjectLinkedOpenHashMap<Probe> probes = new Int2ObjectLinkedOpenHashMap<>(4);
   private final List<MemberEntry> indirectTargets = new ArrayList<>();
+  private int sweepVisitCount;
   private long tick;
   private long nextTickNanos;
   private int lastSuccessfulHelper = -1;
@@ -85,7 +91,7 @@ final class Prober {
     this.events = events;
     this.random = random;
     timeline = new ProbeTimeline(config);
-    sweep = new Sweep(random);
+    sweepOrder = new SlotCycle(random);
     tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
     helperCount = config.get(MembershipConfig.INDIRECT_PROBE_COUNT);
     sweepFactor = config.get(MembershipConfig.SWEEP_FACTOR);
@@ -93,9 +99,11 @@ final class Prober {
     isVerifying = config.get(MembershipConfig.VERIFY_SUSPICIONS);
   }
 
-  /** Returns the outstanding probe of {@code slot}; a new one waits for a tick and the budget. */
+  /**
+   * Returns the outstanding probe of {@code slot}; if it has yet to start, it is the next to do so.
+   */
   Probe startProbe(int slot, Trigger trigger) {
-    Probe probe = probes.get(slot);
+    Probe probe = probes.getAndMoveToFirst(slot);
     if (probe == null) {
       probe = new Probe(slot, trigger);
       probes.putAndMoveToFirst(slot, probe);
@@ -123,7 +131,7 @@ final class Prober {
   /** Discards all evidence in progress, and starts anew for each member that could refute. */
   void restart() {
     probes.clear();
-    sweep.stop();
+    sweepVisitCount = 0;
     table.clearVerifiedSlots();
     for (int slot = 0; slot < table.getView().getSlotCount(); slot++) {
       if (table.isPeer(slot) && !table.isAlive(slot) && (table.hasSelf() || !table.isDead(slot))) {
@@ -145,7 +153,7 @@ final class Prober {
   }
 
   void extendSweep(int visitCount) {
-    sweep.extend(visitCount, table.getView().getSlotCount());
+    sweepVisitCount = Math.min(sweepVisitCount + visitCount, table.getView().getSlotCount());
   }
 
   /** Records that a timer fired late, so acks may have been dropped by a full receive buffer. */
@@ -163,14 +171,11 @@ final class Prober {
 
   /** Handles an ack from {@code slot}; {@code helperSlot} is -1 if it came directly. */
   void handleAck(long nowNanos, int slot, long nonce, int helperSlot) {
-    updateHealth(slot, nonce, /* isDirect= */ helperSlot < 0);
-    Probe probe = probes.get(slot);
-    if (probe != null && isAnswer(slot, nonce)) {
-      completeProbe(nowNanos, slot, probe, helperSlot);
+    Probe probe = isAnswer(slot, nonce) ? probes.get(slot) : null;
+    updateHealth(slot, probe, nonce, /* isDirect= */ helperSlot < 0);
+    if (probe == null) {
+      return;
     }
-  }
-
-  private void completeProbe(long nowNanos, int slot, Probe probe, int helperSlot) {
     if (helperSlot >= 0 && probe.age > 1) {
       lastSuccessfulHelper = helperSlot;
     }
@@ -186,9 +191,8 @@ final class Prober {
     }
   }
 
-  private void updateHealth(int slot, long nonce, boolean isDirect) {
+  private void updateHealth(int slot, @Nullable Probe probe, long nonce, boolean isDirect) {
     boolean isLate = nonce != NO_NONCE && !timeline.isTimely(tick - nonce);
-    Probe probe = isAnswer(slot, nonce) ? probes.get(slot) : null;
     // A slow peer answers every ping of a probe late, which is still only one symptom.
     if (isLate && isDirect && (probe != null || !table.isAlive(slot))) {
       health.raiseScore(1);
@@ -227,7 +231,7 @@ final class Prober {
   }
 
   long getDeadlineNanos() {
-    boolean isIdle = probes.isEmpty() && !sweep.isActive();
+    boolean isIdle = probes.isEmpty() && sweepVisitCount == 0;
     return isIdle ? Long.MAX_VALUE : nextTickNanos;
   }
 
@@ -253,8 +257,8 @@ final class Prober {
         iterator.remove();
       }
     }
-    while (budget > 0 && sweep.isActive()) {
-      int slot = sweep.takeSlot(table.getView().getSlotCount());
+    for (; budget > 0 && sweepVisitCount > 0; sweepVisitCount--) {
+      int slot = sweepOrder.takeSlot(table.getView().getSlotCount());
       if (table.isPeer(slot) && !table.isDead(slot) && !probes.containsKey(slot)) {
         budget -= advanceProbe(nowNanos, startProbe(slot, Trigger.SWEEP)) ? 1 : 0;
       }
