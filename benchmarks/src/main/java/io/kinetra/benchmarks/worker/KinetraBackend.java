@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * derives its codecs and calls {@code getRef} for each request.
  */
 final class KinetraBackend implements Backend {
+  /** Exceeds the time between two steps of a node's slow start. */
+  private static final long STABLE_VIEW_MILLIS = 3_000;
+
   private static final Codec<Request> REQUEST_CODEC =
       Codecs.of(
           (request, writer) ->
@@ -137,6 +140,11 @@ final class KinetraBackend implements Backend {
     }
     while (!node.isReady() || node.getStatus().members().size() < settings.ports().size()) {
       Thread.sleep(100);
+    }
+    // Actors that start before every node has its shards would stay on the first nodes.
+    for (int viewNumber = 0; viewNumber != node.getStatus().viewNumber(); ) {
+      viewNumber = node.getStatus().viewNumber();
+      Thread.sleep(STABLE_VIEW_MILLIS);
     }
   }
 
