@@ -92,7 +92,7 @@ public final class DataLoop implements Loop {
     advanceTime(nowNanos);
     links.handleDatagram(time.getNowNanos(), source, buffer, offset, length);
     inbound.flush();
-    actors.runFastTurns();
+    actors.scheduler.runFastTurns();
   }
 
   /** Installs the next snapshot of the control loop. */
@@ -113,7 +113,7 @@ public final class DataLoop implements Loop {
   /** Takes back a turn that {@link ExecutorDriver#startTurn} passed to another thread. */
   public void handleTurn(long nowNanos, Turn turn) {
     advanceTime(nowNanos);
-    actors.handleTurn(turn);
+    actors.scheduler.handleTurn(turn);
   }
 
   /**
@@ -121,7 +121,7 @@ public final class DataLoop implements Loop {
    * ExecutorDriver#runInline}.
    */
   public void handleTakeover(long nowNanos) {
-    actors.handleTakeover();
+    actors.scheduler.handleTakeover();
     advanceTime(nowNanos);
   }
 

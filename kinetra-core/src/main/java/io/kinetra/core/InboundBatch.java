@@ -69,7 +69,7 @@ final class InboundBatch {
   }
 
   private void prefetch() {
-    ActorPrefetcher prefetcher = actors.getPrefetcher();
+    ActorPrefetcher prefetcher = actors.prefetcher;
     int sum = 0;
     for (int index = 0; index < count; index++) {
       if (messages[index] instanceof Envelope envelope) {

@@ -11,25 +11,26 @@ public abstract class Input {
   /** The memory that an input takes beyond its payload, roughly. */
   static final int OVERHEAD_BYTES = 192;
 
-  /** When the input was put into a mailbox. */
-  long queuedNanos;
+  /** Since when the input has waited on this node. */
+  public long queuedNanos;
 
   /** The next input of that mailbox. */
   @Nullable Input next;
 
   /** The memory that this input holds while it waits. */
-  final int size;
+  public final int size;
 
   Input(byte @Nullable [] payload) {
     size = OVERHEAD_BYTES + (payload == null ? 0 : payload.length);
   }
 
-  public final long getQueuedNanos() {
-    return queuedNanos;
-  }
-
-  public final int getSize() {
-    return size;
+  /**
+   * Returns whether somebody may wait for this input: it is no one-way message, update or timer.
+   */
+  public final boolean isAwaited() {
+    return this instanceof Message message
+        ? message.isRequest()
+        : !(this instanceof Expiry || this instanceof Update);
   }
 
   /** Returns whether this input is never in a mailbox, because it goes before all others. */

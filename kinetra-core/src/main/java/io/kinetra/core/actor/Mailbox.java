@@ -33,8 +33,7 @@ public class Mailbox {
     return (isGateClosed ? ungatedCount : count) > 0;
   }
 
-  public final void add(Input input, long nowNanos) {
-    input.queuedNanos = nowNanos;
+  public final void add(Input input) {
     if (tail == null) {
       head = input;
     } else {
@@ -44,18 +43,8 @@ public class Mailbox {
     updateCounts(input, 1);
   }
 
-  /**
-   * Returns whether somebody may wait for the first input: it is no one-way message, update or
-   * timer.
-   */
   public final boolean isFirstAwaited() {
-    return head instanceof Input.Message message
-        ? message.isRequest()
-        : !(head instanceof Input.Expiry || head instanceof Input.Update);
-  }
-
-  public final boolean isFirstRequest() {
-    return head instanceof Input.Message message && message.isRequest();
+    return head == null || head.isAwaited();
   }
 
   /** Removes the messages and passes each to {@code consumer}. */
@@ -69,14 +58,13 @@ public class Mailbox {
       if (input instanceof Input.Message message && filter.test(message)) {
         consumer.accept(input);
       } else {
-        add(input, input.queuedNanos);
+        add(input);
       }
     }
   }
 
   /** Adds an input before all others, such as one that was taken and not handled. */
-  public final void addFirst(Input input, long queuedNanos) {
-    input.queuedNanos = queuedNanos;
+  public final void addFirst(Input input) {
     input.next = head;
     head = input;
     tail = tail == null ? input : tail;

@@ -23,10 +23,12 @@ class MailboxTest {
               ? new Input.Stop(StopReason.FINISHED, null)
               : new Input.Message(new byte[random.nextInt(50)], false);
       if (choice < 40) {
-        mailbox.add(input, step);
+        input.queuedNanos = step;
+        mailbox.add(input);
         expected.add(input);
       } else if (choice < 50) {
-        mailbox.addFirst(input, step);
+        input.queuedNanos = step;
+        mailbox.addFirst(input);
         expected.add(0, input);
       } else if (choice < 51) {
         mailbox.removeMessages(expected::remove);
@@ -43,9 +45,9 @@ class MailboxTest {
       }
       assertThat(mailbox.getCount()).isEqualTo(expected.size());
       assertThat(mailbox.getByteCount())
-          .isEqualTo(expected.stream().mapToLong(Input::getSize).sum());
+          .isEqualTo(expected.stream().mapToLong(queued -> queued.size).sum());
       assertThat(mailbox.getDelayNanos(step))
-          .isEqualTo(expected.isEmpty() ? 0 : step - expected.get(0).getQueuedNanos());
+          .isEqualTo(expected.isEmpty() ? 0 : step - expected.get(0).queuedNanos);
     }
   }
 }

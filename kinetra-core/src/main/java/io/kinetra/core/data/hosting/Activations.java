@@ -189,7 +189,7 @@ final class Activations extends DataComponent {
       for (Input input = mailbox.poll(false); input != null; input = mailbox.poll(false)) {
         mailboxes.release(actor, input);
         if (input instanceof Delivery message) {
-          messages.add(message.toBuffered(cluster.getState(), message.getQueuedNanos()));
+          messages.add(message.toBuffered(cluster.getState(), message.queuedNanos));
         }
       }
     }

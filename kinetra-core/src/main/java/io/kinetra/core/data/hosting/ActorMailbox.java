@@ -65,8 +65,14 @@ final class ActorMailbox extends Mailbox {
     return getCount() * steadyCostNanos;
   }
 
-  /** Accounts for a turn whose inputs took {@code costNanos} each. */
-  void addCostSample(long costNanos) {
+  /** Takes the gate and the handler time from a turn that has ended. */
+  void observeTurn(Turn ended) {
+    isGateClosed = actor.activation.isHoldingMessages();
+    long costNanos =
+        ended.getHandledCount() == 0
+            ? steadyCostNanos
+            : ended.getHandlerNanos() / ended.getHandledCount();
+
     long maxNanos = MAX_SAMPLE_RATIO * Math.max(steadyCostNanos, INITIAL_COST_NANOS);
     steadyCostNanos += (Math.min(costNanos, maxNanos) - steadyCostNanos) >> COST_WEIGHT_SHIFT;
   }

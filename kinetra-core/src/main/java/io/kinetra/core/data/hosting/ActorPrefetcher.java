@@ -64,6 +64,16 @@ public final class ActorPrefetcher {
     checksum += sum;
   }
 
+  /** Loads the leading actors of {@code batch}. */
+  void prefetchBatch(InputBatch batch) {
+    int sum = 0;
+    for (int position = 0; position < Math.min(batch.count, BATCH_SIZE); position++) {
+      HostedActor actor = batch.getActor(position);
+      sum += actor == null ? 0 : actor.activation.prefetchActor();
+    }
+    checksum += sum;
+  }
+
   /** Loads the routes and the local targets of the outputs from {@code firstIndex} on. */
   void prefetchTargets(List<Output> outputs, int firstIndex) {
     int endIndex = cluster.isLeased() ? Math.min(outputs.size(), firstIndex + BATCH_SIZE) : 0;

@@ -4,14 +4,12 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.DeadLetter;
-import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.Input;
-import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataComponent;
@@ -40,7 +38,6 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Connects the parts that host the actors of one node. It runs actors only while it is leased. */
 public final class ActorRuntime extends DataComponent {
@@ -53,7 +50,8 @@ public final class ActorRuntime extends DataComponent {
   private final Mailboxes mailboxes;
   private final Quarantine quarantine;
   private final Admission admission;
-  private final Scheduler scheduler;
+  public final Scheduler scheduler;
+  public final ActorPrefetcher prefetcher;
   private final Effects effects;
   private final Watches watches;
   private final Subscriptions subscriptions;
@@ -77,7 +75,7 @@ public final class ActorRuntime extends DataComponent {
       TransferQueue transfers) {
     super(context);
     ExecutorEnvironment environment = createEnvironment(identity, config, driver);
-    Callbacks callbacks = new Callbacks();
+
     this.catalog = catalog;
     storeInspector = new StoreInspector(output);
     registrar = new Registrar<>(context, transfers);
@@ -86,16 +84,12 @@ public final class ActorRuntime extends DataComponent {
     mailboxes = new Mailboxes(context);
     quarantine = new Quarantine(context);
     admission = new Admission(context, mailboxes, quarantine);
-    ActorPrefetcher prefetcher = new ActorPrefetcher(cluster, router, registrar);
-    scheduler =
-        new Scheduler(context, driver, environment, mailboxes, admission, prefetcher, callbacks);
+    prefetcher = new ActorPrefetcher(cluster, router, registrar);
     effects = new Effects(context, catalog, environment.nodeAddress());
     watches = new Watches(context, router, mailboxes, admission);
     subscriptions = new Subscriptions(context, responder);
 
-    kinds =
-        new HostedKinds(
-            cluster, registrar, mailboxes, admission, effects, scheduler.getSerialExecutor());
+    kinds = new HostedKinds(cluster, registrar, mailboxes, admission, effects);
     for (ActorKind<?, ?> kind : catalog.getKinds()) {
       kinds.add(new HostedKind(kind, catalog.findStateSchema(kind), this));
     }
@@ -132,6 +126,7 @@ public final class ActorRuntime extends DataComponent {
             watches,
             subscriptions,
             moves.policy);
+    scheduler = new Scheduler(context, driver, environment, mailboxes, admission, outputs, this);
     router.setLocalReceiver(deliveries);
     addDeadLetterHandlers(catalog.getDeadLetterHandlers());
   }
@@ -191,14 +186,6 @@ public final class ActorRuntime extends DataComponent {
 
   public void handleEffectResult(long effectId, EffectResult result) {
     effects.handleResult(effectId, result);
-  }
-
-  public void handleTurn(Turn turn) {
-    scheduler.handleTurn(turn);
-  }
-
-  public void handleTakeover() {
-    scheduler.handleTakeover();
   }
 
   /** Fails the actor whose {@code turn} does not end, and quarantines its name. */
@@ -263,10 +250,6 @@ public final class ActorRuntime extends DataComponent {
     scheduler.poll();
   }
 
-  public void runFastTurns() {
-    scheduler.runFastTurns();
-  }
-
   /** Advances moves and stops. */
   public void poll() {
     moves.poll();
@@ -329,10 +312,6 @@ public final class ActorRuntime extends DataComponent {
     }
   }
 
-  public ActorPrefetcher getPrefetcher() {
-    return scheduler.prefetcher;
-  }
-
   void scheduleStopHandler(HostedActor actor) {
 
     var handler = catalog.findStopHandler(actor.getKindName());
@@ -346,29 +325,6 @@ public final class ActorRuntime extends DataComponent {
     if (isRunning && !hasRunStartTasks) {
       hasRunStartTasks = true;
       catalog.getStartTasks().forEach(scheduler::execute);
-    }
-  }
-
-  /** The calls from parts that are created before those that handle them. */
-  private final class Callbacks implements Scheduler.Listener {
-    @Override
-    public void checkLease() {
-      ActorRuntime.this.checkLease();
-    }
-
-    @Override
-    public boolean release(@Nullable HostedActor source, Output output) {
-      return outputs.release(source, output);
-    }
-
-    @Override
-    public void reject(Delivery request, Outcome<?> outcome) {
-      outputs.reject(request, outcome);
-    }
-
-    @Override
-    public void onLateTurn(HostedActor actor) {
-      activations.refuseMessages(actor, DeadLetters.LEASE_LOST);
     }
   }
 }

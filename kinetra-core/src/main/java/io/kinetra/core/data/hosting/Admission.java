@@ -76,7 +76,7 @@ final class Admission extends DataComponent {
 
   /** Returns whether {@code request} has waited so long that a refusal serves its caller better. */
   boolean isExpired(Delivery request) {
-    long waitNanos = time.getNowNanos() - request.getQueuedNanos();
+    long waitNanos = time.getNowNanos() - request.queuedNanos;
     return waitNanos > maxDelayNanos && waitNanos > request.getTimeoutNanos() / 2;
   }
 

@@ -40,7 +40,7 @@ final class HostedKind {
 
   void addInput(Input input, long startNanos, long endNanos) {
     if (input instanceof Delivery) {
-      mailboxDelays.add(startNanos - input.getQueuedNanos());
+      mailboxDelays.add(startNanos - input.queuedNanos);
       handlerTimes.add(endNanos - startNanos);
     } else if (input instanceof Input.Expiry expiry && expiry.timer.getPeriodNanos() != 0) {
       tickLateness.add(expiry.timer.getLatenessNanos());

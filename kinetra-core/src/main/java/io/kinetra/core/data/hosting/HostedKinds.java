@@ -1,7 +1,6 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.Refusal;
-import io.kinetra.core.actor.ActorExecutor;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.migration.ActorHost;
@@ -23,7 +22,7 @@ final class HostedKinds implements ActorHost {
   private final Mailboxes mailboxes;
   private final Admission admission;
   private final Effects effects;
-  private final ActorExecutor serialExecutor;
+
   private final Int2ObjectLinkedOpenHashMap<HostedKind> kindsById =
       new Int2ObjectLinkedOpenHashMap<>();
 
@@ -32,14 +31,12 @@ final class HostedKinds implements ActorHost {
       Registrar<HostedActor> registrar,
       Mailboxes mailboxes,
       Admission admission,
-      Effects effects,
-      ActorExecutor serialExecutor) {
+      Effects effects) {
     this.cluster = cluster;
     this.registrar = registrar;
     this.mailboxes = mailboxes;
     this.admission = admission;
     this.effects = effects;
-    this.serialExecutor = serialExecutor;
   }
 
   void add(HostedKind kind) {
@@ -74,7 +71,8 @@ final class HostedKinds implements ActorHost {
 
   /** Creates a record that is not yet registered; {@code start} learns whether its actor starts. */
   HostedActor createActor(ActorKey key, @Nullable PendingStart start) {
-    HostedActor actor = new HostedActor(getKind(key), key, serialExecutor);
+    HostedKind kind = getKind(key);
+    HostedActor actor = new HostedActor(kind, key, kind.runtime.scheduler.serialExecutor);
     mailboxes.getMailbox(actor).pendingStart = start;
     return actor;
   }

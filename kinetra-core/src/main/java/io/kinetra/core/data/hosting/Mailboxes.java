@@ -6,10 +6,18 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import org.jspecify.annotations.Nullable;
 
-/** The mailboxes of the node and of its actors. Adding an input never runs application code. */
+/**
+ * The waiting inputs of the node and of its actors. Those of one actor are either all in the {@link
+ * InputBatch} or all in its mailbox. Adding an input never runs application code.
+ */
 final class Mailboxes extends DataComponent {
+  /** Inputs in the batch escape the limits of a mailbox, so they may fill only this share. */
+  private static final int BATCH_SHARE_DIVISOR = 16;
+
   final Mailbox nodeMailbox = new Mailbox();
   final RunQueues runQueues;
+  private final InputBatch batch;
+  private final long maxBatchBytes;
 
   /** The size of all the actors' inputs that were ever released. */
   long releasedBytes;
@@ -20,6 +28,8 @@ final class Mailboxes extends DataComponent {
   Mailboxes(DataContext context) {
     super(context);
     runQueues = new RunQueues(config.get(ExecutorConfig.SLOW_HANDLER_THRESHOLD));
+    batch = runQueues.batch;
+    maxBatchBytes = config.get(ExecutorConfig.MAX_MAILBOX_SIZE) / BATCH_SHARE_DIVISOR;
   }
 
   long getByteCount() {
@@ -31,7 +41,8 @@ final class Mailboxes extends DataComponent {
    */
   void add(@Nullable HostedActor actor, Input input) {
     if (actor == null) {
-      nodeMailbox.add(input, time.getNowNanos());
+      input.queuedNanos = time.getNowNanos();
+      nodeMailbox.add(input);
     } else if (!actor.isEnded()) {
       addBuffered(actor, input, time.getNowNanos());
     }
@@ -39,28 +50,42 @@ final class Mailboxes extends DataComponent {
 
   /** Queues a message for {@code actor} that has waited on this node since {@code queuedNanos}. */
   void addBuffered(HostedActor actor, Input input, long queuedNanos) {
-    ActorMailbox mailbox = getMailbox(actor);
-    mailbox.add(input, queuedNanos);
-    accept(mailbox, input);
+    accept(actor, input, queuedNanos);
+    if (canJoinBatch(actor, input)) {
+      batch.add(actor, input);
+    } else {
+      ActorMailbox mailbox = getMailbox(actor);
+      mailbox.add(input);
+      schedule(mailbox);
+    }
   }
 
   /** Queues {@code input} before the other inputs of {@code actor}. */
   void addFirst(HostedActor actor, Input input) {
     ActorMailbox mailbox = getMailbox(actor);
-    mailbox.addFirst(input, time.getNowNanos());
-    accept(mailbox, input);
+    accept(actor, input, time.getNowNanos());
+    mailbox.addFirst(input);
+    schedule(mailbox);
   }
 
-  private void accept(ActorMailbox mailbox, Input input) {
-    byteCount += input.getSize();
-    mailbox.actor.hostedKind.queuedCount++;
-    schedule(mailbox);
+  private void accept(HostedActor actor, Input input, long queuedNanos) {
+    input.queuedNanos = queuedNanos;
+    byteCount += input.size;
+    actor.hostedKind.queuedCount++;
+  }
+
+  private boolean canJoinBatch(HostedActor actor, Input input) {
+    return actor.mailbox == null
+        && actor.isRunning()
+        && batch.count < InputBatch.CAPACITY
+        && byteCount < maxBatchBytes
+        && runQueues.getQueue(actor, input.isAwaited()).speed == RunQueue.Speed.FAST;
   }
 
   /** Stops counting an input that was taken from the mailbox of {@code actor} for good. */
   void release(HostedActor actor, Input input) {
-    byteCount -= input.getSize();
-    releasedBytes += input.getSize();
+    byteCount -= input.size;
+    releasedBytes += input.size;
     actor.hostedKind.queuedCount--;
   }
 
@@ -69,8 +94,22 @@ final class Mailboxes extends DataComponent {
     if (mailbox == null) {
       mailbox = new ActorMailbox(actor);
       actor.mailbox = mailbox;
+      batch.moveInputs(mailbox);
+      if (mailbox.getCount() > 0) {
+        schedule(mailbox);
+      }
     }
     return mailbox;
+  }
+
+  /** Moves all inputs of the batch into mailboxes. */
+  void spillBatch() {
+    for (; batch.count > 0; batch.removeFirstInput()) {
+      HostedActor actor = batch.getActor(0);
+      if (actor != null) {
+        getMailbox(actor);
+      }
+    }
   }
 
   /** Queues {@code mailbox} for a turn if it is runnable, and drops it if it holds nothing. */

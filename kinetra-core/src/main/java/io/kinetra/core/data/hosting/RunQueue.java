@@ -4,7 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Mailboxes that are alike and wait for a turn, in the order in which they became runnable. */
-final class RunQueue {
+class RunQueue {
   /** The speeds of handlers, which decide where they run. */
   enum Speed {
     /** Cheaper than passing the turn to another thread. */

@@ -16,6 +16,7 @@ final class RunQueues {
   private static final int FAST_LIMIT_NANOS = 4_000;
   private static final int CLASS_RATIO = 8;
 
+  final InputBatch batch;
   private final long slowNanos;
   private final ObjectArrayList<RunQueue> activeQueues = new ObjectArrayList<>();
   private long virtualNanos;
@@ -23,6 +24,7 @@ final class RunQueues {
 
   RunQueues(long slowNanos) {
     this.slowNanos = slowNanos;
+    batch = new InputBatch(slowNanos);
   }
 
   int getMailboxCount() {
@@ -73,7 +75,7 @@ final class RunQueues {
    */
   @Nullable RunQueue selectQueue(
       boolean isFastOnly, boolean mayRunSlowParallel, boolean mayRunSerial) {
-    RunQueue selected = null;
+    RunQueue selected = batch.count > 0 ? batch : null;
     for (int index = 0; index < activeQueues.size(); index++) {
       RunQueue queue = activeQueues.get(index);
       boolean isEligible =
@@ -89,11 +91,15 @@ final class RunQueues {
     return selected;
   }
 
-  /** Takes the next mailbox of {@code queue}; the caller adds the turn's time to the queue. */
-  ActorMailbox removeFirst(RunQueue queue) {
-    // A queue earns no credit while it is empty or has no thread.
+  /**
+   * Adds handler time to {@code queue}, which earns no credit while it is empty or has no thread.
+   */
+  void chargeTime(RunQueue queue, long handlerNanos) {
     virtualNanos = Math.max(virtualNanos, queue.virtualNanos);
-    queue.virtualNanos = virtualNanos;
+    queue.virtualNanos = virtualNanos + handlerNanos;
+  }
+
+  ActorMailbox removeFirst(RunQueue queue) {
     mailboxCount--;
     if (queue.count == 1) {
       activeQueues.remove(queue);

@@ -16,6 +16,7 @@ import io.kinetra.core.actor.Output;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.routing.DeadLetters;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Fills turns from the mailboxes, runs them on the data loop's thread or passes them to workers,
  * and releases their outputs.
  */
-final class Scheduler extends DataComponent implements DirectPort {
+public final class Scheduler extends DataComponent implements DirectPort {
   /** The handler time after which an actor gives way to the next. */
   private static final long QUANTUM_NANOS = 250_000;
 
@@ -67,15 +68,16 @@ final class Scheduler extends DataComponent implements DirectPort {
   private final Mailboxes mailboxes;
   private final RunQueues runQueues;
   private final Admission admission;
-  private final ActorExecutor serialExecutor;
+  final ActorExecutor serialExecutor;
   private final NodeScope nodeScope;
   private final long workerWindowNanos;
   private final Object2ObjectOpenHashMap<Turn, Assignment> assignments =
       new Object2ObjectOpenHashMap<>(0);
   private final ObjectArrayList<Turn> spareTurns = new ObjectArrayList<>(0);
   private final HandlerBacklog backlog = new HandlerBacklog();
-  private final Listener listener;
-  final ActorPrefetcher prefetcher;
+  private final OutputDispatcher outputs;
+  private final ActorRuntime runtime;
+  private final ActorPrefetcher prefetcher;
 
   /** The node's requests since the last batch; only a {@code tell} has an immediate result. */
   private final ObjectArrayList<Output> nodeCalls = new ObjectArrayList<>(0);
@@ -83,8 +85,8 @@ final class Scheduler extends DataComponent implements DirectPort {
   private ActorExecutor inlineExecutor;
   private Turn inlineTurn = new Turn();
 
-  /** The mailbox whose turn is running on the loop's thread. */
-  private @Nullable ActorMailbox inlineMailbox;
+  /** The actor whose turn is running on the loop's thread. */
+  private @Nullable HostedActor inlineActor;
 
   private boolean hasSerialThread = true;
   private long assignedNanos;
@@ -94,46 +96,28 @@ final class Scheduler extends DataComponent implements DirectPort {
   private long wallOffsetNanos;
   private long nextWallClockNanos;
 
-  /** Acts on what turns produce. */
-  interface Listener {
-    /** Suspends the actors if the lease has lapsed by the loop's time. */
-    void checkLease();
-
-    /** Returns whether {@code output} was accepted; {@code source} is null for the node. */
-    boolean release(@Nullable HostedActor source, Output output);
-
-    /** Ends a request that no handler will answer. */
-    void reject(Delivery request, Outcome<?> outcome);
-
-    /** Runs after a turn of an actor that had ended meanwhile. */
-    void onLateTurn(HostedActor actor);
-  }
-
   Scheduler(
       DataContext context,
       ExecutorDriver driver,
       ExecutorEnvironment environment,
       Mailboxes mailboxes,
       Admission admission,
-      ActorPrefetcher prefetcher,
-      Listener listener) {
+      OutputDispatcher outputs,
+      ActorRuntime runtime) {
     super(context);
-    this.prefetcher = prefetcher;
+    prefetcher = runtime.prefetcher;
     this.driver = driver;
     this.environment = environment;
     this.mailboxes = mailboxes;
     this.admission = admission;
-    this.listener = listener;
+    this.outputs = outputs;
+    this.runtime = runtime;
     runQueues = mailboxes.runQueues;
     workerWindowNanos =
         ExecutorConfig.getWorkerCount(config, driver.getCoreCount()) * WORKER_WINDOW_NANOS;
     serialExecutor = new ActorExecutor(environment, this);
     inlineExecutor = new ActorExecutor(environment);
     nodeScope = new NodeScope(serialExecutor);
-  }
-
-  ActorExecutor getSerialExecutor() {
-    return serialExecutor;
   }
 
   /** Returns whether {@link #poll} has something to run. */
@@ -169,36 +153,37 @@ final class Scheduler extends DataComponent implements DirectPort {
    * cache. Slower turns wait for the poll, in which they go first because their queues have
    * received less time.
    */
-  void runFastTurns() {
+  public void runFastTurns() {
     if (mailboxes.nodeMailbox.getCount() >= FAST_BATCH_SIZE) {
       runNodeCallbacks(FAST_BUDGET_NANOS);
     }
-    if (runQueues.getMailboxCount() >= FAST_BATCH_SIZE) {
+    if (runQueues.getMailboxCount() + runQueues.batch.count >= FAST_BATCH_SIZE) {
       spentNanos = POLL_BUDGET_NANOS - FAST_BUDGET_NANOS;
       runTurns(true);
     }
   }
 
   /** Takes back a turn that a worker has run. */
-  void handleTurn(Turn turn) {
+  public void handleTurn(Turn turn) {
     Assignment assignment = removeAssignment(turn);
     if (assignment != null) {
       if (assignment.queue() != null) {
         assignment.queue().observeTurn(turn.getHandlerNanos(), turn.getHandledCount());
       }
-      completeTurn(assignment.mailbox(), turn);
+      completeTurn(assignment.mailbox().actor, turn);
       spareTurns.add(turn);
     }
   }
 
   /** Treats the turn that kept the loop's previous thread as a worker's. */
-  void handleTakeover() {
-    ActorMailbox mailbox = Objects.requireNonNull(inlineMailbox);
+  public void handleTakeover() {
+    ActorMailbox mailbox = mailboxes.getMailbox(Objects.requireNonNull(inlineActor));
+    mailbox.turn = inlineTurn;
     assignments.put(inlineTurn, new Assignment(mailbox, null, 0));
     hasSerialThread &= mailbox.actor.hostedKind.isParallel;
     inlineExecutor = new ActorExecutor(environment);
     inlineTurn = new Turn();
-    inlineMailbox = null;
+    inlineActor = null;
   }
 
   /**
@@ -220,12 +205,12 @@ final class Scheduler extends DataComponent implements DirectPort {
       }
       if (input instanceof Delivery message) {
         boolean isDropped = !message.isRequest() && index > turn.getHandledCount();
-        listener.reject(message, isDropped ? refusal : new Outcome.Unknown<>(cause, true));
+        outputs.reject(message, isDropped ? refusal : new Outcome.Unknown<>(cause, true));
       }
     }
     for (Object output : turn.getOutputs().toArray()) { // The stuck thread may still add some.
       if (output instanceof Output.Tell tell) {
-        listener.release(null, new Output.Drop(tell.target().key(), tell.payload(), refusal));
+        outputs.release(null, new Output.Drop(tell.target().key(), tell.payload(), refusal));
       }
     }
     return mailbox.actor; // The mailbox stays in its turn, so the activation never runs again.
@@ -234,7 +219,7 @@ final class Scheduler extends DataComponent implements DirectPort {
   @Override
   public boolean releaseNow(@Nullable ActivationRecord source, Output output) {
     driver.beginLoopAccess();
-    if (source == null && inlineMailbox == null && output instanceof Call) {
+    if (source == null && inlineActor == null && output instanceof Call) {
       nodeCalls.add(output);
       if (nodeCalls.size() == ActorPrefetcher.BATCH_SIZE) {
         releaseNodeCalls();
@@ -242,13 +227,13 @@ final class Scheduler extends DataComponent implements DirectPort {
       return true;
     }
     releaseNodeCalls();
-    if (source != null || inlineMailbox != null) {
+    if (source != null || inlineActor != null) {
       refreshTime();
     }
-    if (inlineMailbox != null) {
-      releaseOutputs(inlineMailbox.actor, inlineTurn);
+    if (inlineActor != null) {
+      releaseOutputs(inlineActor, inlineTurn);
     }
-    boolean isAccepted = listener.release((HostedActor) source, output);
+    boolean isAccepted = outputs.release((HostedActor) source, output);
     driver.endLoopAccess();
     return isAccepted;
   }
@@ -286,7 +271,7 @@ final class Scheduler extends DataComponent implements DirectPort {
 
   private void refreshTime() {
     time.advanceTo(driver.readNanos());
-    listener.checkLease();
+    runtime.checkLease();
   }
 
   private void runNodeCallbacks(long budgetNanos) {
@@ -305,7 +290,7 @@ final class Scheduler extends DataComponent implements DirectPort {
 
   /** Gives as many turns as there are runnable actors; returns false if the poll must end. */
   private boolean runTurns(boolean isFastOnly) {
-    int count = runQueues.getMailboxCount();
+    int count = runQueues.getMailboxCount() + Integer.signum(runQueues.batch.count);
     if (count > 0) {
       refreshTime();
     }
@@ -316,10 +301,12 @@ final class Scheduler extends DataComponent implements DirectPort {
       }
       if (queue.speed != RunQueue.Speed.FAST && queue.isParallel && needsWorker(queue)) {
         startOnWorker(queue);
-      } else if (spentNanos < owedNanos || hasBudget(queue.speed)) {
-        runInline(queue);
-      } else {
+      } else if (spentNanos >= owedNanos && !hasBudget(queue.speed)) {
         return false;
+      } else if (queue instanceof InputBatch batch) {
+        runBatch(batch);
+      } else {
+        runMailbox(queue);
       }
     }
     return true;
@@ -349,34 +336,62 @@ final class Scheduler extends DataComponent implements DirectPort {
     };
   }
 
-  private void runInline(RunQueue queue) {
+  /** Gives each input of {@code batch} a turn. What one quantum leaves over waits in mailboxes. */
+  private void runBatch(InputBatch batch) {
+    long startNanos = spentNanos;
+    for (int index = 0, count = batch.count; index < count; index++) {
+      if (spentNanos - startNanos >= QUANTUM_NANOS || !hasSerialThread) {
+        mailboxes.spillBatch();
+        break;
+      }
+      if (index % ActorPrefetcher.BATCH_SIZE == 0
+          && count - index >= ActorPrefetcher.MIN_BATCH_SIZE) {
+        prefetcher.prefetchBatch(batch);
+        refreshTime();
+      }
+      HostedActor actor = batch.getActor(0);
+      Input input = batch.removeFirstInput();
+      if (actor != null && tryAddInput(actor, input, inlineTurn)) {
+        runInline(actor, runQueues.getQueue(actor, input.isAwaited()));
+      }
+    }
+    runQueues.chargeTime(batch, spentNanos - startNanos);
+  }
+
+  private void runMailbox(RunQueue queue) {
     if (--queue.prefetchedCount < 0 && queue.count >= ActorPrefetcher.MIN_BATCH_SIZE) {
       prefetcher.prefetchQueue(queue.getFirst());
       queue.prefetchedCount = Math.min(queue.count, ActorPrefetcher.BATCH_SIZE) - 1;
       refreshTime();
     }
     ActorMailbox mailbox = runQueues.removeFirst(queue);
-    if (mailbox.isFirstRequest()) {
-      backlog.addWait(mailbox.getDelayNanos(time.getNowNanos()));
+    if (tryFillTurn(mailbox, inlineTurn)) {
+      runQueues.chargeTime(queue, runInline(mailbox.actor, queue));
     }
+  }
+
+  /** Runs the inputs of {@link #inlineTurn}, and returns their handler time. */
+  private long runInline(HostedActor actor, RunQueue queue) {
     Turn turn = inlineTurn;
-    if (!tryFillTurn(mailbox, turn)) {
-      return;
+    if (turn.getInput(0) instanceof Delivery message && message.isRequest()) {
+      backlog.addWait(time.getNowNanos() - message.queuedNanos);
     }
-    inlineMailbox = mailbox;
+    beginTurn(actor, turn);
+    inlineActor = actor;
     driver.runInline(queue.isParallel ? inlineExecutor : serialExecutor, turn, time.getNowNanos());
-    inlineMailbox = null;
+    inlineActor = null;
     long handlerNanos = Math.max(1, turn.getHandlerNanos());
-    queue.virtualNanos += handlerNanos;
+
     queue.observeTurn(handlerNanos, turn.getHandledCount());
     spentNanos += handlerNanos;
     spentMediumNanos +=
         queue.speed == RunQueue.Speed.FAST && handlerNanos < QUANTUM_NANOS ? 0 : handlerNanos;
     boolean hasManyOutputs = turn.getOutputs().size() > CLOCK_STRIDE;
-    completeTurn(mailbox, turn);
+    completeTurn(actor, turn);
     if (hasManyOutputs) {
       refreshTime();
     }
+    return handlerNanos;
   }
 
   private void startOnWorker(RunQueue queue) {
@@ -393,17 +408,21 @@ final class Scheduler extends DataComponent implements DirectPort {
                 WORKER_WINDOW_NANOS / 256);
     Assignment assignment =
         new Assignment(mailbox, queue, Math.min(expectedNanos, WORKER_WINDOW_NANOS));
-    queue.virtualNanos += expectedNanos;
+    runQueues.chargeTime(queue, expectedNanos);
     queue.assignedCount++;
     assignedNanos += assignment.weightNanos();
     assignments.put(turn, assignment);
+    beginTurn(mailbox.actor, turn);
     driver.startTurn(environment, turn);
   }
 
   /** Moves about a quantum of inputs into {@code turn}; returns false if there was none. */
   private boolean tryFillTurn(ActorMailbox mailbox, Turn turn) {
     HostedActor actor = mailbox.actor;
-    if (mailbox.urgentInput != null) {
+    if (mailbox.turn != null) {
+      return false; // It was queued during a turn from the batch, which then lost the loop's
+      // thread.
+    } else if (mailbox.urgentInput != null) {
       turn.addInput(mailbox.urgentInput);
       mailbox.urgentInput = null;
     } else if (actor.isRunning() && mailbox.isResumeDue) {
@@ -416,13 +435,16 @@ final class Scheduler extends DataComponent implements DirectPort {
       return false;
     }
     mailbox.turn = turn;
+    return true;
+  }
+
+  private void beginTurn(HostedActor actor, Turn turn) {
     turn.begin(actor.activation, QUANTUM_NANOS);
     turn.setNodeState(
         getClusterId(),
         cluster.getState().leaseExpiryNanos(),
         cluster.isDraining(),
         getWallOffsetNanos());
-    return true;
   }
 
   private void takeInputs(ActorMailbox mailbox, Turn turn) {
@@ -433,20 +455,23 @@ final class Scheduler extends DataComponent implements DirectPort {
       if (input == null) {
         return;
       }
-      if (input instanceof Delivery message
-          && message.isRequest()
-          && admission.isExpired(message)) {
-        mailboxes.release(actor, input);
-        actor.hostedKind.overloadedCount++;
-        listener.reject(
-            message,
-            new Outcome.Refused<>(
-                Refusal.OVERLOADED, "the request waited too long in the actor's mailbox"));
-      } else {
-        turn.addInput(recheckAnswer(input));
-        expectedNanos += actor.getCostNanos();
-      }
+      expectedNanos += tryAddInput(actor, input, turn) ? actor.getCostNanos() : 0;
     }
+  }
+
+  /** Adds {@code input} to {@code turn}, unless it is a request that has waited too long. */
+  private boolean tryAddInput(HostedActor actor, Input input, Turn turn) {
+    if (input instanceof Delivery message && message.isRequest() && admission.isExpired(message)) {
+      mailboxes.release(actor, input);
+      actor.hostedKind.overloadedCount++;
+      outputs.reject(
+          message,
+          new Outcome.Refused<>(
+              Refusal.OVERLOADED, "the request waited too long in the actor's mailbox"));
+      return false;
+    }
+    turn.addInput(recheckAnswer(input));
+    return true;
   }
 
   /**
@@ -468,17 +493,17 @@ final class Scheduler extends DataComponent implements DirectPort {
   }
 
   /** The lease is checked on the clock reading that followed the last handler. */
-  private void completeTurn(ActorMailbox mailbox, Turn turn) {
-    HostedActor actor = mailbox.actor;
+  private void completeTurn(HostedActor actor, Turn turn) {
     int messageCount = 0;
     for (int index = turn.getInputCount() - 1; index >= 0; index--) {
       Input input = turn.getInput(index);
       boolean isHandled = index < turn.getHandledCount();
       if (input.isUrgent()) {
+        ActorMailbox mailbox = mailboxes.getMailbox(actor);
         mailbox.isResumeDue &=
             !(isHandled && input instanceof Input.Resume && mailbox.urgentInput == null);
       } else if (!isHandled) {
-        mailbox.addFirst(input, input.getQueuedNanos());
+        mailboxes.getMailbox(actor).addFirst(input);
       } else {
         mailboxes.release(actor, input);
         messageCount += input instanceof Delivery ? 1 : 0;
@@ -486,21 +511,24 @@ final class Scheduler extends DataComponent implements DirectPort {
       }
     }
     time.advanceTo(turn.getEndNanos());
-    listener.checkLease();
+    runtime.checkLease();
     if (turn.getHandledCount() > 0) {
       actor.addTurn(
           time.getNowNanos(), turn.getHandlerNanos(), turn.getHandledCount(), messageCount);
-      mailbox.addCostSample(turn.getHandlerNanos() / turn.getHandledCount());
     }
-    mailbox.isGateClosed = actor.activation.isHoldingMessages();
+    if (actor.mailbox != null || actor.activation.isHoldingMessages()) {
+      mailboxes.getMailbox(actor).observeTurn(turn);
+    }
     boolean hadEnded = actor.isEnded();
     releaseOutputs(actor, turn);
     turn.clear();
-    mailbox.turn = null;
     if (hadEnded) {
-      listener.onLateTurn(actor);
+      runtime.activations.refuseMessages(actor, DeadLetters.LEASE_LOST);
     }
-    mailboxes.schedule(mailbox);
+    if (actor.mailbox != null) {
+      actor.mailbox.turn = null;
+      mailboxes.schedule(actor.mailbox);
+    }
   }
 
   private void releaseOutputs(HostedActor actor, Turn turn) {
@@ -515,13 +543,13 @@ final class Scheduler extends DataComponent implements DirectPort {
     }
   }
 
-  private void releaseAll(@Nullable HostedActor source, List<Output> outputs) {
-    for (int index = 0; index < outputs.size(); index++) {
+  private void releaseAll(@Nullable HostedActor source, List<Output> batch) {
+    for (int index = 0; index < batch.size(); index++) {
       if (index % ActorPrefetcher.BATCH_SIZE == 0
-          && outputs.size() - index >= ActorPrefetcher.MIN_BATCH_SIZE) {
-        prefetcher.prefetchTargets(outputs, index);
+          && batch.size() - index >= ActorPrefetcher.MIN_BATCH_SIZE) {
+        prefetcher.prefetchTargets(batch, index);
       }
-      listener.release(source, outputs.get(index));
+      outputs.release(source, batch.get(index));
     }
   }
 }
