@@ -4,36 +4,63 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codec;
 import io.kinetra.api.Effect;
 import io.kinetra.api.Outcome;
-import io.kinetra.api.Refusal;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An output that gets exactly one {@link Input.Result}. */
-public final class Call<T> implements Output {
+/**
+ * An operation with exactly one outcome. The same object is the caller's output, the router's
+ * pending request, and then the input that carries the outcome back.
+ */
+public final class Call<T> extends Input implements Output {
   /** The operations that have an outcome. */
   public enum Type {
     ASK,
     CREATE,
     CREATE_LOCALLY,
     LOOKUP,
+    WATCH,
     EFFECT
   }
 
   private static final byte[] NO_PAYLOAD = {};
 
-  private final Type type;
+  public final Type type;
+  public final long timeoutNanos;
+
+  /** The encoded message or input, until it is taken. */
+  public byte[] payload = NO_PAYLOAD;
+
+  /**
+   * Null until the executor or the data loop has decided it. The value of an {@code Ok} is still
+   * encoded, unless it is an owner.
+   */
+  public @Nullable Outcome<?> outcome;
+
+  // Only the data loop reads and writes the fields from here to the listener.
+  public long id;
+  public long deadlineNanos;
+
+  /** The member that has the message or has answered it; negative values are the router's. */
+  public int slot;
+
+  /** The activation that made the call, or null for the node. */
+  public @Nullable ActivationRecord caller;
+
+  public @Nullable Consumer<Call<?>> listener;
 
   /** An {@link Effect} for {@code EFFECT}, and otherwise an {@link ActorRef}. */
   private final Object target;
-
-  private final long timeoutNanos;
 
   /** Null if the value of an {@code Ok} needs no decoding. */
   private final @Nullable Codec<T> resultCodec;
 
   private final Consumer<Outcome<T>> callback;
-  byte[] payload = NO_PAYLOAD;
-  @Nullable Refusal refusal;
+
+  /** Creates a call of the data loop itself, which never becomes an input. */
+  public Call(Type type, ActorRef<?, ?> target, long timeoutNanos) {
+    this(type, target, timeoutNanos, null, unused -> {});
+  }
 
   Call(
       Type type,
@@ -41,15 +68,12 @@ public final class Call<T> implements Output {
       long timeoutNanos,
       @Nullable Codec<T> resultCodec,
       Consumer<Outcome<T>> callback) {
+    super(null);
     this.type = type;
     this.target = target;
     this.timeoutNanos = timeoutNanos;
     this.resultCodec = resultCodec;
     this.callback = callback;
-  }
-
-  public Type getType() {
-    return type;
   }
 
   public ActorRef<?, ?> getTarget() {
@@ -60,31 +84,32 @@ public final class Call<T> implements Output {
     return (Effect<?, ?>) target;
   }
 
-  public long getTimeoutNanos() {
-    return timeoutNanos;
-  }
-
-  /** Returns the encoded message or input, and drops it, because the call outlives its sending. */
+  /** Returns the payload and drops it, because the call outlives its sending. */
   public byte[] takePayload() {
     byte[] taken = payload;
     payload = NO_PAYLOAD;
     return taken;
   }
 
-  /** Returns the payload until it is taken. */
-  public byte[] getPayload() {
-    return payload;
+  /** Sets the outcome of a call that is not queued, with the size that it has as an input. */
+  public void setOutcome(Outcome<?> result) {
+    outcome = result;
+    size =
+        OVERHEAD_BYTES
+            + (result instanceof Outcome.Ok<?> ok && ok.value() instanceof byte[] bytes
+                ? bytes.length
+                : 0);
   }
 
-  /** Returns the outcome that the executor has already decided, or null if the call may leave. */
-  public @Nullable Refusal getRefusal() {
-    return refusal;
+  /** Reads fields at both ends, which lie in different cache lines; returns a checksum. */
+  public int prefetchFields() {
+    return size + (resultCodec == null ? 0 : 1);
   }
 
   @SuppressWarnings("unchecked") // The data loop passes an owner exactly if there is no codec.
-  void complete(Scope scope, Outcome<?> outcome) {
-    Outcome<?> decoded = outcome;
-    if (resultCodec != null && outcome instanceof Outcome.Ok<?> ok) {
+  void complete(Scope scope) {
+    Outcome<?> decoded = Objects.requireNonNull(outcome);
+    if (resultCodec != null && decoded instanceof Outcome.Ok<?> ok) {
       T value = scope.tryDecode(resultCodec, (byte[]) ok.value());
       decoded =
           value == null

@@ -1,6 +1,5 @@
 package io.kinetra.core.actor;
 
-import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
 import io.kinetra.api.StartReason;
 import io.kinetra.api.StopReason;
@@ -18,7 +17,7 @@ public abstract class Input {
   @Nullable Input next;
 
   /** The memory that this input holds while it waits. */
-  public final int size;
+  public int size;
 
   Input(byte @Nullable [] payload) {
     size = OVERHEAD_BYTES + (payload == null ? 0 : payload.length);
@@ -143,19 +142,6 @@ public abstract class Input {
     public HandOverTimeout(HandOver handOver) {
       super(null);
       this.handOver = handOver;
-    }
-  }
-
-  /** The outcome of a call. The value of an {@code Ok} is still encoded, unless it is an owner. */
-  public static final class Result extends Input {
-    public final Call<?> call;
-    public final Outcome<?> outcome;
-
-    public Result(Call<?> call, Outcome<?> outcome) {
-      super(
-          outcome instanceof Outcome.Ok<?> ok && ok.value() instanceof byte[] bytes ? bytes : null);
-      this.call = call;
-      this.outcome = outcome;
     }
   }
 

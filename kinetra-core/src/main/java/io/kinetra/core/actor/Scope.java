@@ -121,9 +121,9 @@ abstract class Scope implements ActorSystem {
 
   /** Runs the callback of a call, a timer or a watch; returns false for any other input. */
   final boolean tryRunCallback(Input input) {
-    if (input instanceof Input.Result result) {
+    if (input instanceof Call<?> call) {
       addPendingCalls(-1);
-      result.call.complete(this, result.outcome);
+      call.complete(this);
     } else if (input instanceof Input.Expiry expiry) {
       expiry.timer.handleExpiry();
     } else if (input instanceof Input.Update update) {
@@ -194,9 +194,16 @@ abstract class Scope implements ActorSystem {
   }
 
   private <P> void startCall(Call<?> call, Codec<P> codec, P payload) {
-    call.refusal = canSend() ? encode(codec, payload) : Refusal.UNAVAILABLE;
-    if (call.refusal == null) {
+    Refusal refusal = canSend() ? encode(codec, payload) : Refusal.UNAVAILABLE;
+    if (refusal == null) {
       call.payload = executor.takeEncoded();
+    }
+    emitCall(call, refusal);
+  }
+
+  private void emitCall(Call<?> call, @Nullable Refusal refusal) {
+    if (refusal != null) {
+      call.setOutcome(new Outcome.Refused<>(refusal));
     }
     addPendingCalls(1);
     emit(call);
@@ -206,9 +213,7 @@ abstract class Scope implements ActorSystem {
       Call.Type type, ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
     Call<Owner> call =
         new Call<>(type, target, executor.environment.requestTimeoutNanos(), null, callback);
-    call.refusal = canSend() ? null : Refusal.UNAVAILABLE;
-    addPendingCalls(1);
-    emit(call);
+    emitCall(call, canSend() ? null : Refusal.UNAVAILABLE);
   }
 
   private static long checkDuration(String name, long nanos, long minNanos) {

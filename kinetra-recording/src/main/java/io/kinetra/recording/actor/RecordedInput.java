@@ -102,7 +102,8 @@ public record RecordedInput(
   private @Nullable Input toCallback(@Nullable Object source, Handles handles) {
     Input input = null;
     if (type == Type.RESULT && source instanceof Call<?> call) {
-      input = new Input.Result(call, readOutcome(body));
+      call.setOutcome(readOutcome(body));
+      input = call;
     } else if (type == Type.EXPIRY && source instanceof Timer timer) {
       input = new Input.Expiry(timer);
     } else if (type == Type.WATCH_CHANGE && source instanceof Watch<?> watch) {
@@ -118,8 +119,8 @@ public record RecordedInput(
 
   /** Returns the number of the input's source, and forgets a source that has no further input. */
   private static long takeHandle(Input input, Handles handles) {
-    if (input instanceof Input.Result result) {
-      return handles.remove(result.call);
+    if (input instanceof Call<?> call) {
+      return handles.remove(call);
     } else if (input instanceof Input.Expiry expiry) {
       return expiry.timer.getPeriodNanos() == 0
           ? handles.remove(expiry.timer)
@@ -135,7 +136,7 @@ public record RecordedInput(
       return message.isRequest() ? Type.ASK : Type.TELL;
     } else if (input instanceof Input.Expiry) {
       return Type.EXPIRY;
-    } else if (input instanceof Input.Result) {
+    } else if (input instanceof Call) {
       return Type.RESULT;
     } else if (input instanceof Input.Update) {
       return Type.UPDATE;
@@ -183,8 +184,8 @@ public record RecordedInput(
   }
 
   private static void writeCallback(WireWriter writer, Input input) {
-    if (input instanceof Input.Result result) {
-      writeOutcome(writer, result.outcome);
+    if (input instanceof Call<?> call) {
+      writeOutcome(writer, Objects.requireNonNull(call.outcome));
     } else if (input instanceof Input.WatchChange change) {
       writeOwner(writer, change.owner);
     } else if (input instanceof Input.Update update) {

@@ -66,14 +66,13 @@ public record RecordedOutput(
       return new RecordedOutput(
           Type.TIMER, true, handles.add(start.timer()), NO_BYTES, null, start.dueNanos(), "", "");
     } else if (output instanceof Call<?> call) {
-      return call.getType() == Call.Type.EFFECT
-          ? ofPayload(
-              Type.EFFECT, handles.add(call), call.getPayload(), call.getEffect().name(), "")
+      return call.type == Call.Type.EFFECT
+          ? ofPayload(Type.EFFECT, handles.add(call), call.payload, call.getEffect().name(), "")
           : ofTarget(
-              Type.valueOf(call.getType().name()),
+              Type.valueOf(call.type.name()),
               true,
               handles.add(call),
-              call.getPayload(),
+              call.payload,
               call.getTarget());
     }
     return ofRareOutput(output, handles);

@@ -39,7 +39,7 @@ final class StepText {
   void learnCodecs(Output output) {
     if (output instanceof Output.Tell tell) {
       addKind(tell.target().kind());
-    } else if (output instanceof Call<?> call && call.getType() == Call.Type.EFFECT) {
+    } else if (output instanceof Call<?> call && call.type == Call.Type.EFFECT) {
       effectsByName.put(call.getEffect().name(), call.getEffect());
     } else if (output instanceof Call<?> call) {
       addKind(call.getTarget().kind());
@@ -60,8 +60,8 @@ final class StepText {
           + Records.formatConstant(stop.reason)
           + ")"
           + (stop.winner == null ? "" : "; the owner is " + stop.winner.host());
-    } else if (input instanceof Input.Result result) {
-      return "outcome of call " + handle + ": " + describeOutcome(result);
+    } else if (input instanceof Call<?> call) {
+      return "outcome of call " + handle + ": " + describeOutcome(call);
     } else if (input instanceof Input.Update update) {
       return "update of "
           + update.watch.getTarget()
@@ -173,15 +173,15 @@ final class StepText {
             : "");
   }
 
-  private static String describeOutcome(Input.Result result) {
-    if (!(result.outcome instanceof Outcome.Ok<?> ok)) {
-      return result.outcome.toString();
+  private static String describeOutcome(Call<?> call) {
+    if (!(call.outcome instanceof Outcome.Ok<?> ok)) {
+      return String.valueOf(call.outcome);
     } else if (!(ok.value() instanceof byte[] bytes)) {
       return ValueText.format(ok.value());
     } else {
-      Call<?> call = result.call;
+
       return decode(
-          call.getType() == Call.Type.EFFECT
+          call.type == Call.Type.EFFECT
               ? call.getEffect().outputCodec()
               : call.getTarget().kind().replyCodec(),
           bytes);

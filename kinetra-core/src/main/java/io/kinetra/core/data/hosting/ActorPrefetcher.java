@@ -80,7 +80,7 @@ public final class ActorPrefetcher {
     for (int index = firstIndex; index < endIndex; index++) {
       if (outputs.get(index) instanceof Output.Tell tell) {
         addTarget(tell.target().key());
-      } else if (outputs.get(index) instanceof Call<?> call && call.getType() == Call.Type.ASK) {
+      } else if (outputs.get(index) instanceof Call<?> call && call.type == Call.Type.ASK) {
         addTarget(call.getTarget().key());
       }
     }

@@ -77,8 +77,8 @@ final class Effects extends DataComponent {
       this.queue = queue;
       this.call = call;
       this.callback = callback;
-      size = call.getPayload().length;
-      deadlineNanos = time.getNowNanos() + call.getTimeoutNanos();
+      size = call.payload.length;
+      deadlineNanos = time.getNowNanos() + call.timeoutNanos;
       timeout = time.scheduleAt(deadlineNanos, () -> expire(this));
     }
 
@@ -228,7 +228,7 @@ final class Effects extends DataComponent {
       queue.byteCount -= invocation.size;
       queue.totalNanos += time.getNowNanos() - invocation.startNanos;
       queue.latencies.add(
-          time.getNowNanos() - invocation.deadlineNanos + invocation.call.getTimeoutNanos());
+          time.getNowNanos() - invocation.deadlineNanos + invocation.call.timeoutNanos);
     }
     startWaiting(queue);
   }

@@ -32,8 +32,7 @@ final class LocalCreation extends DataComponent implements PendingStart {
     this.host = host;
     this.callback = callback;
     key = call.getTarget().key();
-    timeout =
-        time.scheduleAfter(call.getTimeoutNanos() - call.getTimeoutNanos() / 64, this::expire);
+    timeout = time.scheduleAfter(call.timeoutNanos - call.timeoutNanos / 64, this::expire);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
+import io.kinetra.core.actor.Timer;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
@@ -16,10 +17,9 @@ import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.placement.PlacementPolicy;
 import io.kinetra.core.data.registry.TokenFloor;
 import io.kinetra.core.data.routing.DeadLetters;
-import io.kinetra.core.data.routing.Request;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
-import io.kinetra.core.wire.DataMessageType;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,39 +28,6 @@ import org.jspecify.annotations.Nullable;
  * scheduler has checked against a clock reading that followed them.
  */
 final class OutputDispatcher extends DataComponent {
-  /** A call that travels to a name. */
-  private final class CallRequest extends Request {
-    private final @Nullable HostedActor caller;
-    private final Call<?> call;
-
-    CallRequest(DataMessageType type, @Nullable HostedActor caller, Call<?> call) {
-      super(type, call.getTarget(), call.getTimeoutNanos());
-      this.caller = caller;
-      this.call = call;
-    }
-
-    @Override
-    protected void onReply(int hostSlot, int hostRefutation, long token, byte[] payload) {
-      requestLatencies.add(time.getNowNanos() - getStartNanos());
-      Object value =
-          call.getType() == Call.Type.ASK
-              ? payload
-              : cluster.createOwner(hostSlot, hostRefutation, token);
-      complete(caller, call, new Outcome.Ok<>(value, cluster.getHostName(hostSlot), token));
-    }
-
-    @Override
-    protected int prefetchCallback() {
-      return call.getType() == Call.Type.ASK && call.getRefusal() == null
-          ? cluster.getSelfSlot()
-          : 0;
-    }
-
-    @Override
-    protected void onRejection(Outcome<?> outcome) {
-      complete(caller, call, outcome);
-    }
-  }
 
   final DurationHistogram requestLatencies = new DurationHistogram();
   private final Router router;
@@ -74,6 +41,7 @@ final class OutputDispatcher extends DataComponent {
   private final Subscriptions subscriptions;
   private final PlacementPolicy placement;
   private final TokenFloor tokenFloor;
+  private final Consumer<Call<?>> requestListener = this::handleRequestOutcome;
 
   OutputDispatcher(
       DataContext context,
@@ -117,10 +85,9 @@ final class OutputDispatcher extends DataComponent {
     } else if (output instanceof Call<?> call) {
       startCall(source, call, canSend);
     } else if (output instanceof Output.StartTimer start) {
-      Input expiry = new Input.Expiry(start.timer());
-      start
-          .timer()
-          .setRegistration(time.scheduleAt(start.dueNanos(), () -> mailboxes.add(source, expiry)));
+      Timer timer = start.timer();
+      timer.setRegistration(
+          time.scheduleAt(start.dueNanos(), () -> mailboxes.add(source, new Input.Expiry(timer))));
     } else {
       releaseRareOutput(source, output, canSend);
     }
@@ -216,43 +183,45 @@ final class OutputDispatcher extends DataComponent {
   }
 
   private void startCall(@Nullable HostedActor source, Call<?> call, boolean canSend) {
-    Refusal refusal = canSend ? call.getRefusal() : Refusal.UNAVAILABLE;
-    if (refusal != null) {
-      complete(source, call, new Outcome.Refused<>(refusal));
-    } else if (call.getType() == Call.Type.EFFECT) {
-      effects.start(call, outcome -> complete(source, call, outcome));
-    } else if (call.getType() == Call.Type.CREATE_LOCALLY
+    call.caller = source;
+    if (!canSend) {
+      complete(call, new Outcome.Refused<>(Refusal.UNAVAILABLE));
+    } else if (call.outcome != null) {
+      queueOutcome(call);
+    } else if (call.type == Call.Type.EFFECT) {
+      effects.start(call, outcome -> complete(call, outcome));
+    } else if (call.type == Call.Type.CREATE_LOCALLY
         && cluster.isLeased()
         && !cluster.isDraining()
         && kinds.canHost(call.getTarget().key())) {
-      new LocalCreation(context, kinds, call, outcome -> complete(source, call, outcome))
-          .tryClaim();
+      new LocalCreation(context, kinds, call, outcome -> complete(call, outcome)).tryClaim();
     } else {
-      DataMessageType type =
-          call.getType() == Call.Type.ASK
-              ? DataMessageType.ASK
-              : call.getType() == Call.Type.LOOKUP
-                  ? DataMessageType.LOOKUP
-                  : DataMessageType.CREATE;
-      router.sendRequest(new CallRequest(type, source, call), call.takePayload(), getKey(source));
-      if (type == DataMessageType.ASK) {
+      router.sendRequest(call, requestListener);
+      if (call.type == Call.Type.ASK) {
         observe(source, call.getTarget());
       }
     }
   }
 
-  private void complete(@Nullable HostedActor caller, Call<?> call, Outcome<?> outcome) {
-    boolean isDropped =
-        !admission.admitsOutcome()
-            && outcome instanceof Outcome.Ok<?> ok
-            && ok.value() instanceof byte[];
-    mailboxes.add(
-        caller,
-        new Input.Result(
-            call,
-            isDropped
-                ? new Outcome.Unknown<>("the caller's mailboxes had no room for the result")
-                : outcome));
+  private void handleRequestOutcome(Call<?> request) {
+    if (request.outcome instanceof Outcome.Ok) {
+      requestLatencies.add(time.getNowNanos() - request.deadlineNanos + request.timeoutNanos);
+    }
+    queueOutcome(request);
+  }
+
+  private void complete(Call<?> call, Outcome<?> outcome) {
+    call.setOutcome(outcome);
+    queueOutcome(call);
+  }
+
+  private void queueOutcome(Call<?> call) {
+    if (!admission.admitsOutcome()
+        && call.outcome instanceof Outcome.Ok<?> ok
+        && ok.value() instanceof byte[]) {
+      call.setOutcome(new Outcome.Unknown<>("the caller's mailboxes had no room for the result"));
+    }
+    mailboxes.add((HostedActor) call.caller, call);
   }
 
   private void observe(@Nullable HostedActor source, ActorRef<?, ?> target) {

@@ -475,21 +475,18 @@ public final class Scheduler extends DataComponent implements DirectPort {
   }
 
   /**
-   * Returns {@code input}, unless it is an answer whose owner may have been replaced while it
-   * waited.
+   * Withdraws an answer whose owner may have been replaced while it waited; returns {@code input}.
    */
   private Input recheckAnswer(Input input) {
-    if (!(input instanceof Input.Result result && result.outcome instanceof Outcome.Ok<?> ok)) {
-      return input;
+    if (input instanceof Call<?> call && call.outcome instanceof Outcome.Ok<?> ok) {
+      if (call.type == Call.Type.LOOKUP
+          && !(cluster.isLeased() && cluster.isLive((Owner) ok.value()))) {
+        call.outcome = new Outcome.Refused<>(Refusal.UNAVAILABLE);
+      } else if (!cluster.isLeased() && call.type != Call.Type.EFFECT) {
+        call.outcome = new Outcome.Unknown<>("the caller lost its lease");
+      }
     }
-    if (result.call.getType() == Call.Type.LOOKUP) {
-      return cluster.isLeased() && cluster.isLive((Owner) ok.value())
-          ? input
-          : new Input.Result(result.call, new Outcome.Refused<>(Refusal.UNAVAILABLE));
-    }
-    return cluster.isLeased() || result.call.getType() == Call.Type.EFFECT
-        ? input
-        : new Input.Result(result.call, new Outcome.Unknown<>("the caller lost its lease"));
+    return input;
   }
 
   /** The lease is checked on the clock reading that followed the last handler. */

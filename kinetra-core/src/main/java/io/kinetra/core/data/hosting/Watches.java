@@ -3,15 +3,15 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Owner;
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Watch;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.data.routing.Request;
 import io.kinetra.core.data.routing.Router;
-import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.WatchMessages;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -21,15 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class Watches extends DataComponent {
   private static final int NOT_ATTACHED = -1;
 
-  /** The request that attaches a watch, and then the watch's state. */
-  private final class Attachment extends Request implements Cancellable {
+  /** The data loop's side of one watch. */
+  private final class Attachment implements Cancellable {
     final long watchId = nextId++;
     final @Nullable HostedActor watcher;
     final Watch<?> watch;
     int attachedSlot = NOT_ATTACHED;
 
     Attachment(@Nullable HostedActor watcher, Watch<?> watch) {
-      super(DataMessageType.WATCH, watch.getTarget(), timeoutNanos);
+
       this.watcher = watcher;
       this.watch = watch;
     }
@@ -41,21 +41,15 @@ final class Watches extends DataComponent {
       }
     }
 
-    @Override
-    protected void onReply(int hostSlot, int hostRefutation, long token, byte[] payload) {
-      attachedSlot = hostSlot;
-      if (attachments.containsKey(watchId)) {
-        mailboxes.add(
-            watcher,
-            new Input.WatchChange(watch, cluster.createOwner(hostSlot, hostRefutation, token)));
+    void handleOutcome(Call<?> request) {
+      if (!(request.outcome instanceof Outcome.Ok<?> ok)) {
+        terminate();
+      } else if (attachments.containsKey(watchId)) {
+        attachedSlot = request.slot;
+        mailboxes.add(watcher, new Input.WatchChange(watch, (Owner) ok.value()));
       } else {
-        sendUnwatch(hostSlot, watchId);
+        sendUnwatch(request.slot, watchId);
       }
-    }
-
-    @Override
-    protected void onRejection(Outcome<?> outcome) {
-      terminate();
     }
 
     void handleUpdate(long token, long sequence, byte[] payload) {
@@ -96,10 +90,10 @@ final class Watches extends DataComponent {
     watch.setRegistration(attachment);
     if (canSend && !watch.isRefused() && attachments.size() < maxWatchCount) {
       attachments.put(attachment.watchId, attachment);
-      router.sendRequest(
-          attachment,
-          Codecs.toBytes(Codecs.LONG, attachment.watchId),
-          watcher == null ? null : watcher.getKey());
+      Call<?> request = new Call<>(Call.Type.WATCH, watch.getTarget(), timeoutNanos);
+      request.payload = Codecs.toBytes(Codecs.LONG, attachment.watchId);
+      request.caller = watcher;
+      router.sendRequest(request, attachment::handleOutcome);
     } else {
       attachment.terminate();
     }

@@ -2,11 +2,14 @@ package io.kinetra.core.data.routing;
 
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
-import io.kinetra.core.data.LoopTime;
+import io.kinetra.core.actor.Call;
+import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,19 +18,24 @@ import org.jspecify.annotations.Nullable;
  * the recent ones and a map holds those that a newer id has displaced. There is no timer per
  * request: one scan ends all requests that are in the last 1/32 of their timeout.
  */
-final class PendingRequests {
+final class PendingRequests extends DataComponent {
+  /** The slot of a request while its message is held here, so certainly not handled. */
+  static final int NOT_IN_FLIGHT = -1;
+
+  /** The slot of a request after the member that received its message has passed it on. */
+  static final int UNKNOWN_SLOT = -2;
+
   private static final int MAX_RING_LENGTH = 65_536;
 
-  private final LoopTime time;
-  private final Long2ObjectOpenHashMap<Request> displaced = new Long2ObjectOpenHashMap<>();
-  private @Nullable Request[] ring = new Request[16];
+  private final Long2ObjectOpenHashMap<Call<?>> displaced = new Long2ObjectOpenHashMap<>();
+  private @Nullable Call<?>[] ring = new Call<?>[16];
   private int count;
   private long nextScanNanos = Long.MAX_VALUE;
   private long refusedCount;
   private long unknownCount;
 
-  PendingRequests(LoopTime time) {
-    this.time = time;
+  PendingRequests(DataContext context) {
+    super(context);
   }
 
   int getCount() {
@@ -46,10 +54,10 @@ final class PendingRequests {
     return nextScanNanos;
   }
 
-  void add(Request request, long id) {
+  void add(Call<?> request, long id) {
     if (++count > ring.length / 2 && ring.length < MAX_RING_LENGTH) {
-      List<Request> all = findAll(any -> true);
-      ring = new Request[ring.length * 4];
+      List<Call<?>> all = findAll(any -> true);
+      ring = new Call<?>[ring.length * 4];
       displaced.clear();
       all.forEach(this::store);
     }
@@ -58,14 +66,14 @@ final class PendingRequests {
     nextScanNanos = Math.min(nextScanNanos, getScanNanos(request));
   }
 
-  @Nullable Request find(long id) {
-    Request request = ring[getIndex(id)];
+  @Nullable Call<?> find(long id) {
+    Call<?> request = ring[getIndex(id)];
     return request != null && request.id == id ? request : displaced.get(id);
   }
 
   /** Removes {@code request}; returns false if it already had its outcome. */
   @SuppressWarnings("ReferenceEquality") // Requests have identity.
-  boolean remove(Request request) {
+  boolean remove(Call<?> request) {
     int index = getIndex(request.id);
     if (ring[index] == request) {
       ring[index] = null;
@@ -79,10 +87,10 @@ final class PendingRequests {
   }
 
   /** Returns the matching requests in the order of their ids. */
-  List<Request> findAll(Predicate<Request> filter) {
-    List<Request> matches = new ArrayList<>();
+  List<Call<?>> findAll(Predicate<Call<?>> filter) {
+    List<Call<?>> matches = new ArrayList<>();
     if (count > 0) {
-      for (Request request : ring) {
+      for (Call<?> request : ring) {
         if (request != null && filter.test(request)) {
           matches.add(request);
         }
@@ -95,30 +103,34 @@ final class PendingRequests {
 
   /** The reply may come from another node than the request went to, if the actor has migrated. */
   void handleReply(long id, int slot, int refutation, long token, byte[] payload) {
-    Request request = find(id);
+    Call<?> request = find(id);
     if (request != null && remove(request)) {
-      request.onReply(slot, refutation, token, payload);
+      request.slot = slot;
+      Object value =
+          request.type == Call.Type.ASK ? payload : cluster.createOwner(slot, refutation, token);
+      complete(request, new Outcome.Ok<>(value, cluster.getHostName(slot), token));
     }
   }
 
   void handleRejection(long id, Outcome<?> outcome) {
-    Request request = find(id);
+    Call<?> request = find(id);
     if (request != null && remove(request)) {
-      reject(request, outcome);
+      complete(request, outcome);
     }
   }
 
-  private void reject(Request request, Outcome<?> outcome) {
+  private void complete(Call<?> request, Outcome<?> outcome) {
     refusedCount += outcome instanceof Outcome.Refused ? 1 : 0;
     unknownCount += outcome instanceof Outcome.Unknown ? 1 : 0;
-    request.onRejection(outcome);
+    request.setOutcome(outcome);
+    Objects.requireNonNull(request.listener).accept(request);
   }
 
   void expireDue() {
     long nowNanos = time.getNowNanos();
     if (nowNanos >= nextScanNanos) {
       nextScanNanos = Long.MAX_VALUE;
-      List<Request> expired =
+      List<Call<?>> expired =
           findAll(
               request -> {
                 boolean isExpired = nowNanos >= request.deadlineNanos - request.timeoutNanos / 32;
@@ -131,28 +143,28 @@ final class PendingRequests {
   }
 
   /** Ends a request that will get no answer: refused if it is held here, and otherwise unknown. */
-  void completeAsUnknown(Request request, String cause) {
-    if (request.slot == Request.NOT_IN_FLIGHT) {
+  void completeAsUnknown(Call<?> request, String cause) {
+    if (request.slot == PendingRequests.NOT_IN_FLIGHT) {
       refuse(request, Refusal.UNAVAILABLE);
     } else if (remove(request)) {
-      reject(request, new Outcome.Unknown<>(cause));
+      complete(request, new Outcome.Unknown<>(cause));
     }
   }
 
-  void refuse(Request request, Refusal refusal) {
+  void refuse(Call<?> request, Refusal refusal) {
     if (remove(request)) {
       refuseUnsent(request, refusal);
     }
   }
 
   /** Refuses a request that was never added. */
-  void refuseUnsent(Request request, Refusal refusal) {
-    reject(request, new Outcome.Refused<>(refusal));
+  void refuseUnsent(Call<?> request, Refusal refusal) {
+    complete(request, new Outcome.Refused<>(refusal));
   }
 
-  private void store(Request request) {
+  private void store(Call<?> request) {
     int index = getIndex(request.id);
-    Request older = ring[index];
+    Call<?> older = ring[index];
     if (older != null) {
       displaced.put(older.id, older);
     }
@@ -163,7 +175,7 @@ final class PendingRequests {
     return (int) id & (ring.length - 1);
   }
 
-  private static long getScanNanos(Request request) {
+  private static long getScanNanos(Call<?> request) {
     return request.deadlineNanos - request.timeoutNanos / 64;
   }
 }

@@ -58,7 +58,7 @@ public final class Responder extends DataComponent {
     sendAnswer(
         owner,
         slot,
-        new RoutingMessages.Reply(envelope.id(), owner.getFencingToken(), Router.NO_PAYLOAD));
+        new RoutingMessages.Reply(envelope.id(), owner.getFencingToken(), new byte[0]));
   }
 
   /** Sends output that must arrive before a successor of {@code source} starts. */

@@ -2,6 +2,7 @@ package io.kinetra.core.data.routing;
 
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
@@ -132,9 +133,9 @@ final class RouteChanges extends DataComponent {
     Envelope envelope = bounce.envelope();
     int source = outputs.removeMessage(envelope.id());
     bounceCount++;
-    Request request = requests.find(envelope.id());
+    Call<?> request = requests.find(envelope.id());
     if (request != null) {
-      request.slot = Request.NOT_IN_FLIGHT;
+      request.slot = PendingRequests.NOT_IN_FLIGHT;
     }
     RouteChange change = findRouteChangeForBounce(slot, envelope);
     if (change == null) {
@@ -318,7 +319,7 @@ final class RouteChanges extends DataComponent {
     if (held.isOneWay()) {
       sender.send(slot, retry);
     } else {
-      Request request = requests.find(message.id());
+      Call<?> request = requests.find(message.id());
       // A request that expired while it was held has been reported as refused.
       if (request == null || !tryResendRequest(request, slot, retry, isAlone)) {
         return false;
@@ -331,7 +332,7 @@ final class RouteChanges extends DataComponent {
   }
 
   /** Only a name's sole message may take another route, because others would lose their order. */
-  private boolean tryResendRequest(Request request, int slot, Envelope retry, boolean isAlone) {
+  private boolean tryResendRequest(Call<?> request, int slot, Envelope retry, boolean isAlone) {
     long remainingNanos = request.deadlineNanos - time.getNowNanos();
     if (!cluster.isLeased()
         || remainingNanos < request.timeoutNanos / MIN_REMAINING_TIMEOUT_DIVISOR) {

@@ -3,6 +3,7 @@ package io.kinetra.core.data.routing;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
@@ -12,6 +13,7 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -19,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends this node's messages to names, or refuses them. */
 public final class Router extends DataComponent {
-  static final byte[] NO_PAYLOAD = {};
 
   private final RouteTable routes;
   private final PendingRequests requests;
@@ -34,7 +35,7 @@ public final class Router extends DataComponent {
   public Router(DataContext context) {
     super(context);
     maxPendingCount = config.get(DataConfig.MAX_PENDING_REQUESTS);
-    requests = new PendingRequests(time);
+    requests = new PendingRequests(context);
     routes = new RouteTable(context, requests);
     outputs = routes.getOutputs();
     deadLetters = new DeadLetters(context);
@@ -64,10 +65,14 @@ public final class Router extends DataComponent {
     return submit(DataMessageType.TELL, target, payload, source, null);
   }
 
-  /** Sends {@code request}, which then gets exactly one outcome. */
-  public void sendRequest(Request request, byte[] payload, @Nullable ActorKey source) {
+  /**
+   * Sends {@code request}, and passes it to {@code listener} once it has its one outcome. That runs
+   * while the router changes its state, so it must not call the router.
+   */
+  public void sendRequest(Call<?> request, Consumer<Call<?>> listener) {
+    request.listener = listener;
     request.deadlineNanos = time.getNowNanos() + request.timeoutNanos;
-    submitRequest(request, payload, source);
+    submitRequest(request, request.caller == null ? null : request.caller.getKey());
   }
 
   public OutputLog getOutputs() {
@@ -82,17 +87,12 @@ public final class Router extends DataComponent {
   /** Passes on the slot of the member that runs {@code target}, if a lookup finds one. */
   public void findHost(ActorRef<?, ?> target, IntConsumer callback) {
     sendRequest(
-        new Request(DataMessageType.LOOKUP, target, defaultTimeoutNanos) {
-          @Override
-          protected void onReply(int hostSlot, int hostRefutation, long token, byte[] payload) {
-            callback.accept(hostSlot);
+        new Call<>(Call.Type.LOOKUP, target, defaultTimeoutNanos),
+        lookup -> {
+          if (lookup.outcome instanceof Outcome.Ok) {
+            callback.accept(lookup.slot);
           }
-
-          @Override
-          protected void onRejection(Outcome<?> outcome) {}
-        },
-        NO_PAYLOAD,
-        null);
+        });
   }
 
   /** Returns whether the member in {@code slot} has told this node to stop sending. */
@@ -133,7 +133,8 @@ public final class Router extends DataComponent {
     retryLookups(
         lookup ->
             lookup.slot == slot
-                && (cluster.isMarkedDead(slot) || !routes.isRoutedTo(lookup.target.key(), slot)));
+                && (cluster.isMarkedDead(slot)
+                    || !routes.isRoutedTo(lookup.getTarget().key(), slot)));
   }
 
   /** Ends what waited for the members that {@code previous} had and the current view lacks. */
@@ -178,46 +179,52 @@ public final class Router extends DataComponent {
 
   /** Loads request {@code id}, if it is pending, into the cache; returns a checksum. */
   public int prefetchRequest(long id) {
-    Request request = requests.find(id);
-    return request == null ? 0 : request.prefetchCallback();
+    Call<?> request = requests.find(id);
+    return request == null ? 0 : request.prefetchFields();
   }
 
   /** A request to a member that has drained may have moved with its actor, which then answers. */
-  private void handleHostRemoval(Request request, ShardTable previous) {
+  private void handleHostRemoval(Call<?> request, ShardTable previous) {
     if (cluster.getState().isMember()
         && previous.getView().isOccupied(request.slot)
         && previous.getView().isDraining(request.slot)) {
-      request.slot = Request.UNKNOWN_SLOT;
+      request.slot = PendingRequests.UNKNOWN_SLOT;
     } else {
       requests.completeAsUnknown(request, "the host or the caller left the view");
     }
   }
 
-  private int getTimeoutMillis(@Nullable Request request) {
+  private int getTimeoutMillis(@Nullable Call<?> request) {
     return request == null || request.timeoutNanos <= defaultTimeoutNanos
         ? 0
         : (int) Math.min(Integer.MAX_VALUE, request.timeoutNanos / 1_000_000 + 1);
   }
 
   /** A lookup has no effect, so unlike other requests it can be repeated on another route. */
-  private void retryLookups(Predicate<Request> filter) {
-    for (Request request :
+  private void retryLookups(Predicate<Call<?>> filter) {
+    for (Call<?> request :
         requests.findAll(
             candidate ->
-                candidate.type == DataMessageType.LOOKUP
+                candidate.type == Call.Type.LOOKUP
                     && candidate.slot >= 0
                     && filter.test(candidate))) {
       requests.remove(request);
-      request.slot = Request.NOT_IN_FLIGHT;
-      submitRequest(request, NO_PAYLOAD, null);
+      submitRequest(request, null);
     }
   }
 
-  private void submitRequest(Request request, byte[] payload, @Nullable ActorKey source) {
+  private void submitRequest(Call<?> request, @Nullable ActorKey source) {
+    DataMessageType type =
+        switch (request.type) {
+          case ASK -> DataMessageType.ASK;
+          case LOOKUP -> DataMessageType.LOOKUP;
+          case WATCH -> DataMessageType.WATCH;
+          default -> DataMessageType.CREATE;
+        };
     Refusal refusal =
         requests.getCount() >= maxPendingCount
             ? Refusal.OVERLOADED
-            : submit(request.type, request.target, payload, source, request);
+            : submit(type, request.getTarget(), request.takePayload(), source, request);
     if (refusal != null) {
       requests.refuseUnsent(request, refusal);
     }
@@ -229,7 +236,7 @@ public final class Router extends DataComponent {
       ActorRef<?, ?> target,
       byte[] payload,
       @Nullable ActorKey source,
-      @Nullable Request request) {
+      @Nullable Call<?> request) {
     if (!cluster.isLeased() || outputs.isLeaving()) {
       return Refusal.UNAVAILABLE;
     }
@@ -277,12 +284,12 @@ public final class Router extends DataComponent {
    */
   private int selectSlot(ActorKey key) {
     if (routeChanges.contains(key)) {
-      return Request.NOT_IN_FLIGHT;
+      return PendingRequests.NOT_IN_FLIGHT;
     }
     int slot = routes.selectSlot(key, routes.peekId());
     if (slot < 0 || routes.isLeaving(slot)) {
       routeChanges.begin(key, slot < 0 ? ~slot : slot);
-      return Request.NOT_IN_FLIGHT;
+      return PendingRequests.NOT_IN_FLIGHT;
     }
     return slot;
   }

@@ -7,13 +7,13 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.LoopFixture;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.ClusterState;
-import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages.Bounce;
 import io.kinetra.core.wire.RoutingMessages.Flush;
@@ -53,18 +53,15 @@ class RouterTest {
   }
 
   private void ask() {
+    Call<?> call = new Call<>(Call.Type.ASK, target, 2_000_000_000L);
+    call.payload = new byte[] {0};
     router.sendRequest(
-        new Request(DataMessageType.ASK, target, 2_000_000_000L) {
-          @Override
-          protected void onReply(int hostSlot, int hostRefutation, long token, byte[] payload) {}
-
-          @Override
-          protected void onRejection(Outcome<?> outcome) {
-            rejections.add(outcome);
+        call,
+        ended -> {
+          if (!(ended.outcome instanceof Outcome.Ok)) {
+            rejections.add(ended.outcome);
           }
-        },
-        new byte[] {0},
-        null);
+        });
   }
 
   private <T> List<T> take(int slot, Class<T> type) {
