@@ -91,7 +91,6 @@ public final class DataLoop implements Loop {
       long nowNanos, NodeAddress source, byte[] buffer, int offset, int length) {
     advanceTime(nowNanos);
     links.handleDatagram(time.getNowNanos(), source, buffer, offset, length);
-    inbound.flush();
     actors.scheduler.runFastTurns();
   }
 
@@ -151,6 +150,9 @@ public final class DataLoop implements Loop {
   @Override
   public void poll(long nowNanos) {
     advanceTime(nowNanos);
+    if (cluster.isLeased()) {
+      inbound.flush();
+    }
     boolean hasNothingToServe =
         actors.getActorCount() == 0
             && cluster.getState().isMember()
@@ -221,6 +223,12 @@ public final class DataLoop implements Loop {
   }
 
   private void installState(ClusterState state) {
+    // Like the links, the batch waits for a lease, but its slots are valid only in this view.
+    if (cluster.isLeased()
+        || !state.isMember()
+        || state.view().getNumber() != cluster.getView().getNumber()) {
+      inbound.flush();
+    }
     ShardTable previous = cluster.getShards();
     cluster.installState(state);
     links.applyClusterState(time.getNowNanos(), state);

@@ -12,8 +12,8 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The consecutive messages and replies of one datagram. Their actors and requests are loaded into
- * the cache together before they are handled in order; journal/request-path.md has the
+ * Consecutive messages and replies, of any datagrams and senders. Their actors and requests are
+ * loaded into the cache together before they are handled in order; journal/request-path.md has the
  * measurements.
  */
 final class InboundBatch {
@@ -22,12 +22,9 @@ final class InboundBatch {
   private final ActorRuntime actors;
   private final IntConsumer malformedListener;
   private final @Nullable DataMessage[] messages = new DataMessage[ActorPrefetcher.BATCH_SIZE];
+  private final int[] slots = new int[ActorPrefetcher.BATCH_SIZE];
+  private final int[] refutations = new int[ActorPrefetcher.BATCH_SIZE];
   private int count;
-  private int slot;
-  private int refutation;
-
-  @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from removing the reads.
-  private int checksum;
 
   /** Creates an empty batch; {@code malformedListener} gets the slot of a malformed message. */
   InboundBatch(Router router, ActorRuntime actors, IntConsumer malformedListener) {
@@ -37,15 +34,13 @@ final class InboundBatch {
   }
 
   /** Adds an {@link Envelope} or a {@link RoutingMessages.Reply}. */
-  void add(int senderSlot, int senderRefutation, DataMessage message) {
-    if (count == ActorPrefetcher.BATCH_SIZE
-        || senderSlot != slot
-        || senderRefutation != refutation) {
-      flush();
-      slot = senderSlot;
-      refutation = senderRefutation;
-    }
+  void add(int slot, int refutation, DataMessage message) {
+    slots[count] = slot;
+    refutations[count] = refutation;
     messages[count++] = message;
+    if (count == ActorPrefetcher.BATCH_SIZE) {
+      flush();
+    }
   }
 
   void flush() {
@@ -55,11 +50,12 @@ final class InboundBatch {
     for (int index = 0; index < count; index++) {
       DataMessage message = Objects.requireNonNull(messages[index]);
       messages[index] = null;
+      int slot = slots[index];
       try {
         if (message instanceof Envelope envelope) {
           actors.handleEnvelope(slot, envelope);
         } else {
-          router.handleReply(slot, refutation, (RoutingMessages.Reply) message);
+          router.handleReply(slot, refutations[index], (RoutingMessages.Reply) message);
         }
       } catch (MalformedMessageException e) {
         malformedListener.accept(slot);
@@ -70,15 +66,13 @@ final class InboundBatch {
 
   private void prefetch() {
     ActorPrefetcher prefetcher = actors.prefetcher;
-    int sum = 0;
     for (int index = 0; index < count; index++) {
       if (messages[index] instanceof Envelope envelope) {
         prefetcher.addName(envelope.key());
       } else if (messages[index] instanceof RoutingMessages.Reply reply) {
-        sum += router.prefetchRequest(reply.id());
+        prefetcher.addRequest(reply.id());
       }
     }
     prefetcher.prefetchAll();
-    checksum = sum;
   }
 }

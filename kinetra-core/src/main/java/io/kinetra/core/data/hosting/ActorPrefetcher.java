@@ -5,6 +5,7 @@ import io.kinetra.core.actor.Output;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.registry.Registrar;
+import io.kinetra.core.data.registry.RegistrationMap;
 import io.kinetra.core.data.routing.Router;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,16 +16,19 @@ import org.jspecify.annotations.Nullable;
  * journal/request-path.md has the measurements.
  */
 public final class ActorPrefetcher {
-  public static final int BATCH_SIZE = 48;
+  public static final int BATCH_SIZE = 64;
 
   /** Fewer misses than this do not repay a second pass. */
   public static final int MIN_BATCH_SIZE = 3;
 
   private final ClusterContext cluster;
   private final Router router;
-  private final Registrar<HostedActor> registrar;
+  private final RegistrationMap<HostedActor> registrations;
   private final @Nullable Object[] candidates = new Object[BATCH_SIZE];
+  private final int[] hashCodes = new int[BATCH_SIZE];
+  private final long[] requestIds = new long[BATCH_SIZE];
   private int count;
+  private int requestCount;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from removing the reads.
   private int checksum;
@@ -32,17 +36,31 @@ public final class ActorPrefetcher {
   ActorPrefetcher(ClusterContext cluster, Router router, Registrar<HostedActor> registrar) {
     this.router = router;
     this.cluster = cluster;
-    this.registrar = registrar;
+    registrations = registrar.getRegistrations();
   }
 
   /** Adds one of at most {@link #BATCH_SIZE} names, which need not be hosted. */
   public void addName(ActorKey key) {
-    candidates[count++] = registrar.findCandidate(key);
+    hashCodes[count++] = key.hashCode();
   }
 
-  /** Loads the records and keys of the batch, and empties it. */
+  /** Adds one of at most {@link #BATCH_SIZE} requests, which need not be pending. */
+  public void addRequest(long id) {
+    requestIds[requestCount++] = id;
+  }
+
+  /** Loads the requests, records and keys of the batch, and empties it. */
   public void prefetchAll() {
     int sum = 0;
+    for (int index = 0; index < requestCount; index++) {
+      sum += router.prefetchRequest(requestIds[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      sum += registrations.prefetchEntry(hashCodes[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      candidates[index] = registrations.findCandidate(hashCodes[index]);
+    }
     for (int index = 0; index < count; index++) {
       if (candidates[index] instanceof HostedActor actor) {
         sum += actor.getKey().prefetchFields() + actor.phase + (actor.mailbox == null ? 0 : 1);
@@ -51,6 +69,7 @@ public final class ActorPrefetcher {
     }
     checksum += sum;
     count = 0;
+    requestCount = 0;
   }
 
   /** Loads the actors of {@code first} and of the mailboxes behind it in its run queue. */
@@ -89,8 +108,10 @@ public final class ActorPrefetcher {
 
   private void addTarget(ActorKey key) {
     checksum += cluster.getPrimary(key);
-    if (router.findLastSlot(key) == cluster.getSelfSlot()) {
-      addName(key);
-    }
+    // A branch on the route would be mispredicted, and so wait for its miss.
+    hashCodes[count] = key.hashCode();
+    count +=
+        Integer.numberOfLeadingZeros(router.findLastSlot(key) ^ cluster.getSelfSlot())
+            / Integer.SIZE;
   }
 }

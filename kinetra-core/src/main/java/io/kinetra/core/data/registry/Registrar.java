@@ -174,9 +174,8 @@ public final class Registrar<T extends Registration> extends DataComponent {
     }
   }
 
-  /** Returns what is probably the record of {@code key}, without reading it. */
-  public @Nullable Object findCandidate(ActorKey key) {
-    return registrations.findCandidate(key);
+  public RegistrationMap<T> getRegistrations() {
+    return registrations;
   }
 
   private boolean isAnswerToClaim(Registration registration, int slot, int claimView) {

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -11,11 +12,16 @@ import org.jspecify.annotations.Nullable;
  * A host's records by name. The table holds hash codes instead of keys, so a lookup reads no object
  * but the record that it finds and that record's key.
  */
-final class RegistrationMap<T extends Registration> {
+public final class RegistrationMap<T extends Registration> {
   @SuppressWarnings("serial") // It is never serialized.
   private static final class Table<T> extends Int2ObjectOpenHashMap<T> {
     Object[] getEntries() {
       return value;
+    }
+
+    int prefetchEntry(int hashCode) {
+      int index = HashCommon.mix(hashCode) & mask;
+      return key[index] + (value[index] == this ? 1 : 0);
     }
   }
 
@@ -29,9 +35,14 @@ final class RegistrationMap<T extends Registration> {
     return byHashCode.size() + collisions.size();
   }
 
-  /** Returns what is probably the record of {@code key}, without reading it, as a cast would. */
-  @Nullable Object findCandidate(ActorKey key) {
-    return byHashCode.get(key.hashCode());
+  /** Loads the first entry that {@code hashCode} probes into the cache; returns a checksum. */
+  public int prefetchEntry(int hashCode) {
+    return byHashCode.prefetchEntry(hashCode);
+  }
+
+  /** Returns the record with {@code hashCode}, without reading it, as a cast would. */
+  public @Nullable Object findCandidate(int hashCode) {
+    return byHashCode.get(hashCode);
   }
 
   @Nullable T get(ActorKey key) {
