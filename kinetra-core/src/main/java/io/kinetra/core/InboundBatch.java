@@ -53,7 +53,7 @@ final class InboundBatch {
       int slot = slots[index];
       try {
         if (message instanceof Envelope envelope) {
-          actors.handleEnvelope(slot, envelope);
+          actors.deliveries.handleEnvelope(slot, envelope);
         } else {
           router.handleReply(slot, refutations[index], (RoutingMessages.Reply) message);
         }

@@ -13,9 +13,6 @@ public abstract class Input {
   /** Since when the input has waited on this node. */
   public long queuedNanos;
 
-  /** The next input of that mailbox. */
-  @Nullable Input next;
-
   /** The memory that this input holds while it waits. */
   public int size;
 

@@ -1,5 +1,6 @@
 package io.kinetra.core.actor;
 
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -7,16 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The waiting inputs of one activation or of the node, in order. Only the data loop uses it. */
 public class Mailbox {
-  private @Nullable Input head;
-  private @Nullable Input tail;
-  private int count;
+  private final ArrayDeque<Input> inputs = new ArrayDeque<>(3);
   private long byteCount;
 
   /** The inputs that do not wait while the actor holds its messages. */
   private int ungatedCount;
 
   public final int getCount() {
-    return count;
+    return inputs.size();
   }
 
   public final long getByteCount() {
@@ -25,26 +24,21 @@ public class Mailbox {
 
   /** Returns how long the first input has waited, or 0. */
   public final long getDelayNanos(long nowNanos) {
-    return head == null ? 0 : nowNanos - head.queuedNanos;
+    return inputs.isEmpty() ? 0 : nowNanos - inputs.getFirst().queuedNanos;
   }
 
   /** Returns whether {@link #poll} would return an input. */
   public final boolean hasInput(boolean isGateClosed) {
-    return (isGateClosed ? ungatedCount : count) > 0;
+    return isGateClosed ? ungatedCount > 0 : !inputs.isEmpty();
   }
 
   public final void add(Input input) {
-    if (tail == null) {
-      head = input;
-    } else {
-      tail.next = input;
-    }
-    tail = input;
+    inputs.addLast(input);
     updateCounts(input, 1);
   }
 
   public final boolean isFirstAwaited() {
-    return head == null || head.isAwaited();
+    return inputs.isEmpty() || inputs.getFirst().isAwaited();
   }
 
   /** Removes the messages and passes each to {@code consumer}. */
@@ -53,7 +47,7 @@ public class Mailbox {
   }
 
   public final void removeMessages(Predicate<Input.Message> filter, Consumer<Input> consumer) {
-    for (int remaining = count; remaining > 0; remaining--) {
+    for (int remaining = inputs.size(); remaining > 0; remaining--) {
       Input input = Objects.requireNonNull(poll(false));
       if (input instanceof Input.Message message && filter.test(message)) {
         consumer.accept(input);
@@ -65,9 +59,7 @@ public class Mailbox {
 
   /** Adds an input before all others, such as one that was taken and not handled. */
   public final void addFirst(Input input) {
-    input.next = head;
-    head = input;
-    tail = tail == null ? input : tail;
+    inputs.addFirst(input);
     updateCounts(input, 1);
   }
 
@@ -76,25 +68,19 @@ public class Mailbox {
     if (!hasInput(isGateClosed)) {
       return null;
     }
-    Input previous = null;
-    Input input = Objects.requireNonNull(head);
-    while (isGateClosed && input.isGated()) {
-      previous = input;
-      input = Objects.requireNonNull(input.next);
+    Input input =
+        isGateClosed
+            ? inputs.stream().filter(queued -> !queued.isGated()).findFirst().orElseThrow()
+            : inputs.removeFirst();
+    if (isGateClosed) {
+      inputs.remove(input);
     }
-    if (previous == null) {
-      head = input.next;
-    } else {
-      previous.next = input.next;
-    }
-    tail = input.next == null ? previous : tail;
-    input.next = null;
     updateCounts(input, -1);
     return input;
   }
 
   private void updateCounts(Input input, int sign) {
-    count += sign;
+
     byteCount += (long) sign * input.size;
     ungatedCount += input.isGated() ? 0 : sign;
   }

@@ -22,10 +22,8 @@ final class ActorMailbox extends Mailbox {
   /** Learns whether the actor has started. */
   @Nullable PendingStart pendingStart;
 
-  /** The queue in which this mailbox waits for a turn. */
-  @Nullable RunQueue queue;
-
-  @Nullable ActorMailbox nextInQueue;
+  /** Whether the actor waits in a run queue. */
+  boolean isQueued;
 
   /** Whether the actor has yet to learn of a resumption, which follows {@link #urgentInput}. */
   boolean isResumeDue;
@@ -48,13 +46,14 @@ final class ActorMailbox extends Mailbox {
   /** What requests get while the actor holds only one-way messages. */
   Outcome.@Nullable Refused<?> requestRefusal;
 
-  /** When this mailbox entered {@link #queue}. */
+  /** When this mailbox entered its run queue. */
   long readyNanos;
 
   private long steadyCostNanos = INITIAL_COST_NANOS;
 
   ActorMailbox(HostedActor actor) {
     this.actor = actor;
+    actor.mailbox = this;
   }
 
   /**

@@ -72,25 +72,18 @@ public final class ActorPrefetcher {
     requestCount = 0;
   }
 
-  /** Loads the actors of {@code first} and of the mailboxes behind it in its run queue. */
-  void prefetchQueue(ActorMailbox first) {
+  /** Runs before each turn from {@code queue}; returns whether it has loaded the leading actors. */
+  boolean tryPrefetchQueue(RunQueue queue) {
+    if (queue.prefetchedCount > 0 || queue.count < MIN_BATCH_SIZE) {
+      return false;
+    }
+    queue.prefetchedCount = Math.min(queue.count, BATCH_SIZE);
     int sum = 0;
-    ActorMailbox mailbox = first;
-    for (int index = 0; index < BATCH_SIZE && mailbox != null; index++) {
-      sum += mailbox.actor.activation.prefetchActor();
-      mailbox = mailbox.nextInQueue;
+    for (int position = 0; position < queue.prefetchedCount; position++) {
+      sum += queue.getActor(position).activation.prefetchActor();
     }
     checksum += sum;
-  }
-
-  /** Loads the leading actors of {@code batch}. */
-  void prefetchBatch(InputBatch batch) {
-    int sum = 0;
-    for (int position = 0; position < Math.min(batch.count, BATCH_SIZE); position++) {
-      HostedActor actor = batch.getActor(position);
-      sum += actor == null ? 0 : actor.activation.prefetchActor();
-    }
-    checksum += sum;
+    return true;
   }
 
   /** Loads the routes and the local targets of the outputs from {@code firstIndex} on. */

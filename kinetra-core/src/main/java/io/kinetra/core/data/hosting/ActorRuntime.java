@@ -21,7 +21,6 @@ import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.TransferQueue;
 import io.kinetra.core.data.routing.DeadLetters;
-import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.data.routing.Router;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
@@ -29,7 +28,6 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.wire.DataMessage;
-import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.HostingMessages;
 import io.kinetra.core.wire.RegistryMessages;
 import io.kinetra.core.wire.WatchMessages;
@@ -46,22 +44,23 @@ public final class ActorRuntime extends DataComponent {
 
   private final ApplicationCatalog catalog;
   private final StoreInspector storeInspector;
-  private final Registrar<HostedActor> registrar;
-  private final Mailboxes mailboxes;
+  final Registrar<HostedActor> registrar;
+  final Mailboxes mailboxes;
   private final Quarantine quarantine;
-  private final Admission admission;
+  final Admission admission;
   public final Scheduler scheduler;
   public final ActorPrefetcher prefetcher;
-  private final Effects effects;
-  private final Watches watches;
-  private final Subscriptions subscriptions;
+  final Effects effects;
+  final Watches watches;
+  final Subscriptions subscriptions;
 
   final Activations activations;
-  private final HostedKinds kinds;
-  private final Router router;
-  final Deliveries deliveries;
-  private final OutputDispatcher outputs;
-  private final Moves moves;
+  final HostedKinds kinds;
+  final Router router;
+  final Directory directory;
+  public final Deliveries deliveries;
+  final OutputDispatcher outputs;
+  final Moves moves;
   private boolean isRunning;
   private boolean hasRunStartTasks;
 
@@ -80,16 +79,17 @@ public final class ActorRuntime extends DataComponent {
     storeInspector = new StoreInspector(output);
     registrar = new Registrar<>(context, transfers);
     this.router = router;
-    Responder responder = router.getResponder();
+    this.directory = directory;
+
     mailboxes = new Mailboxes(context);
     quarantine = new Quarantine(context);
     admission = new Admission(context, mailboxes, quarantine);
     prefetcher = new ActorPrefetcher(cluster, router, registrar);
     effects = new Effects(context, catalog, environment.nodeAddress());
     watches = new Watches(context, router, mailboxes, admission);
-    subscriptions = new Subscriptions(context, responder);
+    subscriptions = new Subscriptions(context, router.getResponder());
 
-    kinds = new HostedKinds(cluster, registrar, mailboxes, admission, effects);
+    kinds = new HostedKinds(context, this);
     for (ActorKind<?, ?> kind : catalog.getKinds()) {
       kinds.add(new HostedKind(kind, catalog.findStateSchema(kind), this));
     }
@@ -102,31 +102,9 @@ public final class ActorRuntime extends DataComponent {
             registrar,
             identity.createRandom(PLACEMENT_STREAM_LABEL));
     activations = new Activations(context, registrar, moves, mailboxes, subscriptions);
-    deliveries =
-        new Deliveries(
-            context,
-            registrar,
-            directory,
-            responder,
-            kinds,
-            moves,
-            activations,
-            subscriptions,
-            mailboxes,
-            admission);
-    outputs =
-        new OutputDispatcher(
-            context,
-            router,
-            kinds,
-            activations,
-            mailboxes,
-            admission,
-            effects,
-            watches,
-            subscriptions,
-            moves.policy);
-    scheduler = new Scheduler(context, driver, environment, mailboxes, admission, outputs, this);
+    deliveries = new Deliveries(context, this);
+    outputs = new OutputDispatcher(context, this);
+    scheduler = new Scheduler(context, driver, environment, this);
     router.setLocalReceiver(deliveries);
     addDeadLetterHandlers(catalog.getDeadLetterHandlers());
   }
@@ -158,10 +136,6 @@ public final class ActorRuntime extends DataComponent {
   public void execute(Consumer<ActorSystem> task) {
     runStartTasksIfDue();
     scheduler.execute(task);
-  }
-
-  public void handleEnvelope(int slot, Envelope envelope) {
-    deliveries.handleEnvelope(slot, envelope);
   }
 
   /** Handles a message for a watch, a move, the quarantine or this host's registrations. */

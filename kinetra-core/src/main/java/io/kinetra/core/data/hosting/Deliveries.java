@@ -22,7 +22,7 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Validates each incoming envelope, and queues, answers, bounces or refuses it. */
-final class Deliveries extends DataComponent implements LocalReceiver {
+public final class Deliveries extends DataComponent implements LocalReceiver {
   private static final int MAX_START_LISTENER_COUNT = 4_096;
 
   /** Answers a creation once the actor's start callback has run. */
@@ -60,32 +60,22 @@ final class Deliveries extends DataComponent implements LocalReceiver {
   private final Mailboxes mailboxes;
   private final Admission admission;
 
-  Deliveries(
-      DataContext context,
-      Registrar<HostedActor> registrar,
-      Directory directory,
-      Responder responder,
-      HostedKinds kinds,
-      Moves moves,
-      Activations activations,
-      Subscriptions subscriptions,
-      Mailboxes mailboxes,
-      Admission admission) {
+  Deliveries(DataContext context, ActorRuntime runtime) {
     super(context);
-    this.registrar = registrar;
-    this.directory = directory;
-    this.responder = responder;
-    this.kinds = kinds;
-    hosts = moves.hosts;
-    arrivals = moves.arrivals;
-    buffers = moves.buffers;
-    this.activations = activations;
-    this.subscriptions = subscriptions;
-    this.mailboxes = mailboxes;
-    this.admission = admission;
+    registrar = runtime.registrar;
+    directory = runtime.directory;
+    responder = runtime.router.getResponder();
+    kinds = runtime.kinds;
+    hosts = runtime.moves.hosts;
+    arrivals = runtime.moves.arrivals;
+    buffers = runtime.moves.buffers;
+    activations = runtime.activations;
+    subscriptions = runtime.subscriptions;
+    mailboxes = runtime.mailboxes;
+    admission = runtime.admission;
   }
 
-  void handleEnvelope(int slot, Envelope envelope) {
+  public void handleEnvelope(int slot, Envelope envelope) {
     refuseIfSet(slot, envelope, route(slot, envelope));
   }
 

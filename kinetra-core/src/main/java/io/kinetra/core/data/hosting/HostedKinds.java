@@ -3,6 +3,7 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
+import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.ActorHost;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.placement.WorkCounters;
@@ -26,17 +27,12 @@ final class HostedKinds implements ActorHost {
   private final Int2ObjectLinkedOpenHashMap<HostedKind> kindsById =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  HostedKinds(
-      ClusterContext cluster,
-      Registrar<HostedActor> registrar,
-      Mailboxes mailboxes,
-      Admission admission,
-      Effects effects) {
-    this.cluster = cluster;
-    this.registrar = registrar;
-    this.mailboxes = mailboxes;
-    this.admission = admission;
-    this.effects = effects;
+  HostedKinds(DataContext context, ActorRuntime runtime) {
+    cluster = context.cluster();
+    registrar = runtime.registrar;
+    mailboxes = runtime.mailboxes;
+    admission = runtime.admission;
+    effects = runtime.effects;
   }
 
   void add(HostedKind kind) {

@@ -1,7 +1,6 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.actor.Input;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,32 +11,23 @@ final class InputBatch extends RunQueue {
   /** A power of two. Each new mailbox scans the batch, so it must be short. */
   static final int CAPACITY = 256;
 
-  private final @Nullable HostedActor[] actors = new HostedActor[CAPACITY];
   private final @Nullable Input[] inputs = new Input[CAPACITY];
-  private int firstIndex;
+  private int firstInputIndex;
 
   InputBatch(long slowNanos) {
     super(Speed.FAST, slowNanos, false);
   }
 
   void add(HostedActor actor, Input input) {
-    firstIndex = count == 0 ? 0 : firstIndex; // Short batches stay in the same cache lines.
-    int index = getIndex(count++);
-    actors[index] = actor;
-    inputs[index] = input;
+    inputs[getInputIndex(count)] = input;
+    add(actor);
   }
 
-  /** Returns the actor of the entry at {@code position}, or null if its input is in a mailbox. */
-  @Nullable HostedActor getActor(int position) {
-    return actors[getIndex(position)];
-  }
-
-  Input removeFirstInput() {
-    Input input = Objects.requireNonNull(inputs[firstIndex]);
-    actors[firstIndex] = null;
-    inputs[firstIndex] = null;
-    firstIndex = getIndex(1);
-    count--;
+  /** Removes the first entry, and returns its input, or null if that has moved to a mailbox. */
+  @Nullable Input removeFirstInput() {
+    Input input = takeInput(0);
+    removeFirst();
+    firstInputIndex = count == 0 ? 0 : getInputIndex(1);
     return input;
   }
 
@@ -45,15 +35,20 @@ final class InputBatch extends RunQueue {
   @SuppressWarnings("ReferenceEquality") // Actors have identity.
   void moveInputs(ActorMailbox mailbox) {
     for (int position = 0; position < count; position++) {
-      int index = getIndex(position);
-      if (actors[index] == mailbox.actor) {
-        actors[index] = null;
-        mailbox.add(Objects.requireNonNull(inputs[index]));
+      Input input = getActor(position) == mailbox.actor ? takeInput(position) : null;
+      if (input != null) {
+        mailbox.add(input);
       }
     }
   }
 
-  private int getIndex(int position) {
-    return (firstIndex + position) & (CAPACITY - 1);
+  private @Nullable Input takeInput(int position) {
+    Input input = inputs[getInputIndex(position)];
+    inputs[getInputIndex(position)] = null;
+    return input;
+  }
+
+  private int getInputIndex(int position) {
+    return (firstInputIndex + position) & (CAPACITY - 1);
   }
 }

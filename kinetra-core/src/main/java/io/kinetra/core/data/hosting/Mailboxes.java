@@ -93,7 +93,7 @@ final class Mailboxes extends DataComponent {
     ActorMailbox mailbox = actor.mailbox;
     if (mailbox == null) {
       mailbox = new ActorMailbox(actor);
-      actor.mailbox = mailbox;
+
       batch.moveInputs(mailbox);
       if (mailbox.getCount() > 0) {
         schedule(mailbox);
@@ -105,16 +105,13 @@ final class Mailboxes extends DataComponent {
   /** Moves all inputs of the batch into mailboxes. */
   void spillBatch() {
     for (; batch.count > 0; batch.removeFirstInput()) {
-      HostedActor actor = batch.getActor(0);
-      if (actor != null) {
-        getMailbox(actor);
-      }
+      schedule(getMailbox(batch.getActor(0)));
     }
   }
 
   /** Queues {@code mailbox} for a turn if it is runnable, and drops it if it holds nothing. */
   void schedule(ActorMailbox mailbox) {
-    if (mailbox.queue != null || mailbox.turn != null) {
+    if (mailbox.isQueued || mailbox.turn != null) {
       return;
     }
     if (mailbox.isRunnable()) {

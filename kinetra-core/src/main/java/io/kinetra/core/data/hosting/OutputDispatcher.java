@@ -43,29 +43,19 @@ final class OutputDispatcher extends DataComponent {
   private final TokenFloor tokenFloor;
   private final Consumer<Call<?>> requestListener = this::handleRequestOutcome;
 
-  OutputDispatcher(
-      DataContext context,
-      Router router,
-      HostedKinds kinds,
-      Activations activations,
-      Mailboxes mailboxes,
-      Admission admission,
-      Effects effects,
-      Watches watches,
-      Subscriptions subscriptions,
-      PlacementPolicy placement) {
+  OutputDispatcher(DataContext context, ActorRuntime runtime) {
     super(context);
-    this.placement = placement;
+    placement = runtime.moves.policy;
     tokenFloor = new TokenFloor(output);
-    this.router = router;
+    router = runtime.router;
     responder = router.getResponder();
-    this.kinds = kinds;
-    this.activations = activations;
-    this.mailboxes = mailboxes;
-    this.admission = admission;
-    this.effects = effects;
-    this.watches = watches;
-    this.subscriptions = subscriptions;
+    kinds = runtime.kinds;
+    activations = runtime.activations;
+    mailboxes = runtime.mailboxes;
+    admission = runtime.admission;
+    effects = runtime.effects;
+    watches = runtime.watches;
+    subscriptions = runtime.subscriptions;
   }
 
   /**

@@ -1,9 +1,10 @@
 package io.kinetra.core.data.hosting;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Mailboxes that are alike and wait for a turn, in the order in which they became runnable. */
+/** Actors that are alike and wait for a turn, in the order in which they became runnable. */
 class RunQueue {
   /** The speeds of handlers, which decide where they run. */
   enum Speed {
@@ -31,15 +32,17 @@ class RunQueue {
   /** The turns from this queue that workers have now. */
   int assignedCount;
 
-  /** The leading mailboxes whose actors are in the cache, if positive. */
+  /** The leading actors that are in the cache. */
   int prefetchedCount;
 
   private final Speed expectedSpeed;
   private final long slowNanos;
   private int slowTurnCount;
 
-  private @Nullable ActorMailbox head;
-  private @Nullable ActorMailbox tail;
+  /** A ring whose length is a power of two. */
+  private @Nullable HostedActor[] actors = new HostedActor[4];
+
+  private int firstIndex;
 
   RunQueue(Speed speed, long slowNanos, boolean isParallel) {
     expectedSpeed = speed;
@@ -64,32 +67,34 @@ class RunQueue {
   }
 
   ActorMailbox getFirst() {
-    return Objects.requireNonNull(head);
+    return Objects.requireNonNull(getActor(0).mailbox);
   }
 
   /** Returns how long the first mailbox has waited, or 0. */
   long getDelayNanos(long nowNanos) {
-    return head == null ? 0 : nowNanos - head.readyNanos;
+    return count == 0 ? 0 : nowNanos - getFirst().readyNanos;
   }
 
-  void add(ActorMailbox mailbox) {
-    if (tail == null) {
-      head = mailbox;
-    } else {
-      tail.nextInQueue = mailbox;
+  HostedActor getActor(int position) {
+    return Objects.requireNonNull(actors[getIndex(position)]);
+  }
+
+  void add(HostedActor actor) {
+    if (count == actors.length) {
+      actors = Arrays.copyOf(actors, 2 * count);
+      System.arraycopy(actors, 0, actors, count, firstIndex);
+      Arrays.fill(actors, 0, firstIndex, null);
     }
-    tail = mailbox;
-    mailbox.queue = this;
-    count++;
+    actors[getIndex(count++)] = actor;
   }
 
-  ActorMailbox removeFirst() {
-    ActorMailbox first = getFirst();
-    head = first.nextInQueue;
-    tail = head == null ? null : tail;
-    first.nextInQueue = null;
-    first.queue = null;
-    count--;
-    return first;
+  void removeFirst() {
+    actors[firstIndex] = null;
+    prefetchedCount = Math.max(0, prefetchedCount - 1);
+    firstIndex = --count == 0 ? 0 : getIndex(1); // Short queues stay in the same cache lines.
+  }
+
+  private int getIndex(int position) {
+    return (firstIndex + position) & (actors.length - 1);
   }
 }

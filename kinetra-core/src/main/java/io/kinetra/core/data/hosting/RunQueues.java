@@ -62,7 +62,8 @@ final class RunQueues {
       activeQueues.add(queue);
     }
     mailbox.readyNanos = nowNanos;
-    queue.add(mailbox);
+    mailbox.isQueued = true;
+    queue.add(mailbox.actor);
     mailboxCount++;
   }
 
@@ -104,6 +105,9 @@ final class RunQueues {
     if (queue.count == 1) {
       activeQueues.remove(queue);
     }
-    return queue.removeFirst();
+    ActorMailbox mailbox = queue.getFirst();
+    mailbox.isQueued = false;
+    queue.removeFirst();
+    return mailbox;
   }
 }

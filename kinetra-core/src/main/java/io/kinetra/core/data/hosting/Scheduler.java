@@ -100,17 +100,14 @@ public final class Scheduler extends DataComponent implements DirectPort {
       DataContext context,
       ExecutorDriver driver,
       ExecutorEnvironment environment,
-      Mailboxes mailboxes,
-      Admission admission,
-      OutputDispatcher outputs,
       ActorRuntime runtime) {
     super(context);
     prefetcher = runtime.prefetcher;
     this.driver = driver;
     this.environment = environment;
-    this.mailboxes = mailboxes;
-    this.admission = admission;
-    this.outputs = outputs;
+    mailboxes = runtime.mailboxes;
+    admission = runtime.admission;
+    outputs = runtime.outputs;
     this.runtime = runtime;
     runQueues = mailboxes.runQueues;
     workerWindowNanos =
@@ -227,7 +224,10 @@ public final class Scheduler extends DataComponent implements DirectPort {
       return true;
     }
     releaseNodeCalls();
-    if (source != null || inlineActor != null) {
+    // A one-way message only enters a queue, and each queue waits for the check after this turn.
+    if (inlineActor == null
+        ? source != null
+        : !(output instanceof Output.Tell && inlineTurn.getOutputs().isEmpty())) {
       refreshTime();
     }
     if (inlineActor != null) {
@@ -344,14 +344,10 @@ public final class Scheduler extends DataComponent implements DirectPort {
         mailboxes.spillBatch();
         break;
       }
-      if (index % ActorPrefetcher.BATCH_SIZE == 0
-          && count - index >= ActorPrefetcher.MIN_BATCH_SIZE) {
-        prefetcher.prefetchBatch(batch);
-        refreshTime();
-      }
+      prefetchQueue(batch);
       HostedActor actor = batch.getActor(0);
       Input input = batch.removeFirstInput();
-      if (actor != null && tryAddInput(actor, input, inlineTurn)) {
+      if (input != null && tryAddInput(actor, input, inlineTurn)) {
         runInline(actor, runQueues.getQueue(actor, input.isAwaited()));
       }
     }
@@ -359,14 +355,16 @@ public final class Scheduler extends DataComponent implements DirectPort {
   }
 
   private void runMailbox(RunQueue queue) {
-    if (--queue.prefetchedCount < 0 && queue.count >= ActorPrefetcher.MIN_BATCH_SIZE) {
-      prefetcher.prefetchQueue(queue.getFirst());
-      queue.prefetchedCount = Math.min(queue.count, ActorPrefetcher.BATCH_SIZE) - 1;
-      refreshTime();
-    }
+    prefetchQueue(queue);
     ActorMailbox mailbox = runQueues.removeFirst(queue);
     if (tryFillTurn(mailbox, inlineTurn)) {
       runQueues.chargeTime(queue, runInline(mailbox.actor, queue));
+    }
+  }
+
+  private void prefetchQueue(RunQueue queue) {
+    if (prefetcher.tryPrefetchQueue(queue)) {
+      refreshTime();
     }
   }
 
