@@ -71,7 +71,7 @@ public final class ActorExecutor {
         && activation.isHoldingMessages() == wasHoldingMessages
         && next.outputBytes < environment.maxOutputBytes() / 2);
     activation.isInTurn = false;
-    next.endNanos = nowNanos;
+
     turn = null;
   }
 

@@ -1,7 +1,6 @@
 package io.kinetra.core.actor;
 
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,33 +12,40 @@ public final class Turn {
   public static final int MAX_INPUT_COUNT = 64;
 
   final @Nullable Input[] inputs = new Input[MAX_INPUT_COUNT];
-  final ObjectArrayList<Output> outputs = new ObjectArrayList<>();
+  public final ObjectArrayList<Output> outputs = new ObjectArrayList<>();
 
   /** When each handled input began; the next element is its end. */
-  final long[] inputNanos = new long[MAX_INPUT_COUNT + 1];
+  public final long[] inputNanos = new long[MAX_INPUT_COUNT + 1];
 
-  int inputCount;
-  int handledCount;
+  public int inputCount;
+
+  /** The number of leading inputs that were handled. A watchdog may read a stale value. */
+  public int handledCount;
+
   long outputBytes;
   long clusterId;
   long leaseExpiryNanos;
   long wallOffsetNanos;
-  long quantumNanos;
+  final long quantumNanos;
   boolean isDraining;
-  long endNanos;
-  long extraNanos;
+
+  /** Handler time that the clock does not show, as in the simulator. */
+  public long extraNanos;
+
   private @Nullable Activation<?, ?> activation;
   private volatile boolean isCancelled;
 
   /**
-   * Starts a turn without inputs.
+   * Creates a turn without inputs.
    *
    * @param quantumNanos the handler time after which the executor takes no further input
    */
-  public void begin(Activation<?, ?> activation, long quantumNanos) {
-    this.activation = activation;
+  public Turn(long quantumNanos) {
     this.quantumNanos = quantumNanos;
-    extraNanos = 0;
+  }
+
+  public void setActivation(Activation<?, ?> activation) {
+    this.activation = activation;
   }
 
   /**
@@ -74,45 +80,25 @@ public final class Turn {
     return current != null && current.getKind().isParallel();
   }
 
-  public int getInputCount() {
-    return inputCount;
-  }
-
   public Input getInput(int index) {
     return Objects.requireNonNull(inputs[index]);
   }
 
-  /** Returns the number of leading inputs that were handled. A watchdog may read a stale value. */
-  public int getHandledCount() {
-    return handledCount;
-  }
-
-  public List<Output> getOutputs() {
-    return outputs;
-  }
-
   /** Forgets the outputs, which have been released. */
   public void clearOutputs() {
-    outputs.clear();
+    while (!outputs.isEmpty()) {
+      outputs.pop();
+    }
     outputBytes = 0;
-  }
-
-  public long getStartNanos(int index) {
-    return inputNanos[index];
   }
 
   /** Returns the clock reading that followed the last handler. */
   public long getEndNanos() {
-    return endNanos;
+    return inputNanos[handledCount];
   }
 
   public long getHandlerNanos() {
-    return endNanos - inputNanos[0] + extraNanos;
-  }
-
-  /** Adds handler time that the clock does not show, as in the simulator. */
-  public void addHandlerNanos(long nanos) {
-    extraNanos += nanos;
+    return getEndNanos() - inputNanos[0] + extraNanos;
   }
 
   /** Keeps the executor from taking another input that needs a lease; any thread may call it. */
@@ -124,17 +110,16 @@ public final class Turn {
     return isCancelled;
   }
 
-  /** Drops all references, so that the turn can be used again. */
+  /** Drops the activation and its inputs, so that the turn can be used again. */
   public void clear() {
-    for (int index = 0; index < inputCount; index++) {
-      inputs[index] = null;
+    while (inputCount > 0) {
+      inputs[--inputCount] = null;
     }
-    inputCount = 0;
     handledCount = 0;
+    extraNanos = 0;
     if (isCancelled) {
       isCancelled = false;
     }
     activation = null;
-    clearOutputs();
   }
 }

@@ -79,14 +79,14 @@ class ActorExecutorTest {
   private Activation<String, String> startActivation(long token) {
     Activation<String, String> started =
         new Activation<>(kind, new Identity(kind.getRef("one").key(), token), executor);
-    assertThat(runTurn(started, new Input.Start(StartReason.CREATED, null)).getOutputs())
+    assertThat(runTurn(started, new Input.Start(StartReason.CREATED, null)).outputs)
         .containsExactly(new Output.Started());
     return started;
   }
 
   private Turn runTurn(Activation<?, ?> target, Input... inputs) {
-    Turn turn = new Turn();
-    turn.begin(target, QUANTUM_NANOS);
+    Turn turn = new Turn(QUANTUM_NANOS);
+    turn.setActivation(target);
     turn.setNodeState(1, LEASE_EXPIRY_NANOS, false, 5_000);
     Stream.of(inputs).forEach(turn::addInput);
     executor.run(turn, nowNanos);
@@ -106,7 +106,7 @@ class ActorExecutorTest {
 
     assertThat(times)
         .containsExactly(Instant.ofEpochSecond(0, 5_001), Instant.ofEpochSecond(0, 11_001));
-    assertThat(turn.getHandledCount()).isEqualTo(2);
+    assertThat(turn.handledCount).isEqualTo(2);
     assertThat(turn.getHandlerNanos()).isEqualTo(12_000);
   }
 
@@ -114,24 +114,24 @@ class ActorExecutorTest {
   void runsOnlyASuspensionOrALossWithoutALease() {
     nowNanos = LEASE_EXPIRY_NANOS;
 
-    assertThat(runTurn(activation, createRequest()).getHandledCount()).isZero();
-    assertThat(runTurn(activation, new Input.Suspend()).getHandledCount()).isOne();
-    assertThat(runTurn(activation, new Input.Resume()).getHandledCount()).isZero();
-    assertThat(runTurn(activation, new Input.Stop(StopReason.LOST, null)).getOutputs())
+    assertThat(runTurn(activation, createRequest()).handledCount).isZero();
+    assertThat(runTurn(activation, new Input.Suspend()).handledCount).isOne();
+    assertThat(runTurn(activation, new Input.Resume()).handledCount).isZero();
+    assertThat(runTurn(activation, new Input.Stop(StopReason.LOST, null)).outputs)
         .containsExactly(new Output.Stopped(StopReason.LOST, null, null, null));
   }
 
   @Test
   void startsNoHandlerInATurnThatWasCancelled() {
-    Turn turn = new Turn();
-    turn.begin(activation, QUANTUM_NANOS);
+    Turn turn = new Turn(QUANTUM_NANOS);
+    turn.setActivation(activation);
     turn.setNodeState(1, LEASE_EXPIRY_NANOS, false, 0);
     turn.addInput(createRequest());
     turn.cancel();
 
     executor.run(turn, nowNanos);
 
-    assertThat(turn.getHandledCount()).isZero();
+    assertThat(turn.handledCount).isZero();
   }
 
   @Test
@@ -145,8 +145,8 @@ class ActorExecutorTest {
     Turn turn = runTurn(activation, request, createRequest());
 
     String cause = "java.lang.IllegalStateException: balance=-1";
-    assertThat(turn.getHandledCount()).isOne();
-    assertThat(turn.getOutputs())
+    assertThat(turn.handledCount).isOne();
+    assertThat(turn.outputs)
         .endsWith(
             new Output.Rejection(request, new Outcome.Unknown<>(cause, true)),
             new Output.Stopped(StopReason.FAILED, null, cause, null));
@@ -156,12 +156,12 @@ class ActorExecutorTest {
   void refusesAMessageThatItCannotDecodeAndKeepsRunning() {
     Turn turn = runTurn(activation, new Input.Message(new byte[] {9}, true), createRequest());
 
-    Outcome<?> outcome = ((Output.Rejection) turn.getOutputs().get(1)).outcome();
+    Outcome<?> outcome = ((Output.Rejection) turn.outputs.get(1)).outcome();
     assertThat(outcome)
         .isEqualTo(new Outcome.Refused<>(Refusal.MALFORMED))
         .asString()
         .contains("cannot decode");
-    assertThat(turn.getOutputs().get(2)).isInstanceOf(Output.Answer.class);
+    assertThat(turn.outputs.get(2)).isInstanceOf(Output.Answer.class);
   }
 
   @Test
@@ -175,16 +175,14 @@ class ActorExecutorTest {
     Turn turn = runTurn(activation, createRequest());
 
     assertThat(results).startsWith(true).endsWith(false);
-    assertThat(turn.getOutputs())
-        .hasSize(Collections.frequency(results, true))
-        .hasSizeBetween(6, 9);
+    assertThat(turn.outputs).hasSize(Collections.frequency(results, true)).hasSizeBetween(6, 9);
   }
 
   @Test
   void endsTheTurnWhenTheActorClosesItsGate() {
     script = (context, reply) -> context.holdMessages();
 
-    assertThat(runTurn(activation, createRequest(), createRequest()).getHandledCount()).isOne();
+    assertThat(runTurn(activation, createRequest(), createRequest()).handledCount).isOne();
     assertThat(activation.isHoldingMessages()).isTrue();
   }
 
@@ -196,11 +194,11 @@ class ActorExecutorTest {
         new HandOver(
             new HandOverRequest(
                 HandOverRequest.Mode.MOVE, HandOverRequest.Urgency.NORMAL, 1, false));
-    assertThat(runTurn(activation, createRequest(), handOver).getOutputs()).isEmpty();
+    assertThat(runTurn(activation, createRequest(), handOver).outputs).isEmpty();
 
     script =
         (context, reply) -> Stream.of(replies.get(0), reply).forEach(open -> open.send("late"));
-    assertThat(runTurn(activation, createRequest()).getOutputs())
+    assertThat(runTurn(activation, createRequest()).outputs)
         .hasSize(3)
         .last()
         .isInstanceOfSatisfying(

@@ -43,9 +43,7 @@ final class AllocationTracker {
     long byteCount = threads.getCurrentThreadAllocatedBytes() - startBytes;
     if (byteCount >= minTurnBytes) {
       totals.merge(
-          turn.getActivation(),
-          new Total(byteCount, Math.max(1, turn.getHandledCount())),
-          Total::add);
+          turn.getActivation(), new Total(byteCount, Math.max(1, turn.handledCount)), Total::add);
       if (totals.size() > MAX_ACTOR_COUNT) {
         removeSmallest();
       }

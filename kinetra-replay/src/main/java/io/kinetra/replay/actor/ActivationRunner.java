@@ -46,7 +46,7 @@ final class ActivationRunner
   private final StepText text;
   private final ActorExecutor executor;
   private final Activation<?, ?> activation;
-  private final Turn turn = new Turn();
+  private final Turn turn = new Turn(Long.MAX_VALUE);
   private final List<RecordedOutput> outputs = new ArrayList<>();
   private final List<ActorLocal> locals = new ArrayList<>();
   private Map<String, byte[]> localStates = Map.of();
@@ -111,10 +111,11 @@ final class ActivationRunner
     recordedTells =
         recorded.stream().filter(output -> output.type() == RecordedOutput.Type.TELL).iterator();
     outputs.clear();
-    turn.begin(activation, Long.MAX_VALUE);
+    turn.setActivation(activation);
     turn.setNodeState(header.clusterId(), Long.MAX_VALUE, !isReady, wallOffsetNanos);
     turn.addInput(input);
     executor.run(turn, nowNanos);
+    turn.clearOutputs();
     turn.clear();
     return List.copyOf(outputs);
   }

@@ -58,7 +58,7 @@ final class SimulatedExecutors implements ExecutorDriver {
   void spendCpu(long nanos) {
     if (runningTurn != null) {
       spentNanos += nanos;
-      runningTurn.addHandlerNanos((long) (nanos * node.getCpuFactor()));
+      runningTurn.extraNanos += (long) (nanos * node.getCpuFactor());
     }
   }
 
@@ -104,7 +104,7 @@ final class SimulatedExecutors implements ExecutorDriver {
     spentNanos = 0;
     runningTurn = turn;
     executor.run(turn, nowNanos);
-    spendCpu(turn.getHandledCount() * CpuCosts.HANDLER_NANOS);
+    spendCpu(turn.handledCount * CpuCosts.HANDLER_NANOS);
     runningTurn = null;
     return spentNanos;
   }

@@ -68,9 +68,7 @@ final class ActorMailbox extends Mailbox {
   void observeTurn(Turn ended) {
     isGateClosed = actor.activation.isHoldingMessages();
     long costNanos =
-        ended.getHandledCount() == 0
-            ? steadyCostNanos
-            : ended.getHandlerNanos() / ended.getHandledCount();
+        ended.handledCount == 0 ? steadyCostNanos : ended.getHandlerNanos() / ended.handledCount;
 
     long maxNanos = MAX_SAMPLE_RATIO * Math.max(steadyCostNanos, INITIAL_COST_NANOS);
     steadyCostNanos += (Math.min(costNanos, maxNanos) - steadyCostNanos) >> COST_WEIGHT_SHIFT;

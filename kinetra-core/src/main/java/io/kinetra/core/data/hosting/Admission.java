@@ -55,7 +55,9 @@ final class Admission extends DataComponent {
   boolean tryAdmit(HostedActor actor, Delivery message) {
     boolean isAdmitted =
         hasRoom(actor.mailbox)
-            && (message.isRequest() ? canAnswerInTime(actor, message) : !hasStandingQueue(actor));
+            && (message.isRequest()
+                ? canAnswerInTime(actor, message) && !links.isBacklogged(message.callerSlot)
+                : !hasStandingQueue(actor));
     if (!isAdmitted) {
       actor.hostedKind.overloadedCount++;
     }
@@ -96,6 +98,9 @@ final class Admission extends DataComponent {
 
   private boolean canAnswerInTime(HostedActor actor, Delivery request) {
     ActorMailbox mailbox = actor.mailbox;
+    if (mailbox == null && mailboxes.runQueues.getMailboxCount() == 0) {
+      return true;
+    }
     long nowNanos = time.getNowNanos();
     long delayNanos =
         mailbox == null || mailbox.getCount() == 0
@@ -109,7 +114,7 @@ final class Admission extends DataComponent {
       }
       return false;
     }
-    return !links.isBacklogged(request.callerSlot);
+    return true;
   }
 
   /**

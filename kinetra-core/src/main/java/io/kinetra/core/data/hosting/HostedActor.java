@@ -158,7 +158,9 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
 
   private float getDecay(long nowNanos) {
     int epochCount = (int) ((nowNanos >> EPOCH_SHIFT) - epoch) & 0xFFFF;
-    return epochCount >= Integer.SIZE - 1 ? 0 : 1f / (1 << epochCount);
+    return epochCount >= Integer.SIZE - 1
+        ? 0
+        : Float.intBitsToFloat(Float.MAX_EXPONENT - epochCount << 23);
   }
 
   /** The halved earlier epochs add up to one whole epoch. */

@@ -4,6 +4,7 @@ import io.kinetra.api.ActorKind;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.data.DurationHistogram;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One kind's run queues and counters on this node. */
@@ -36,6 +37,11 @@ final class HostedKind {
     this.kind = kind;
     this.runtime = runtime;
     isParallel = kind.isParallel();
+  }
+
+  /** Returns the queue that has let {@code input} join the batch. */
+  RunQueue getFastQueue(Input input) {
+    return Objects.requireNonNull(queues[input.isAwaited() ? 1 : 0]);
   }
 
   void addInput(Input input, long startNanos, long endNanos) {

@@ -83,7 +83,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private final ObjectArrayList<Output> nodeCalls = new ObjectArrayList<>(0);
 
   private ActorExecutor inlineExecutor;
-  private Turn inlineTurn = new Turn();
+  private Turn inlineTurn = new Turn(QUANTUM_NANOS);
 
   /** The actor whose turn is running on the loop's thread. */
   private @Nullable HostedActor inlineActor;
@@ -165,7 +165,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     Assignment assignment = removeAssignment(turn);
     if (assignment != null) {
       if (assignment.queue() != null) {
-        assignment.queue().observeTurn(turn.getHandlerNanos(), turn.getHandledCount());
+        assignment.queue().observeTurn(turn.getHandlerNanos(), turn.handledCount);
       }
       completeTurn(assignment.mailbox().actor, turn);
       spareTurns.add(turn);
@@ -179,7 +179,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     assignments.put(inlineTurn, new Assignment(mailbox, null, 0));
     hasSerialThread &= mailbox.actor.hostedKind.isParallel;
     inlineExecutor = new ActorExecutor(environment);
-    inlineTurn = new Turn();
+    inlineTurn = new Turn(QUANTUM_NANOS);
     inlineActor = null;
   }
 
@@ -195,17 +195,17 @@ public final class Scheduler extends DataComponent implements DirectPort {
     turn.cancel();
     ActorMailbox mailbox = assignment.mailbox();
     Outcome.Refused<?> refusal = new Outcome.Refused<>(Refusal.QUARANTINED, cause);
-    for (int index = 0; index < turn.getInputCount(); index++) {
+    for (int index = 0; index < turn.inputCount; index++) {
       Input input = turn.getInput(index);
       if (!input.isUrgent()) {
         mailboxes.release(mailbox.actor, input);
       }
       if (input instanceof Delivery message) {
-        boolean isDropped = !message.isRequest() && index > turn.getHandledCount();
+        boolean isDropped = !message.isRequest() && index > turn.handledCount;
         outputs.reject(message, isDropped ? refusal : new Outcome.Unknown<>(cause, true));
       }
     }
-    for (Object output : turn.getOutputs().toArray()) { // The stuck thread may still add some.
+    for (Object output : turn.outputs.toArray()) { // The stuck thread may still add some.
       if (output instanceof Output.Tell tell) {
         outputs.release(null, new Output.Drop(tell.target().key(), tell.payload(), refusal));
       }
@@ -227,7 +227,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     // A one-way message only enters a queue, and each queue waits for the check after this turn.
     if (inlineActor == null
         ? source != null
-        : !(output instanceof Output.Tell && inlineTurn.getOutputs().isEmpty())) {
+        : !(output instanceof Output.Tell && inlineTurn.outputs.isEmpty())) {
       refreshTime();
     }
     if (inlineActor != null) {
@@ -293,6 +293,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     int count = runQueues.getMailboxCount() + Integer.signum(runQueues.batch.count);
     if (count > 0) {
       refreshTime();
+      copyNodeState(inlineTurn);
     }
     for (; count > 0; count--) {
       RunQueue queue = selectQueue(isFastOnly);
@@ -348,7 +349,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
       HostedActor actor = batch.getActor(0);
       Input input = batch.removeFirstInput();
       if (input != null && tryAddInput(actor, input, inlineTurn)) {
-        runInline(actor, runQueues.getQueue(actor, input.isAwaited()));
+        runInline(actor, actor.hostedKind.getFastQueue(input));
       }
     }
     runQueues.chargeTime(batch, spentNanos - startNanos);
@@ -374,17 +375,17 @@ public final class Scheduler extends DataComponent implements DirectPort {
     if (turn.getInput(0) instanceof Delivery message && message.isRequest()) {
       backlog.addWait(time.getNowNanos() - message.queuedNanos);
     }
-    beginTurn(actor, turn);
+    turn.setActivation(actor.activation);
     inlineActor = actor;
     driver.runInline(queue.isParallel ? inlineExecutor : serialExecutor, turn, time.getNowNanos());
     inlineActor = null;
     long handlerNanos = Math.max(1, turn.getHandlerNanos());
 
-    queue.observeTurn(handlerNanos, turn.getHandledCount());
+    queue.observeTurn(handlerNanos, turn.handledCount);
     spentNanos += handlerNanos;
     spentMediumNanos +=
         queue.speed == RunQueue.Speed.FAST && handlerNanos < QUANTUM_NANOS ? 0 : handlerNanos;
-    boolean hasManyOutputs = turn.getOutputs().size() > CLOCK_STRIDE;
+    boolean hasManyOutputs = turn.outputs.size() > CLOCK_STRIDE;
     completeTurn(actor, turn);
     if (hasManyOutputs) {
       refreshTime();
@@ -394,13 +395,13 @@ public final class Scheduler extends DataComponent implements DirectPort {
 
   private void startOnWorker(RunQueue queue) {
     ActorMailbox mailbox = runQueues.removeFirst(queue);
-    Turn turn = spareTurns.isEmpty() ? new Turn() : spareTurns.pop();
+    Turn turn = spareTurns.isEmpty() ? new Turn(QUANTUM_NANOS) : spareTurns.pop();
     if (!tryFillTurn(mailbox, turn)) {
       spareTurns.add(turn);
       return;
     }
     long expectedNanos =
-        turn.getInputCount()
+        turn.inputCount
             * Math.max(
                 Math.max(mailbox.actor.getCostNanos(), queue.getMinCostNanos()),
                 WORKER_WINDOW_NANOS / 256);
@@ -410,7 +411,8 @@ public final class Scheduler extends DataComponent implements DirectPort {
     queue.assignedCount++;
     assignedNanos += assignment.weightNanos();
     assignments.put(turn, assignment);
-    beginTurn(mailbox.actor, turn);
+    turn.setActivation(mailbox.actor.activation);
+    copyNodeState(turn);
     driver.startTurn(environment, turn);
   }
 
@@ -428,7 +430,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     } else if (actor.isRunning()) {
       takeInputs(mailbox, turn);
     }
-    if (turn.getInputCount() == 0) {
+    if (turn.inputCount == 0) {
       mailboxes.schedule(mailbox);
       return false;
     }
@@ -436,8 +438,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     return true;
   }
 
-  private void beginTurn(HostedActor actor, Turn turn) {
-    turn.begin(actor.activation, QUANTUM_NANOS);
+  private void copyNodeState(Turn turn) {
     turn.setNodeState(
         getClusterId(),
         cluster.getState().leaseExpiryNanos(),
@@ -448,7 +449,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   private void takeInputs(ActorMailbox mailbox, Turn turn) {
     HostedActor actor = mailbox.actor;
     long expectedNanos = 0;
-    while (expectedNanos < QUANTUM_NANOS && turn.getInputCount() < Turn.MAX_INPUT_COUNT) {
+    while (expectedNanos < QUANTUM_NANOS && turn.inputCount < Turn.MAX_INPUT_COUNT) {
       Input input = mailbox.poll(mailbox.isGateClosed);
       if (input == null) {
         return;
@@ -490,9 +491,9 @@ public final class Scheduler extends DataComponent implements DirectPort {
   /** The lease is checked on the clock reading that followed the last handler. */
   private void completeTurn(HostedActor actor, Turn turn) {
     int messageCount = 0;
-    for (int index = turn.getInputCount() - 1; index >= 0; index--) {
+    for (int index = turn.inputCount - 1; index >= 0; index--) {
       Input input = turn.getInput(index);
-      boolean isHandled = index < turn.getHandledCount();
+      boolean isHandled = index < turn.handledCount;
       if (input.isUrgent()) {
         ActorMailbox mailbox = mailboxes.getMailbox(actor);
         mailbox.isResumeDue &=
@@ -502,14 +503,13 @@ public final class Scheduler extends DataComponent implements DirectPort {
       } else {
         mailboxes.release(actor, input);
         messageCount += input instanceof Delivery ? 1 : 0;
-        actor.hostedKind.addInput(input, turn.getStartNanos(index), turn.getStartNanos(index + 1));
+        actor.hostedKind.addInput(input, turn.inputNanos[index], turn.inputNanos[index + 1]);
       }
     }
     time.advanceTo(turn.getEndNanos());
     runtime.checkLease();
-    if (turn.getHandledCount() > 0) {
-      actor.addTurn(
-          time.getNowNanos(), turn.getHandlerNanos(), turn.getHandledCount(), messageCount);
+    if (turn.handledCount > 0) {
+      actor.addTurn(time.getNowNanos(), turn.getHandlerNanos(), turn.handledCount, messageCount);
     }
     if (actor.mailbox != null || actor.activation.isHoldingMessages()) {
       mailboxes.getMailbox(actor).observeTurn(turn);
@@ -527,7 +527,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
   }
 
   private void releaseOutputs(HostedActor actor, Turn turn) {
-    releaseAll(actor, turn.getOutputs());
+    releaseAll(actor, turn.outputs);
     turn.clearOutputs();
   }
 
