@@ -209,7 +209,7 @@ public final class DataLoop implements Loop {
   /** Starts to move a few actors to {@code target}; returns false if that is not yet possible. */
   public boolean tryMoveCanaries(long nowNanos, NodeAddress target, int countPerKind) {
     advanceTime(nowNanos);
-    return actors.getPlacement().tryMoveCanaries(target, countPerKind);
+    return actors.placement.tryMoveCanaries(target, countPerKind);
   }
 
   /** Returns at most {@code count} actors, by descending handler time in the last few seconds. */

@@ -45,7 +45,7 @@ final class InboundBatch {
 
   void flush() {
     if (count >= ActorPrefetcher.MIN_BATCH_SIZE) {
-      prefetch();
+      actors.prefetcher.prefetchMessages(messages, count);
     }
     for (int index = 0; index < count; index++) {
       DataMessage message = Objects.requireNonNull(messages[index]);
@@ -62,17 +62,5 @@ final class InboundBatch {
       }
     }
     count = 0;
-  }
-
-  private void prefetch() {
-    ActorPrefetcher prefetcher = actors.prefetcher;
-    for (int index = 0; index < count; index++) {
-      if (messages[index] instanceof Envelope envelope) {
-        prefetcher.addName(envelope.key());
-      } else if (messages[index] instanceof RoutingMessages.Reply reply) {
-        prefetcher.addRequest(reply.id());
-      }
-    }
-    prefetcher.prefetchAll();
   }
 }

@@ -68,7 +68,7 @@ public final class Call<T> extends Input implements Output {
       long timeoutNanos,
       @Nullable Codec<T> resultCodec,
       Consumer<Outcome<T>> callback) {
-    super(null);
+
     this.type = type;
     this.target = target;
     this.timeoutNanos = timeoutNanos;
@@ -101,13 +101,21 @@ public final class Call<T> extends Input implements Output {
                 : 0);
   }
 
+  /** Gives the call its outcome and passes it to the listener, unless it has one. */
+  public void finish(Outcome<?> result) {
+    if (outcome == null) {
+      setOutcome(result);
+      Objects.requireNonNull(listener).accept(this);
+    }
+  }
+
   /** Reads fields at both ends, which lie in different cache lines; returns a checksum. */
   public int prefetchFields() {
     return size + (resultCodec == null ? 0 : 1);
   }
 
   @SuppressWarnings("unchecked") // The data loop passes an owner exactly if there is no codec.
-  void complete(Scope scope) {
+  void runCallback(Scope scope) {
     Outcome<?> decoded = Objects.requireNonNull(outcome);
     if (resultCodec != null && decoded instanceof Outcome.Ok<?> ok) {
       T value = scope.tryDecode(resultCodec, (byte[]) ok.value());

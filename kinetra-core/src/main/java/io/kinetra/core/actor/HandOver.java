@@ -15,7 +15,7 @@ public final class HandOver extends Input {
   boolean isOverdue;
 
   public HandOver(HandOverRequest request) {
-    super(null);
+
     this.request = request;
   }
 
@@ -26,11 +26,6 @@ public final class HandOver extends Input {
 
   boolean isFinished() {
     return isFinished;
-  }
-
-  @Override
-  boolean isGated() {
-    return true;
   }
 
   /** Stops the actor or declines, if the time has come; returns whether the request is finished. */

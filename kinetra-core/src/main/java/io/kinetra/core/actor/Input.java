@@ -14,11 +14,9 @@ public abstract class Input {
   public long queuedNanos;
 
   /** The memory that this input holds while it waits. */
-  public int size;
+  public int size = OVERHEAD_BYTES;
 
-  Input(byte @Nullable [] payload) {
-    size = OVERHEAD_BYTES + (payload == null ? 0 : payload.length);
-  }
+  Input() {}
 
   /**
    * Returns whether somebody may wait for this input: it is no one-way message, update or timer.
@@ -30,13 +28,15 @@ public abstract class Input {
   }
 
   /** Returns whether this input is never in a mailbox, because it goes before all others. */
-  public boolean isUrgent() {
-    return false;
+  public final boolean isUrgent() {
+    return this instanceof Suspend
+        || this instanceof Resume
+        || (this instanceof Stop stop && stop.reason == StopReason.LOST);
   }
 
   /** Returns whether this input waits while the actor holds its messages. */
-  boolean isGated() {
-    return false;
+  final boolean isGated() {
+    return this instanceof Message || this instanceof HandOver;
   }
 
   /** A {@code tell} or an {@code ask}. The data loop's subclass adds the return path. */
@@ -45,7 +45,7 @@ public abstract class Input {
     private final boolean isRequest;
 
     public Message(byte[] payload, boolean isRequest) {
-      super(payload);
+      size += payload.length;
       this.payload = payload;
       this.isRequest = isRequest;
     }
@@ -64,11 +64,6 @@ public abstract class Input {
     public long getTimeoutNanos() {
       return 0;
     }
-
-    @Override
-    final boolean isGated() {
-      return true;
-    }
   }
 
   /** The first input; {@code state} is that of the previous host. */
@@ -84,7 +79,7 @@ public abstract class Input {
     }
 
     public Start(StartReason reason, byte @Nullable [] state, byte @Nullable [] claim) {
-      super(state);
+      size += state == null ? 0 : state.length;
       this.claim = claim;
       this.reason = reason;
       this.state = state;
@@ -92,28 +87,10 @@ public abstract class Input {
   }
 
   /** The node's lease has lapsed. */
-  public static final class Suspend extends Input {
-    public Suspend() {
-      super(null);
-    }
-
-    @Override
-    public boolean isUrgent() {
-      return true;
-    }
-  }
+  public static final class Suspend extends Input {}
 
   /** The lease is back, and the name had no other owner. */
-  public static final class Resume extends Input {
-    public Resume() {
-      super(null);
-    }
-
-    @Override
-    public boolean isUrgent() {
-      return true;
-    }
-  }
+  public static final class Resume extends Input {}
 
   /** Ends the activation without saving its state. */
   public static final class Stop extends Input {
@@ -121,14 +98,9 @@ public abstract class Input {
     public final @Nullable Owner winner;
 
     public Stop(StopReason reason, @Nullable Owner winner) {
-      super(null);
+
       this.reason = reason;
       this.winner = winner;
-    }
-
-    @Override
-    public boolean isUrgent() {
-      return reason == StopReason.LOST;
     }
   }
 
@@ -137,7 +109,7 @@ public abstract class Input {
     public final HandOver handOver;
 
     public HandOverTimeout(HandOver handOver) {
-      super(null);
+
       this.handOver = handOver;
     }
   }
@@ -147,7 +119,7 @@ public abstract class Input {
     public final Timer timer;
 
     public Expiry(Timer timer) {
-      super(null);
+
       this.timer = timer;
     }
   }
@@ -158,7 +130,7 @@ public abstract class Input {
     public final @Nullable Owner owner;
 
     public WatchChange(Watch<?> watch, @Nullable Owner owner) {
-      super(null);
+
       this.watch = watch;
       this.owner = owner;
     }
@@ -172,7 +144,7 @@ public abstract class Input {
     public final byte[] payload;
 
     public Update(Watch<?> watch, long fencingToken, long sequence, byte[] payload) {
-      super(payload);
+      size += payload.length;
       this.watch = watch;
       this.fencingToken = fencingToken;
       this.sequence = sequence;

@@ -123,7 +123,7 @@ abstract class Scope implements ActorSystem {
   final boolean tryRunCallback(Input input) {
     if (input instanceof Call<?> call) {
       addPendingCalls(-1);
-      call.complete(this);
+      call.runCallback(this);
     } else if (input instanceof Input.Expiry expiry) {
       expiry.timer.handleExpiry();
     } else if (input instanceof Input.Update update) {

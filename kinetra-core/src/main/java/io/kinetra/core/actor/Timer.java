@@ -7,13 +7,16 @@ import io.kinetra.api.Tick;
  */
 public final class Timer extends Subscription {
   /** The period, or 0 for a timer that runs once. */
-  private final long periodNanos;
+  public final long periodNanos;
 
   /** A {@link Tick} for a periodic timer, and otherwise a {@link Runnable}. */
   private final Object callback;
 
-  private long dueNanos;
-  private long latenessNanos;
+  /** A replay sets it to that of a recorded timer. */
+  public long dueNanos;
+
+  /** By how much the latest expiry was late. */
+  public long latenessNanos;
 
   Timer(Scope scope, long periodNanos, Object callback) {
     super(scope);
@@ -21,32 +24,14 @@ public final class Timer extends Subscription {
     this.callback = callback;
   }
 
-  public long getPeriodNanos() {
-    return periodNanos;
-  }
-
   public Class<?> getCallbackClass() {
     return callback.getClass();
-  }
-
-  public long getDueNanos() {
-    return dueNanos;
-  }
-
-  /** Lets a replay put this timer in the place of a recorded one. */
-  public void setDueNanos(long timeNanos) {
-    dueNanos = timeNanos;
   }
 
   Timer startAt(long timeNanos) {
     dueNanos = timeNanos;
     scope.emit(new Output.StartTimer(this, dueNanos));
     return this;
-  }
-
-  /** Returns by how much the latest expiry was late. */
-  public long getLatenessNanos() {
-    return latenessNanos;
   }
 
   void handleExpiry() {

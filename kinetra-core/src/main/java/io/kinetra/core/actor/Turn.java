@@ -1,6 +1,7 @@
 package io.kinetra.core.actor;
 
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ public final class Turn {
   public static final int MAX_INPUT_COUNT = 64;
 
   final @Nullable Input[] inputs = new Input[MAX_INPUT_COUNT];
-  public final ObjectArrayList<Output> outputs = new ObjectArrayList<>();
+  public final List<Output> outputs = new ArrayList<>();
 
   /** When each handled input began; the next element is its end. */
   public final long[] inputNanos = new long[MAX_INPUT_COUNT + 1];
@@ -86,9 +87,7 @@ public final class Turn {
 
   /** Forgets the outputs, which have been released. */
   public void clearOutputs() {
-    while (!outputs.isEmpty()) {
-      outputs.pop();
-    }
+    outputs.clear();
     outputBytes = 0;
   }
 

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 public final class Watch<R> extends Subscription implements Output {
   private final ActorRef<?, R> target;
   private final Watcher<R> watcher;
-  private final boolean isRefused;
+
+  /** Whether the watch was started while its activation could not send. */
+  public final boolean isRefused;
 
   Watch(Scope scope, ActorRef<?, R> target, Watcher<R> watcher) {
     super(scope);
@@ -20,11 +22,6 @@ public final class Watch<R> extends Subscription implements Output {
 
   public ActorRef<?, R> getTarget() {
     return target;
-  }
-
-  /** Returns whether the watch was started while its activation could not send. */
-  public boolean isRefused() {
-    return isRefused;
   }
 
   void handleChange(@Nullable Owner owner) {

@@ -54,7 +54,7 @@ public record ActivationSnapshot(
   /** Returns the signature of a timer or a watch, and otherwise null. */
   public static @Nullable String findSignature(Object source) {
     if (source instanceof Timer timer) {
-      return timer.getPeriodNanos() + " ns " + CALLBACK_SIGNATURES.get(timer.getCallbackClass());
+      return timer.periodNanos + " ns " + CALLBACK_SIGNATURES.get(timer.getCallbackClass());
     }
     return source instanceof Watch<?> watch ? "watch of " + watch.getTarget() : null;
   }
@@ -71,7 +71,7 @@ public record ActivationSnapshot(
             new Source(
                 handles.find(source),
                 signature,
-                source instanceof Timer timer ? timer.getDueNanos() : 0));
+                source instanceof Timer timer ? timer.dueNanos : 0));
       }
     }
     return new ActivationSnapshot(

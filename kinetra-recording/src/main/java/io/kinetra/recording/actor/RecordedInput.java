@@ -122,7 +122,7 @@ public record RecordedInput(
     if (input instanceof Call<?> call) {
       return handles.remove(call);
     } else if (input instanceof Input.Expiry expiry) {
-      return expiry.timer.getPeriodNanos() == 0
+      return expiry.timer.periodNanos == 0
           ? handles.remove(expiry.timer)
           : handles.find(expiry.timer);
     } else if (input instanceof Input.WatchChange change) {

@@ -151,7 +151,7 @@ final class ActivationRunner
               match -> {
                 numbers.put(match, source.handle());
                 if (match instanceof Timer timer) {
-                  timer.setDueNanos(source.dueNanos());
+                  timer.dueNanos = source.dueNanos();
                 }
               });
     }

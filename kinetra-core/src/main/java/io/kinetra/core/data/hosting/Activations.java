@@ -11,7 +11,9 @@ import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
+import io.kinetra.core.data.migration.Arrivals;
 import io.kinetra.core.data.migration.BufferedMessage;
+import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.MoveResult;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.registry.Registrar;
@@ -26,24 +28,21 @@ import org.jspecify.annotations.Nullable;
 /** Starts, suspends, resumes and ends the actors of this node, and tells their executors. */
 final class Activations extends DataComponent {
   private final Registrar<HostedActor> registrar;
-  private final Moves moves;
+  private final Arrivals arrivals;
+  private final Departures departures;
   private final Mailboxes mailboxes;
   private final Subscriptions subscriptions;
 
   /** The current generation, or the previous one while the node is not a member. */
   private int lastGeneration;
 
-  Activations(
-      DataContext context,
-      Registrar<HostedActor> registrar,
-      Moves moves,
-      Mailboxes mailboxes,
-      Subscriptions subscriptions) {
+  Activations(DataContext context, ActorRuntime runtime) {
     super(context);
-    this.registrar = registrar;
-    this.moves = moves;
-    this.mailboxes = mailboxes;
-    this.subscriptions = subscriptions;
+    registrar = runtime.registrar;
+    arrivals = runtime.arrivals;
+    departures = runtime.departures;
+    mailboxes = runtime.mailboxes;
+    subscriptions = runtime.subscriptions;
   }
 
   void setGeneration(int generation) {
@@ -109,7 +108,7 @@ final class Activations extends DataComponent {
       actor.mailbox.removeMessages(
           message -> {
             mailboxes.release(actor, message);
-            moves.arrivals.refuse(
+            arrivals.refuse(
                 ((Delivery) message).toBuffered(cluster.getState(), 0), DeadLetters.LEASE_LOST);
           });
       mailboxes.schedule(actor.mailbox);
@@ -135,7 +134,7 @@ final class Activations extends DataComponent {
   }
 
   void handleDeclined(HostedActor actor, boolean isBusy) {
-    moves.departures.handleDecline(actor, isBusy ? MoveResult.BUSY : MoveResult.IMMOVABLE);
+    departures.handleDecline(actor, isBusy ? MoveResult.BUSY : MoveResult.IMMOVABLE);
   }
 
   /**
@@ -163,7 +162,7 @@ final class Activations extends DataComponent {
       events.onStartFailure(
           time.getNowNanos(), actor.getKindName(), actor.getKey(), String.valueOf(cause));
     }
-    if (hasFailed && start != null && moves.departures.tryStartReturn(actor, start)) {
+    if (hasFailed && start != null && departures.tryStartReturn(actor, start)) {
       mailbox.pendingStart = null;
       nextState = start.getState();
     } else if (mailbox.isStarting && reason != StopReason.LOST) {
@@ -172,12 +171,12 @@ final class Activations extends DataComponent {
     }
     completeStart(actor, Refusal.START_FAILED);
     notifyStartListeners(actor);
-    moves.departures.handleEnd(actor, nextState, hasFailed ? null : cause, takeMessages(actor));
+    departures.handleEnd(actor, nextState, hasFailed ? null : cause, takeMessages(actor));
   }
 
   /** Refuses what is left in the mailbox of an actor that has ended. */
   void refuseMessages(HostedActor actor, Outcome.Refused<?> refusal) {
-    takeMessages(actor).forEach(message -> moves.arrivals.refuse(message, refusal));
+    takeMessages(actor).forEach(message -> arrivals.refuse(message, refusal));
   }
 
   /** Empties the mailbox of an actor that has ended, and returns the messages among its inputs. */

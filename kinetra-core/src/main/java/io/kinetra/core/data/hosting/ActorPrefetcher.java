@@ -7,6 +7,9 @@ import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.RegistrationMap;
 import io.kinetra.core.data.routing.Router;
+import io.kinetra.core.wire.DataMessage;
+import io.kinetra.core.wire.Envelope;
+import io.kinetra.core.wire.RoutingMessages;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +29,8 @@ public final class ActorPrefetcher {
   private final RegistrationMap<HostedActor> registrations;
   private final @Nullable Object[] candidates = new Object[BATCH_SIZE];
   private final int[] hashCodes = new int[BATCH_SIZE];
-  private final long[] requestIds = new long[BATCH_SIZE];
+
   private int count;
-  private int requestCount;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from removing the reads.
   private int checksum;
@@ -39,22 +41,22 @@ public final class ActorPrefetcher {
     registrations = registrar.getRegistrations();
   }
 
-  /** Adds one of at most {@link #BATCH_SIZE} names, which need not be hosted. */
-  public void addName(ActorKey key) {
-    hashCodes[count++] = key.hashCode();
-  }
-
-  /** Adds one of at most {@link #BATCH_SIZE} requests, which need not be pending. */
-  public void addRequest(long id) {
-    requestIds[requestCount++] = id;
-  }
-
-  /** Loads the requests, records and keys of the batch, and empties it. */
-  public void prefetchAll() {
-    int sum = 0;
-    for (int index = 0; index < requestCount; index++) {
-      sum += router.prefetchRequest(requestIds[index]);
+  /** Loads the records of the envelopes' names, and the requests of the replies. */
+  public void prefetchMessages(@Nullable DataMessage[] messages, int messageCount) {
+    for (int index = 0; index < messageCount; index++) {
+      if (messages[index] instanceof Envelope envelope) {
+        hashCodes[count++] = envelope.key().hashCode();
+      } else if (messages[index] instanceof RoutingMessages.Reply reply) {
+        checksum += router.prefetchRequest(reply.id());
+      }
     }
+    prefetchNames();
+  }
+
+  /** Loads the records and keys of {@link #hashCodes}, and empties that. */
+  private void prefetchNames() {
+    int sum = 0;
+
     for (int index = 0; index < count; index++) {
       sum += registrations.prefetchEntry(hashCodes[index]);
     }
@@ -69,7 +71,6 @@ public final class ActorPrefetcher {
     }
     checksum += sum;
     count = 0;
-    requestCount = 0;
   }
 
   /** Runs before each turn from {@code queue}; returns whether it has loaded the leading actors. */
@@ -96,7 +97,7 @@ public final class ActorPrefetcher {
         addTarget(call.getTarget().key());
       }
     }
-    prefetchAll();
+    prefetchNames();
   }
 
   private void addTarget(ActorKey key) {

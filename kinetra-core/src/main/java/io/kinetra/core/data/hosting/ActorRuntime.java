@@ -16,7 +16,13 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import io.kinetra.core.data.migration.Arrivals;
+import io.kinetra.core.data.migration.DepartureBuffers;
+import io.kinetra.core.data.migration.Departures;
+import io.kinetra.core.data.migration.Drain;
+import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.placement.PlacementPolicy;
+import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.TransferQueue;
@@ -38,7 +44,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Connects the parts that host the actors of one node. It runs actors only while it is leased. */
-public final class ActorRuntime extends DataComponent {
+public final class ActorRuntime extends DataComponent implements PlacementPolicy.Counters {
   private static final long RANDOM_STREAM_LABEL = 0xAC7025;
   private static final long PLACEMENT_STREAM_LABEL = 0x706C6163L;
 
@@ -60,7 +66,12 @@ public final class ActorRuntime extends DataComponent {
   final Directory directory;
   public final Deliveries deliveries;
   final OutputDispatcher outputs;
-  final Moves moves;
+  final HostSelector hosts;
+  final Arrivals arrivals;
+  final DepartureBuffers buffers;
+  final Departures departures;
+  public final PlacementPolicy placement;
+  private final Drain drain;
   private boolean isRunning;
   private boolean hasRunStartTasks;
 
@@ -93,31 +104,26 @@ public final class ActorRuntime extends DataComponent {
     for (ActorKind<?, ?> kind : catalog.getKinds()) {
       kinds.add(new HostedKind(kind, catalog.findStateSchema(kind), this));
     }
-    moves =
-        new Moves(
-            context,
-            kinds,
-            router,
-            directory,
-            registrar,
-            identity.createRandom(PLACEMENT_STREAM_LABEL));
-    activations = new Activations(context, registrar, moves, mailboxes, subscriptions);
+    hosts = new HostSelector(cluster);
+    arrivals = new Arrivals(context, kinds, directory, registrar, router.getResponder());
+    buffers = new DepartureBuffers(context, arrivals);
+    departures =
+        new Departures(context, kinds, router, directory, registrar, hosts, arrivals, buffers);
+    SeededRandom random = identity.createRandom(PLACEMENT_STREAM_LABEL);
+    placement = new PlacementPolicy(context, router, registrar, hosts, departures, this, random);
+    drain = new Drain(context, kinds, router, registrar, hosts, departures, placement);
+    activations = new Activations(context, this);
     deliveries = new Deliveries(context, this);
     outputs = new OutputDispatcher(context, this);
     scheduler = new Scheduler(context, driver, environment, this);
-    router.setLocalReceiver(deliveries);
-    addDeadLetterHandlers(catalog.getDeadLetterHandlers());
+    router.setLocalReceiver(deliveries::receiveLocally);
+    router.getDeadLetters().setListener(this::scheduleDeadLetterHandlers);
   }
 
-  private void addDeadLetterHandlers(List<BiConsumer<ActorSystem, DeadLetter>> handlers) {
-    router
-        .getDeadLetters()
-        .setListener(
-            letter -> {
-              for (BiConsumer<ActorSystem, DeadLetter> handler : handlers) {
-                time.defer(() -> execute(system -> handler.accept(system, letter)));
-              }
-            });
+  private void scheduleDeadLetterHandlers(DeadLetter letter) {
+    for (BiConsumer<ActorSystem, DeadLetter> handler : catalog.getDeadLetterHandlers()) {
+      time.defer(() -> execute(system -> handler.accept(system, letter)));
+    }
   }
 
   private static ExecutorEnvironment createEnvironment(
@@ -147,10 +153,10 @@ public final class ActorRuntime extends DataComponent {
       case UNWATCH -> subscriptions.remove(slot, ((WatchMessages.Unwatch) message).watchId());
       case GRANT -> registrar.handleGrant(slot, (RegistryMessages.Grant) message);
       case DENY -> registrar.handleDeny(slot, (RegistryMessages.Deny) message);
-      case MIGRATE -> moves.departures.handleMigrate(slot, (HostingMessages.Migrate) message);
-      case MIGRATED -> moves.departures.handleMigrated(slot, (HostingMessages.Migrated) message);
+      case MIGRATE -> departures.handleMigrate(slot, (HostingMessages.Migrate) message);
+      case MIGRATED -> departures.handleMigrated(slot, (HostingMessages.Migrated) message);
       case PROPOSAL, INVITATION, LOAD_REPORT, LOAD_REQUEST, LOAD_TRANSFER ->
-          moves.policy.handleMessage(slot, message);
+          placement.handleMessage(slot, message);
 
       case QUARANTINE -> quarantine.handleMessage((HostingMessages.Quarantine) message);
       default ->
@@ -186,7 +192,7 @@ public final class ActorRuntime extends DataComponent {
 
   public void setHeapLow(boolean isHeapLow) {
     admission.setHeapLow(isHeapLow);
-    moves.drain.setHeapLow(isHeapLow);
+    drain.setHeapLow(isHeapLow);
   }
 
   /** Suspends or resumes all actors if the lease has lapsed or returned. */
@@ -204,7 +210,8 @@ public final class ActorRuntime extends DataComponent {
     if (cluster.getState().isMember()) {
       activations.setGeneration(cluster.getState().generation());
       registrar.handleView(previous, hasLostShards);
-      moves.handleView(previous, hasLostShards);
+      departures.handleView();
+      placement.handleView(previous, hasLostShards);
       quarantine.handleView(previous);
       if (catalog.hasStore()) {
         ClusterState state = cluster.getState();
@@ -212,7 +219,8 @@ public final class ActorRuntime extends DataComponent {
       }
     } else {
       registrar.handleGenerationEnd();
-      moves.handleGenerationEnd();
+      departures.handleGenerationEnd();
+      drain.handleGenerationEnd();
       checkLease();
       registrar.listAll().forEach(activations::handleGenerationEnd);
     }
@@ -226,7 +234,9 @@ public final class ActorRuntime extends DataComponent {
 
   /** Advances moves and stops. */
   public void poll() {
-    moves.poll();
+    placement.poll();
+    drain.poll();
+    departures.poll();
   }
 
   public long getNextDeadlineNanos() {
@@ -234,7 +244,9 @@ public final class ActorRuntime extends DataComponent {
       return time.getNowNanos();
     }
     return isRunning
-        ? Math.min(cluster.getState().leaseExpiryNanos(), moves.getNextDeadlineNanos())
+        ? Math.min(
+            Math.min(cluster.getState().leaseExpiryNanos(), placement.getNextDeadlineNanos()),
+            Math.min(drain.getNextDeadlineNanos(), departures.getNextDeadlineNanos()))
         : Long.MAX_VALUE;
   }
 
@@ -254,11 +266,17 @@ public final class ActorRuntime extends DataComponent {
         kinds.getStatuses(),
         effects.getStatuses(),
         outputs.requestLatencies.copy(),
-        moves.departures.copyPauses());
+        departures.copyPauses());
   }
 
-  public PlacementPolicy getPlacement() {
-    return moves.policy;
+  @Override
+  public WorkCounters sumWork() {
+    return kinds.sumWork();
+  }
+
+  @Override
+  public long getMoveCount() {
+    return departures.getMoveCount() + arrivals.getMoveCount();
   }
 
   /** Returns at most {@code count} actors, by descending handler time in the last few seconds. */

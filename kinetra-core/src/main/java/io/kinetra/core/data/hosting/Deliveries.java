@@ -14,7 +14,6 @@ import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.Resolution;
-import io.kinetra.core.data.routing.LocalReceiver;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
@@ -22,7 +21,7 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Validates each incoming envelope, and queues, answers, bounces or refuses it. */
-public final class Deliveries extends DataComponent implements LocalReceiver {
+public final class Deliveries extends DataComponent {
   private static final int MAX_START_LISTENER_COUNT = 4_096;
 
   /** Answers a creation once the actor's start callback has run. */
@@ -66,9 +65,9 @@ public final class Deliveries extends DataComponent implements LocalReceiver {
     directory = runtime.directory;
     responder = runtime.router.getResponder();
     kinds = runtime.kinds;
-    hosts = runtime.moves.hosts;
-    arrivals = runtime.moves.arrivals;
-    buffers = runtime.moves.buffers;
+    hosts = runtime.hosts;
+    arrivals = runtime.arrivals;
+    buffers = runtime.buffers;
     activations = runtime.activations;
     subscriptions = runtime.subscriptions;
     mailboxes = runtime.mailboxes;
@@ -79,8 +78,8 @@ public final class Deliveries extends DataComponent implements LocalReceiver {
     refuseIfSet(slot, envelope, route(slot, envelope));
   }
 
-  @Override
-  public @Nullable Refusal receiveLocally(Envelope envelope) {
+  /** Takes a message of this node without a link, and returns a refusal instead of sending it. */
+  @Nullable Refusal receiveLocally(Envelope envelope) {
     return route(cluster.getSelfSlot(), envelope);
   }
 

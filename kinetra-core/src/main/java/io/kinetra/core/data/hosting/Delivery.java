@@ -3,7 +3,6 @@ package io.kinetra.core.data.hosting;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.model.ClusterState;
-import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 
@@ -12,8 +11,7 @@ final class Delivery extends Input.Message {
   final Envelope envelope;
   final int callerSlot;
 
-  /** The view in which the message arrived. */
-  private final View view;
+  private final int callerGeneration;
 
   private final int hostGeneration;
 
@@ -23,12 +21,12 @@ final class Delivery extends Input.Message {
     this.envelope = envelope;
     this.callerSlot = callerSlot;
 
-    view = state.view();
+    callerGeneration = state.view().getGeneration(callerSlot);
     hostGeneration = hasCaller ? state.generation() : -1;
   }
 
   BufferedMessage toBuffered(ClusterState state, long receivedNanos) {
-    int generation = hasCaller(state) ? view.getGeneration(callerSlot) : 0;
+    int generation = hasCaller(state) ? callerGeneration : 0;
     return new BufferedMessage(callerSlot, generation, envelope, receivedNanos);
   }
 
@@ -38,10 +36,8 @@ final class Delivery extends Input.Message {
   }
 
   /** Returns whether the caller and this node are still the members between which it was sent. */
-  @SuppressWarnings("ReferenceEquality") // An unchanged view is the same instance.
   boolean hasCaller(ClusterState state) {
     return state.generation() == hostGeneration
-        && (state.view() == view
-            || state.view().getGeneration(callerSlot) == view.getGeneration(callerSlot));
+        && state.view().getGeneration(callerSlot) == callerGeneration;
   }
 }

@@ -19,8 +19,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The effects that have no result yet. Each effect has its own queue, concurrency and memory, so a
@@ -68,30 +66,26 @@ final class Effects extends DataComponent {
     final long deadlineNanos;
     final Cancellable timeout;
 
-    /** Null once the caller has its outcome. */
-    @Nullable Consumer<Outcome<?>> callback;
-
     long startNanos;
 
-    Invocation(EffectQueue queue, Call<?> call, Consumer<Outcome<?>> callback) {
+    Invocation(EffectQueue queue, Call<?> call) {
       this.queue = queue;
       this.call = call;
-      this.callback = callback;
+
       size = call.payload.length;
       deadlineNanos = time.getNowNanos() + call.timeoutNanos;
       timeout = time.scheduleAt(deadlineNanos, () -> expire(this));
     }
 
     void complete(Outcome<?> outcome) {
-      if (callback != null) {
+      if (call.outcome == null) {
         timeout.cancel();
         pendingCount--;
         queue.failedCount += outcome instanceof Outcome.Ok ? 0 : 1;
         if (!(outcome instanceof Outcome.Ok) && queue.name.startsWith(STORE_EFFECT_PREFIX)) {
           storeRecoveryEndNanos = time.getNowNanos() + STORE_RECOVERY_NANOS;
         }
-        callback.accept(outcome);
-        callback = null;
+        call.finish(outcome);
       }
     }
   }
@@ -158,20 +152,20 @@ final class Effects extends DataComponent {
         .toList();
   }
 
-  /** Starts or queues {@code call}; {@code callback} receives its one outcome. */
-  void start(Call<?> call, Consumer<Outcome<?>> callback) {
+  /** Starts or queues {@code call}. */
+  void start(Call<?> call) {
     EffectQueue queue = queues.get(call.getEffect().name());
     if (queue == null) {
-      callback.accept(new Outcome.Refused<>(Refusal.UNKNOWN_KIND));
+      call.finish(new Outcome.Refused<>(Refusal.UNKNOWN_KIND));
     } else if (pendingCount >= maxPendingCount
         || queue.waiting.size() >= maxWaitingCount
         || queue.byteCount >= maxBytes) {
       queue.failedCount++;
-      callback.accept(
+      call.finish(
           new Outcome.Refused<>(
               Refusal.OVERLOADED, "effect '" + queue.name + "' has too many unfinished calls"));
     } else {
-      Invocation invocation = new Invocation(queue, call, callback);
+      Invocation invocation = new Invocation(queue, call);
       pendingCount++;
       queue.byteCount += invocation.size;
       queue.waiting.add(invocation);

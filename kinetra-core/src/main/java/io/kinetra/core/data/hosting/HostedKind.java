@@ -48,8 +48,8 @@ final class HostedKind {
     if (input instanceof Delivery) {
       mailboxDelays.add(startNanos - input.queuedNanos);
       handlerTimes.add(endNanos - startNanos);
-    } else if (input instanceof Input.Expiry expiry && expiry.timer.getPeriodNanos() != 0) {
-      tickLateness.add(expiry.timer.getLatenessNanos());
+    } else if (input instanceof Input.Expiry expiry && expiry.timer.periodNanos != 0) {
+      tickLateness.add(expiry.timer.latenessNanos);
     }
   }
 

@@ -10,7 +10,6 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.MovableActor;
 import io.kinetra.core.data.migration.PendingStart;
-import java.util.function.Consumer;
 
 /**
  * One call of {@code create} with local placement. A claim is never withdrawn, so after a timeout
@@ -21,16 +20,14 @@ final class LocalCreation extends DataComponent implements PendingStart {
 
   private final HostedKinds host;
   private final ActorKey key;
-  private final Consumer<Outcome<?>> callback;
+  private final Call<?> call;
   private final Cancellable timeout;
   private boolean hasClaimed;
-  private boolean isComplete;
 
-  LocalCreation(
-      DataContext context, HostedKinds host, Call<?> call, Consumer<Outcome<?>> callback) {
+  LocalCreation(DataContext context, HostedKinds host, Call<?> call) {
     super(context);
     this.host = host;
-    this.callback = callback;
+    this.call = call;
     key = call.getTarget().key();
     timeout = time.scheduleAfter(call.timeoutNanos - call.timeoutNanos / 64, this::expire);
   }
@@ -49,7 +46,7 @@ final class LocalCreation extends DataComponent implements PendingStart {
   }
 
   void tryClaim() {
-    if (isComplete) {
+    if (call.outcome != null) {
       return;
     }
     HostedActor existing = host.find(key);
@@ -74,10 +71,7 @@ final class LocalCreation extends DataComponent implements PendingStart {
   }
 
   private void complete(Outcome<?> outcome) {
-    if (!isComplete) {
-      isComplete = true;
-      timeout.cancel();
-      callback.accept(outcome);
-    }
+    timeout.cancel();
+    call.finish(outcome);
   }
 }

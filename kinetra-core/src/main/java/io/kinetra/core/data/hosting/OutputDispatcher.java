@@ -41,11 +41,11 @@ final class OutputDispatcher extends DataComponent {
   private final Subscriptions subscriptions;
   private final PlacementPolicy placement;
   private final TokenFloor tokenFloor;
-  private final Consumer<Call<?>> requestListener = this::handleRequestOutcome;
+  private final Consumer<Call<?>> outcomeListener = this::queueOutcome;
 
   OutputDispatcher(DataContext context, ActorRuntime runtime) {
     super(context);
-    placement = runtime.moves.policy;
+    placement = runtime.placement;
     tokenFloor = new TokenFloor(output);
     router = runtime.router;
     responder = router.getResponder();
@@ -174,38 +174,30 @@ final class OutputDispatcher extends DataComponent {
 
   private void startCall(@Nullable HostedActor source, Call<?> call, boolean canSend) {
     call.caller = source;
-    if (!canSend) {
-      complete(call, new Outcome.Refused<>(Refusal.UNAVAILABLE));
-    } else if (call.outcome != null) {
+    call.listener = outcomeListener;
+    if (call.outcome != null) {
       queueOutcome(call);
+    } else if (!canSend) {
+      call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE));
     } else if (call.type == Call.Type.EFFECT) {
-      effects.start(call, outcome -> complete(call, outcome));
+      effects.start(call);
     } else if (call.type == Call.Type.CREATE_LOCALLY
         && cluster.isLeased()
         && !cluster.isDraining()
         && kinds.canHost(call.getTarget().key())) {
-      new LocalCreation(context, kinds, call, outcome -> complete(call, outcome)).tryClaim();
+      new LocalCreation(context, kinds, call).tryClaim();
     } else {
-      router.sendRequest(call, requestListener);
+      router.sendRequest(call);
       if (call.type == Call.Type.ASK) {
         observe(source, call.getTarget());
       }
     }
   }
 
-  private void handleRequestOutcome(Call<?> request) {
-    if (request.outcome instanceof Outcome.Ok) {
-      requestLatencies.add(time.getNowNanos() - request.deadlineNanos + request.timeoutNanos);
-    }
-    queueOutcome(request);
-  }
-
-  private void complete(Call<?> call, Outcome<?> outcome) {
-    call.setOutcome(outcome);
-    queueOutcome(call);
-  }
-
   private void queueOutcome(Call<?> call) {
+    if (call.id != 0 && call.outcome instanceof Outcome.Ok) {
+      requestLatencies.add(time.getNowNanos() - call.deadlineNanos + call.timeoutNanos);
+    }
     if (!admission.admitsOutcome()
         && call.outcome instanceof Outcome.Ok<?> ok
         && ok.value() instanceof byte[]) {

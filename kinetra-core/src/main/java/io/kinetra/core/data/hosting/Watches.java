@@ -88,12 +88,13 @@ final class Watches extends DataComponent {
   void start(@Nullable HostedActor watcher, Watch<?> watch, boolean canSend) {
     Attachment attachment = new Attachment(watcher, watch);
     watch.setRegistration(attachment);
-    if (canSend && !watch.isRefused() && attachments.size() < maxWatchCount) {
+    if (canSend && !watch.isRefused && attachments.size() < maxWatchCount) {
       attachments.put(attachment.watchId, attachment);
       Call<?> request = new Call<>(Call.Type.WATCH, watch.getTarget(), timeoutNanos);
       request.payload = Codecs.toBytes(Codecs.LONG, attachment.watchId);
       request.caller = watcher;
-      router.sendRequest(request, attachment::handleOutcome);
+      request.listener = attachment::handleOutcome;
+      router.sendRequest(request);
     } else {
       attachment.terminate();
     }

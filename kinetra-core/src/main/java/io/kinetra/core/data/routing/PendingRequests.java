@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -122,8 +121,7 @@ final class PendingRequests extends DataComponent {
   private void complete(Call<?> request, Outcome<?> outcome) {
     refusedCount += outcome instanceof Outcome.Refused ? 1 : 0;
     unknownCount += outcome instanceof Outcome.Unknown ? 1 : 0;
-    request.setOutcome(outcome);
-    Objects.requireNonNull(request.listener).accept(request);
+    request.finish(outcome);
   }
 
   void expireDue() {

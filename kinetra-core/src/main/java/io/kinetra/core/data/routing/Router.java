@@ -13,7 +13,7 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -30,7 +30,7 @@ public final class Router extends DataComponent {
   private final OutputLog outputs;
   private final Responder responder;
   private final DeadLetters deadLetters;
-  private @Nullable LocalReceiver localReceiver;
+  private @Nullable Function<Envelope, @Nullable Refusal> localReceiver;
 
   public Router(DataContext context) {
     super(context);
@@ -53,7 +53,7 @@ public final class Router extends DataComponent {
   }
 
   /** Sets the part that takes the messages for this node; it is created after the router. */
-  public void setLocalReceiver(LocalReceiver receiver) {
+  public void setLocalReceiver(Function<Envelope, @Nullable Refusal> receiver) {
     localReceiver = receiver;
   }
 
@@ -66,11 +66,10 @@ public final class Router extends DataComponent {
   }
 
   /**
-   * Sends {@code request}, and passes it to {@code listener} once it has its one outcome. That runs
+   * Sends {@code request}, and passes it to its listener once it has its one outcome. That runs
    * while the router changes its state, so it must not call the router.
    */
-  public void sendRequest(Call<?> request, Consumer<Call<?>> listener) {
-    request.listener = listener;
+  public void sendRequest(Call<?> request) {
     request.deadlineNanos = time.getNowNanos() + request.timeoutNanos;
     submitRequest(request, request.caller == null ? null : request.caller.getKey());
   }
@@ -86,13 +85,14 @@ public final class Router extends DataComponent {
 
   /** Passes on the slot of the member that runs {@code target}, if a lookup finds one. */
   public void findHost(ActorRef<?, ?> target, IntConsumer callback) {
-    sendRequest(
-        new Call<>(Call.Type.LOOKUP, target, defaultTimeoutNanos),
+    Call<?> request = new Call<>(Call.Type.LOOKUP, target, defaultTimeoutNanos);
+    request.listener =
         lookup -> {
           if (lookup.outcome instanceof Outcome.Ok) {
             callback.accept(lookup.slot);
           }
-        });
+        };
+    sendRequest(request);
   }
 
   /** Returns whether the member in {@code slot} has told this node to stop sending. */
@@ -254,7 +254,7 @@ public final class Router extends DataComponent {
     if (slot < 0) {
       refusal = routeChanges.hold(envelope, OutputLog.getSourceId(source));
     } else if (localReceiver != null && sender.canDeliverDirectly(slot)) {
-      refusal = localReceiver.receiveLocally(envelope);
+      refusal = localReceiver.apply(envelope);
     } else {
       refusal = transmit(slot, envelope);
       if (refusal != null && routes.tryDivert(key, slot)) {

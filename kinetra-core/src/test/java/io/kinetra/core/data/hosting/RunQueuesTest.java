@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.actor.Input;
 import io.kinetra.core.data.hosting.RunQueue.Speed;
+import io.kinetra.core.random.SeededRandom;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RunQueuesTest {
@@ -32,6 +36,35 @@ class RunQueuesTest {
     assertThat(queues.selectQueue(/* isFastOnly= */ true, true, true).speed).isEqualTo(Speed.FAST);
     assertThat(queues.selectQueue(/* isFastOnly= */ false, true, true).speed)
         .isEqualTo(Speed.MEDIUM);
+  }
+
+  @Test
+  void batchKeepsTheOrderOfEachActorWhenItsInputsMoveToAMailbox() {
+    List<HostedActor> actors = List.of(createActor(), createActor(), createActor());
+    List<List<Input>> expected = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    SeededRandom random = new SeededRandom(1);
+    InputBatch batch = queues.batch;
+    for (int step = 0; step < 20_000; step++) {
+      int index = random.nextInt(actors.size());
+      int addPercent = step / 2_000 % 2 == 0 ? 70 : 25;
+      if (random.nextInt(50) == 0) {
+        ActorMailbox mailbox = new ActorMailbox(actors.get(index));
+        batch.moveInputs(mailbox);
+        expected.get(index).forEach(input -> assertThat(mailbox.poll(false)).isSameAs(input));
+        expected.get(index).clear();
+        assertThat(mailbox.getCount()).isZero();
+      } else if (random.nextInt(100) < addPercent && batch.count < InputBatch.CAPACITY) {
+        Input input = new Input.Message(new byte[0], false);
+        batch.add(actors.get(index), input);
+        expected.get(index).add(input);
+      } else if (batch.count > 0) {
+        List<Input> waiting = expected.get(actors.indexOf(batch.getActor(0)));
+        Input input = batch.removeFirstInput();
+        if (input != null) {
+          assertThat(input).isSameAs(waiting.remove(0));
+        }
+      }
+    }
   }
 
   private Speed getSpeed(long... turnNanos) {

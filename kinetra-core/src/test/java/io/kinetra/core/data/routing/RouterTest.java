@@ -55,13 +55,13 @@ class RouterTest {
   private void ask() {
     Call<?> call = new Call<>(Call.Type.ASK, target, 2_000_000_000L);
     call.payload = new byte[] {0};
-    router.sendRequest(
-        call,
+    call.listener =
         ended -> {
           if (!(ended.outcome instanceof Outcome.Ok)) {
             rejections.add(ended.outcome);
           }
-        });
+        };
+    router.sendRequest(call);
   }
 
   private <T> List<T> take(int slot, Class<T> type) {
