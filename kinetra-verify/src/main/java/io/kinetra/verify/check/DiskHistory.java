@@ -45,6 +45,10 @@ final class DiskHistory {
     hasOperatorActed = true;
   }
 
+  boolean hasLostDisks() {
+    return !lost.isEmpty();
+  }
+
   /** Returns whether a cluster without a quorum may have to wait for an operator. */
   boolean needsOperator() {
     return !lost.isEmpty() && !hasOperatorActed;

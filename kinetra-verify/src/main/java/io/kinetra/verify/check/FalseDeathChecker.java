@@ -68,6 +68,7 @@ final class FalseDeathChecker {
     boolean isTimeKnown = removal.isWitnessed() || !processes.hasAssumedNodes();
     boolean wasHealthy =
         isTimeKnown
+            && !followsLostView(removal)
             && processes.getGeneration(removal.node()) == removal.generation()
             // A node that has moved to another side no longer runs as the removed generation.
             && (isExclusive || !processes.hasDeparted(removal.node()))
@@ -79,6 +80,20 @@ final class FalseDeathChecker {
                         && (isExclusive
                             || situation.network().canReach(removal.installer(), removal.node())));
     openRemovals.add(new OpenRemoval(removal, wasHealthy));
+  }
+
+  /**
+   * Returns whether the latest view was lost with its disks, and the survivors were no quorum of
+   * the one that they knew. Their majority of the lost view could decide nothing.
+   */
+  private boolean followsLostView(ViewHistory.Removal removal) {
+    return isExclusive
+        && !removal.wasParentKnown()
+        && truth.hasLostDisks()
+        && truth.holdsThroughout(
+            removal.timeNanos() - EVICTION_WINDOW_NANOS,
+            removal.timeNanos() - 1,
+            situation -> situation.quorum().isEmpty());
   }
 
   /** Counts as evictions the removals that no table has reported as a graceful stop in time. */

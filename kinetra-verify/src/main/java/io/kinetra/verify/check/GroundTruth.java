@@ -107,6 +107,10 @@ final class GroundTruth {
     }
   }
 
+  boolean hasLostDisks() {
+    return disks.hasLostDisks();
+  }
+
   boolean needsOperator() {
     return disks.needsOperator();
   }

@@ -20,6 +20,7 @@ final class ViewHistory {
    * The first view without a generation.
    *
    * @param isWitnessed whether the installer had the view just before it
+   * @param wasParentKnown whether any running process had the view just before it
    */
   record Removal(
       long timeNanos,
@@ -27,7 +28,8 @@ final class ViewHistory {
       int generation,
       int viewNumber,
       int installer,
-      boolean isWitnessed) {}
+      boolean isWitnessed,
+      boolean wasParentKnown) {}
 
   private record Entry(int number, int[] generations) {}
 
@@ -60,7 +62,7 @@ final class ViewHistory {
   /** Notes an installation, and returns whether the view is the new latest one. */
   boolean install(long nowNanos, int node, Records.ViewChange change, boolean isOnLargerSide) {
     Entry previous = change.isFirst() ? null : viewsById.get(change.previousId());
-
+    Entry replaced = installed[node];
     installed[node] = viewsById.getOrDefault(change.id(), empty);
     if (viewsById.containsKey(change.id()) || (previous == null && !change.isFirst())) {
       return false;
@@ -88,7 +90,8 @@ final class ViewHistory {
           node,
           isExclusive || previous == null ? latest : previous,
           view,
-          previous != null && previous.number() + 1 == view.number());
+          previous != null && previous.number() + 1 == view.number(),
+          replaced == latest || Arrays.stream(installed).anyMatch(entry -> entry == latest));
     }
     if (view.number() <= latest.number()) {
       return false;
@@ -160,7 +163,12 @@ final class ViewHistory {
   }
 
   private void noteRemovals(
-      long nowNanos, int installer, Entry before, Entry after, boolean isWitnessed) {
+      long nowNanos,
+      int installer,
+      Entry before,
+      Entry after,
+      boolean isWitnessed,
+      boolean wasParentKnown) {
     for (int node = 0;
         after.number() > before.number() && node < before.generations().length;
         node++) {
@@ -170,7 +178,14 @@ final class ViewHistory {
           && getRemovalNanos(node, generation) == Limits.NEVER) {
         removalTimes.put(toKey(node, generation), nowNanos);
         newRemovals.add(
-            new Removal(nowNanos, node, generation, after.number(), installer, isWitnessed));
+            new Removal(
+                nowNanos,
+                node,
+                generation,
+                after.number(),
+                installer,
+                isWitnessed,
+                wasParentKnown));
       }
     }
   }

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.scenario.DiskState;
+import io.kinetra.scenario.TimelineEvent;
+import io.kinetra.trace.FaultRecorder;
+import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.verify.report.Report;
 import java.util.List;
@@ -51,6 +55,26 @@ class FalseDeathCheckerTest {
     restart(3, 4).evictLastNode(4);
     restart(7, 3).changeView(8, List.of(0, 1, 2), List.of(2));
     restart(9, 2).recover(20, 2).assertRejected(22, "S2", "node=0 generation=1 was evicted");
+  }
+
+  @Test
+  void acceptsARecoveryWhenTheViewWithAQuorumWasLostWithItsOnlyDisk() {
+    removeTwoNodesAndRestartTheProposer(List.of(0));
+    emptyDisk(9.1, 0).recover(20, 1).assertAccepted(22);
+  }
+
+  @Test
+  void rejectsARecoveryAfterALostDiskWhenASurvivorKnowsTheView() {
+    removeTwoNodesAndRestartTheProposer(List.of(0, 1));
+    emptyDisk(9.1, 0).recover(20, 1).assertRejected(22, "S2", "node=1 generation=1 was evicted");
+  }
+
+  private ScriptedHistory emptyDisk(double seconds, int node) {
+    TimelineEvent.Restart restart = new TimelineEvent.Restart(0, node, DiskState.EMPTY, false);
+    return history.add(
+        seconds,
+        NodeAddresses.NO_NODE,
+        writer -> FaultRecorder.recordStep(writer, ScriptedHistory.toNanos(seconds), restart));
   }
 
   private ScriptedHistory removeTwoNodesAndRestartTheProposer(List<Integer> observers) {
