@@ -126,6 +126,11 @@ public final class Learner {
     lagNanos = 0;
   }
 
+  /** Forgets the requests so far, whose answers this member's own fault may have lost. */
+  public void resetLag() {
+    lagNanos = 0;
+  }
+
   /** Returns whether this member is too far behind to catch up, and must join again. */
   public boolean hasFailed() {
     return lagNanos > MAX_LAG_NANOS;

@@ -268,6 +268,10 @@ final class MemberSession {
 
   void poll(long nowNanos) {
     learner.poll(nowNanos);
+    if (readiness.getImpairment() != Impairment.NONE) {
+      // It could not rejoin either, and the quorum may need it once it has recovered.
+      learner.resetLag();
+    }
     pollRoles(nowNanos);
     boolean needsNoView =
         intent == Intent.LEAVE

@@ -32,6 +32,28 @@ class ReadinessTest {
     cluster.waitUntilConverged(2 * SECOND);
   }
 
+  @Test
+  void keepsTheGenerationOfAnImpairedMemberThatCannotCatchUp() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 4);
+    int generation = cluster.get(2).getState().generation();
+    cluster.rules.add(
+        (from, to, datagram) ->
+            to == 2 && ControlCluster.describeType(datagram).equalsIgnoreCase("decision")
+                ? NetworkRule.DROP
+                : 0);
+    cluster.get(3).crash();
+    cluster.waitUntil(
+        "evicted", 6 * SECOND, () -> cluster.get(0).getState().view().getMemberCount() == 3);
+    cluster.get(1).crash();
+    cluster.rules.add((from, to, datagram) -> datagram.length > 1_000 ? NetworkRule.DROP : 0);
+    cluster.runFor(30 * SECOND);
+
+    cluster.rules.clear();
+
+    cluster.waitUntilConverged(10 * SECOND);
+    assertThat(cluster.get(2).getState().generation()).isEqualTo(generation);
+  }
+
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void findsTheImpairedPathsOfNearlyHalfTheNodesWithin7SecondsOfAStall(long seed) {
