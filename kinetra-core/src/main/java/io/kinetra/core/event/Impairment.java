@@ -6,7 +6,8 @@ public enum Impairment {
   DATA_LOOP("its data loop makes no progress"),
   PATHS("most of its round trips to other members are lost or late"),
   REACH("it reaches no majority directly, and some member not even through a relay"),
-  CONTROL_LOOP("its control loop cannot keep up");
+  CONTROL_LOOP("its control loop cannot keep up"),
+  LATE_DATA_LOOP("its data loop has made no progress for several seconds");
 
   private final String description;
 

@@ -1,6 +1,7 @@
 package io.kinetra.core.control.lease;
 
 import io.kinetra.core.control.ControlConfig;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.LeaseMessages.Evidence;
@@ -197,16 +198,23 @@ public final class SilenceDetector {
     return Math.min((round + 1) * roundNanos, polls.getNextDeadlineNanos());
   }
 
-  /** Returns the members that have missed every round from {@code firstRound} on. */
+  /**
+   * Returns the members that have missed every round from {@code firstRound} on. One whose data
+   * loop is stuck has timed that itself, under whichever leaders, so it need only miss this round.
+   */
   private IntList listSlotsMissing(long firstRound) {
-    IntList slots = new IntArrayList();
-    long limitNanos = firstRound * roundNanos - overdueNanos;
-    for (int slot = 0; limitNanos > 0 && slot < sender.getView().getSlotCount(); slot++) {
-      if (contacts.servingNanos[slot] <= limitNanos && sender.isPeer(slot)) {
-        slots.add(slot);
-      }
-    }
-    return slots;
+    return sender
+        .getView()
+        .listSlots(
+            slot ->
+                slot != sender.selfSlot
+                    && isMissing(slot, round)
+                    && (isMissing(slot, firstRound)
+                        || contacts.impairments.get(slot) == Impairment.DATA_LOOP));
+  }
+
+  private boolean isMissing(int slot, long firstRound) {
+    return contacts.servingNanos[slot] <= firstRound * roundNanos - overdueNanos;
   }
 
   private IntList listLongMissingSlots() {

@@ -224,7 +224,7 @@ public final class Readiness {
     paths.poll(nowNanos);
     census.poll(nowNanos);
     Impairment verdict = findImpairment(nowNanos);
-    if (verdict == Impairment.DATA_LOOP || verdict == Impairment.CONTROL_LOOP) {
+    if (isStuck() || verdict == Impairment.LATE_DATA_LOOP || verdict == Impairment.CONTROL_LOOP) {
       lastStarvedNanos = nowNanos;
     }
     if (verdict != impairment) {
@@ -238,6 +238,9 @@ public final class Readiness {
   }
 
   private Impairment findImpairment(long nowNanos) {
+    if (isStuck()) {
+      return Impairment.DATA_LOOP;
+    }
     // Late answers draw retries, so such a loop only falls further behind.
     if (firstLatePollNanos < nowNanos - MAX_POLL_GAP_NANOS) {
       return Impairment.CONTROL_LOOP;
@@ -245,9 +248,9 @@ public final class Readiness {
     // The early report lets the eviction timeout overlap the end of the stuck timeout.
     // One good interval does not withdraw it, which would restart that timeout.
     boolean isUnproven =
-        impairment == Impairment.DATA_LOOP && progressCreditNanos == PROGRESS_NANOS;
-    if (isStuck() || stall.getValue() > stallReportNanos || isUnproven) {
-      return Impairment.DATA_LOOP;
+        impairment == Impairment.LATE_DATA_LOOP && progressCreditNanos == PROGRESS_NANOS;
+    if (stall.getValue() > stallReportNanos || isUnproven) {
+      return Impairment.LATE_DATA_LOOP;
     }
     if (!peers.isMember() || mayJoin()) {
       return Impairment.NONE;
