@@ -141,7 +141,7 @@ public final class KinetraNode implements AutoCloseable {
     return future;
   }
 
-  /** Returns the advertised address in the encoding of {@code Addresses}. */
+  /** Returns the advertised address. */
   public NodeAddress getAddress() {
     return runtime.settings.identity().address();
   }
@@ -211,7 +211,7 @@ public final class KinetraNode implements AutoCloseable {
 
   /** Closes {@code resource} after the loops have stopped and before {@link #getTermination}. */
   public void closeOnStop(Closeable resource) {
-    runtime.register(resource);
+    runtime.resources.register(resource);
   }
 
   /** Blocks until {@link #isReady}; throws if the timeout passes or the node stops first. */

@@ -50,18 +50,7 @@ public final class NodeConfig {
           "node.key_reload_interval", "2s", "10ms", "1h", "Time between reads of the key file.");
 
   /** The keys of this class. */
-  public static final List<ConfigKey<?>> KEYS =
-      List.of(
-          SOCKET_BUFFER_SIZE,
-          NATIVE_SOCKET,
-          NATIVE_CIPHER,
-          SHARED_MEMORY,
-          BATCH_INTERVAL,
-          TASK_QUEUE_CAPACITY,
-          DRAIN_TIMEOUT,
-          BLOCKED_LOOP_THRESHOLD,
-          SEED_REFRESH_INTERVAL,
-          KEY_RELOAD_INTERVAL);
+  public static final List<ConfigKey<?>> KEYS = ConfigKey.listConstants(NodeConfig.class);
 
   /** Every key that a real node reads. */
   public static final List<ConfigKey<?>> ALL_KEYS =

@@ -14,7 +14,6 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
-import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.admin.AdminServer;
 import io.kinetra.node.admin.FileTransfer;
@@ -31,13 +30,10 @@ import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.support.DaemonThreads;
 import io.kinetra.node.support.Release;
 import io.kinetra.recording.Recorder;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -87,11 +83,11 @@ final class NodeRuntime {
   /** Why the node drains by itself, after which it ends with a failure so that it is restarted. */
   private volatile @Nullable Throwable drainCause;
 
-  /** Like {@link #clusterState}, but set before the data loop can start an effect in that state. */
-  private volatile ClusterState serviceState = ClusterState.INITIAL;
+  /** That of {@link #clusterState}, but set before the data loop can start an effect in it. */
+  private volatile long serviceClusterId;
 
-  private volatile long ownStoreId;
-  private final Deque<Closeable> resources;
+  private final StoreIdCheck storeIds = new StoreIdCheck(this::drainAndFail);
+  final NodeResources resources;
   private final LogQueue logQueue;
   private final DrainMonitor drainMonitor;
   private final @Nullable DataDirectory dataDirectory;
@@ -100,19 +96,19 @@ final class NodeRuntime {
 
   static NodeRuntime start(NodeBuilder builder, NodeSettings settings) throws IOException {
     WarmUp.runOncePerProcess();
-    Deque<Closeable> resources = new ConcurrentLinkedDeque<>();
+    NodeResources resources = new NodeResources();
     try {
       NodeRuntime runtime = new NodeRuntime(builder, settings, resources);
       runtime.startThreads();
       runtime.adminServer.start(AdminCommands.create(runtime));
       return runtime;
     } catch (IOException | RuntimeException e) {
-      closeAll(resources);
+      resources.closeAll();
       throw e;
     }
   }
 
-  private NodeRuntime(NodeBuilder builder, NodeSettings settings, Deque<Closeable> resources)
+  private NodeRuntime(NodeBuilder builder, NodeSettings settings, NodeResources resources)
       throws IOException {
     this.settings = settings;
     this.resources = resources;
@@ -121,29 +117,31 @@ final class NodeRuntime {
     drainMonitor = new DrainMonitor(stopRequest, config.get(NodeConfig.DRAIN_TIMEOUT));
     clock = builder.clock;
     ApplicationCatalog catalog = ApplicationCatalog.of(builder.applications);
-    logQueue = register(new LogQueue());
+    logQueue = resources.register(new LogQueue());
     dataDirectory =
-        builder.dataDirectory == null ? null : register(new DataDirectory(builder.dataDirectory));
+        builder.dataDirectory == null
+            ? null
+            : resources.register(new DataDirectory(builder.dataDirectory));
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     services = catalog.getServices();
     NodeEnvironment environment =
         new NodeEnvironment(
             builder.dataDirectory,
             settings.identity().address().isLoopback(),
-            () -> serviceState.clusterId(),
-            this::getClusterStoreId,
+            () -> serviceClusterId,
+            storeIds::getClusterStoreId,
             StoredState.isFormat1(hint));
     for (Service service : services) {
       service.start(environment);
     }
     ExecutorService recorderThread =
         Executors.newSingleThreadExecutor(DaemonThreads.createFactory("recorder"));
-    resources.push(() -> DaemonThreads.shutDown(recorderThread, RECORDER_CLOSE_TIMEOUT_SECONDS));
+    resources.registerExecutor(recorderThread, RECORDER_CLOSE_TIMEOUT_SECONDS);
     recorder = builder.createRecorder(recorderThread);
     if (recorder != null) {
-      resources.push(recorder);
+      resources.register(recorder);
     }
-    adminServer = register(new AdminServer(settings.bindAddress(), settings.keyRing()));
+    adminServer = resources.register(new AdminServer(settings.bindAddress(), settings.keyRing()));
     controlStack = createStack(builder, Channel.CONTROL);
     dataStack = createStack(builder, Channel.DATA);
     identity =
@@ -177,13 +175,8 @@ final class NodeRuntime {
             config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD));
   }
 
-  <T extends Closeable> T register(T resource) {
-    resources.push(resource);
-    return resource;
-  }
-
   private ChannelStack createStack(NodeBuilder builder, Channel channel) throws IOException {
-    UdpSocket socket = register(NodeSockets.openSocket(settings, channel, config));
+    UdpSocket socket = resources.register(NodeSockets.openSocket(settings, channel, config));
     NodeAddress address = settings.identity().address();
     ChannelHooks hooks =
         builder.createHooks(
@@ -204,16 +197,15 @@ final class NodeRuntime {
         hooks);
   }
 
-  /** The data loop limits the calls of each effect, and so the threads. */
   private long readControlClock() {
     return clock.getAsLong() & -Recorder.CLOCK_RESOLUTION_NANOS;
   }
 
+  /** The data loop limits the calls of each effect, and so the threads. */
   private ExecutorService createEffectExecutor() {
     ExecutorService executor = Executors.newCachedThreadPool(DaemonThreads.createFactory("effect"));
     // Effects that the last actors started, such as a final checkpoint, get time to finish.
-    resources.push(() -> DaemonThreads.shutDown(executor, 5));
-    return executor;
+    return resources.registerExecutor(executor, 5);
   }
 
   private interface LoopBody {
@@ -255,20 +247,23 @@ final class NodeRuntime {
 
   /** File reads and DNS lookups can block, so they do not share the watchdog's thread. */
   private void schedulePeriodicTasks() {
-    ScheduledExecutorService monitor = createScheduler("monitor");
+    ScheduledExecutorService monitor = resources.createScheduler("monitor");
     scheduleTask(
         monitor,
         this::superviseDataLoop,
         config.get(NodeConfig.BLOCKED_LOOP_THRESHOLD) / LoopWatchdog.CHECKS_PER_THRESHOLD);
     scheduleTask(monitor, adminServer::closeExpiredConnections, ADMIN_EXPIRY_INTERVAL_NANOS);
-    scheduleTask(createScheduler("blockers"), this::checkBlocker, BlockerLog.CHECK_INTERVAL_NANOS);
+    scheduleTask(
+        resources.createScheduler("blockers"), this::checkBlocker, BlockerLog.CHECK_INTERVAL_NANOS);
     if (settings.keyRing() instanceof KeyFileWatcher watcher) {
       scheduleTask(
-          createScheduler("keys"), watcher::reload, config.get(NodeConfig.KEY_RELOAD_INTERVAL));
+          resources.createScheduler("keys"),
+          watcher::reload,
+          config.get(NodeConfig.KEY_RELOAD_INTERVAL));
     }
     if (settings.seeds().containsNames()) {
       scheduleTask(
-          createScheduler("seeds"),
+          resources.createScheduler("seeds"),
           this::refreshSeeds,
           config.get(NodeConfig.SEED_REFRESH_INTERVAL));
     }
@@ -296,13 +291,6 @@ final class NodeRuntime {
                   + TimeUnit.NANOSECONDS.toSeconds(watchdog.getBlockedNanos())
                   + "s"));
     }
-  }
-
-  private ScheduledExecutorService createScheduler(String name) {
-    ScheduledExecutorService scheduler =
-        Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory(name));
-    resources.push(scheduler::shutdown);
-    return scheduler;
   }
 
   private static void scheduleTask(
@@ -354,25 +342,6 @@ final class NodeRuntime {
     }
   }
 
-  private long getClusterStoreId() {
-    long storeId = serviceState.view().getStoreId();
-    return storeId > StoreIds.UNIDENTIFIED ? storeId : 0;
-  }
-
-  /** Admission compares the stores too, but only if this node's had answered by then. */
-  private void checkStoreId() {
-    long clusterStoreId = getClusterStoreId();
-    if (ownStoreId != 0 && clusterStoreId != 0 && ownStoreId != clusterStoreId) {
-      drainAndFail(
-          new IllegalStateException(
-              "this node's checkpoint store has id="
-                  + ownStoreId
-                  + ", but the cluster's has id="
-                  + clusterStoreId
-                  + "; give every node the same store, such as with KINETRA_STORE_URL"));
-    }
-  }
-
   boolean isReady() {
     ClusterState state = clusterState;
     return state.isMember()
@@ -398,7 +367,7 @@ final class NodeRuntime {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    closeAll(resources);
+    resources.closeAll();
     String address = settings.identity().address().toString();
     if (failure == null) {
       LOGGER.info("Node {} has {}", address, hasLeft ? "left the cluster" : "stopped");
@@ -413,26 +382,10 @@ final class NodeRuntime {
     }
   }
 
-  private static void closeAll(Deque<Closeable> resources) {
-    for (Closeable resource : resources) {
-      try {
-        resource.close();
-      } catch (IOException e) {
-        LOGGER.warn("Cannot release a resource of the node", e);
-      }
-    }
-  }
-
   private final class DataOwner implements DataDriver.Owner {
     @Override
     public void submitCommands(List<ControlCommand> commands) {
-      for (ControlCommand command : commands) {
-        if (command instanceof ControlCommand.SetStoreId request
-            && request.storeId() > StoreIds.UNIDENTIFIED) {
-          ownStoreId = request.storeId();
-          checkStoreId();
-        }
-      }
+      commands.forEach(storeIds::handleCommand);
       control.submitCommands(commands);
     }
 
@@ -452,7 +405,8 @@ final class NodeRuntime {
 
     @Override
     public void publish(ClusterState state) {
-      serviceState = state;
+      serviceClusterId = state.clusterId();
+      storeIds.handleView(state.view());
       if (state.isMember() && state.generation() != lastGeneration) {
         // Unless an earlier member continues, the fence may cover all names, as after a recovery.
         boolean isFirst = state.view().getGeneration(state.view().getOldestSlot()) > lastGeneration;
@@ -462,7 +416,6 @@ final class NodeRuntime {
       // A caller that sees the new state then queues its task behind it.
       data.submitClusterState(state);
       clusterState = state;
-      checkStoreId();
     }
 
     @Override

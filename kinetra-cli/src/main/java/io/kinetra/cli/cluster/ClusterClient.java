@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -96,17 +97,21 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
   }
 
   List<JsonNode> queryNodes(List<NodeAddress> addresses, String command, String argument) {
+    return callInParallel(
+        addresses, MAX_CONNECTION_COUNT, address -> queryNode(address, command, argument));
+  }
+
+  /** Returns the result of {@code call} for each of {@code addresses}, in their order. */
+  public static <T> List<T> callInParallel(
+      List<NodeAddress> addresses, int threadCount, Function<NodeAddress, T> call) {
     ExecutorService executor =
-        Executors.newFixedThreadPool(MAX_CONNECTION_COUNT, DaemonThreads.createFactory("query"));
-    List<CompletableFuture<JsonNode>> statuses =
+        Executors.newFixedThreadPool(threadCount, DaemonThreads.createFactory("query"));
+    List<CompletableFuture<T>> results =
         addresses.stream()
-            .map(
-                address ->
-                    CompletableFuture.supplyAsync(
-                        () -> queryNode(address, command, argument), executor))
+            .map(address -> CompletableFuture.supplyAsync(() -> call.apply(address), executor))
             .toList();
     executor.shutdown();
-    return statuses.stream().map(CompletableFuture::join).toList();
+    return results.stream().map(CompletableFuture::join).toList();
   }
 
   /**

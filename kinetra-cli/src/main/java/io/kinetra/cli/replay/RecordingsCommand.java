@@ -9,7 +9,6 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.admin.AdminClient;
 import io.kinetra.node.admin.FileTransfer;
-import io.kinetra.node.support.DaemonThreads;
 import io.kinetra.recording.Recorder;
 import io.kinetra.recording.SegmentQuery;
 import io.kinetra.trace.Period;
@@ -17,12 +16,10 @@ import io.kinetra.trace.WallClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -82,18 +79,10 @@ public final class RecordingsCommand {
           Stream.concat(cluster.findMembers().stream(), cluster.seeds().stream())
               .distinct()
               .toList();
-      ExecutorService pool =
-          Executors.newFixedThreadPool(
-              MAX_CONNECTION_COUNT, DaemonThreads.createFactory("collect"));
-      List<CompletableFuture<Boolean>> results =
-          addresses.stream()
-              .map(
-                  address ->
-                      CompletableFuture.supplyAsync(
-                          () -> tryCollect(cluster.admin(), address), pool))
-              .toList();
-      pool.shutdown();
-      long collectedCount = results.stream().filter(CompletableFuture::join).count();
+      List<Boolean> results =
+          ClusterClient.callInParallel(
+              addresses, MAX_CONNECTION_COUNT, address -> tryCollect(cluster.admin(), address));
+      int collectedCount = Collections.frequency(results, true);
       spec.commandLine()
           .getOut()
           .println(

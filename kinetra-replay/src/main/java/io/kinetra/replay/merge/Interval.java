@@ -2,9 +2,6 @@ package io.kinetra.replay.merge;
 
 /** A period that excludes its end. */
 public record Interval(long startNanos, long endNanos) {
-  public long getLengthNanos() {
-    return endNanos - startNanos;
-  }
 
   /** Returns whether the two periods share an instant. */
   public boolean overlaps(long otherStartNanos, long otherEndNanos) {
