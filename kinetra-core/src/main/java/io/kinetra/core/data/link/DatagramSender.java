@@ -82,6 +82,10 @@ final class DatagramSender {
     }
     if (table.getState().view().isOccupied(condition.relaySlot)) {
       sendStreamThrough(condition.relaySlot, link);
+      if (nowNanos >= condition.nextProbeNanos && !link.isStalled) {
+        // A rarely used link would otherwise pay for the detour long after the fault.
+        transmitInBaseLength(link.slot, streamWriter);
+      }
     } else {
       condition.relaySlot = PathCondition.NO_RELAY;
       transmitInBaseLength(link.slot, streamWriter);

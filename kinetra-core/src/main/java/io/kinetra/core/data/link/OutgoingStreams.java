@@ -189,8 +189,7 @@ final class OutgoingStreams {
     if (isSilent(queue) && !link.isStalled) {
       long earliestNanos = queue.timerStartNanos + getTimeoutNanos(link);
       return Math.min(
-          deadlineNanos,
-          Math.max(earliestNanos, queue.waitStartNanos + table.config.stallTimeoutNanos()));
+          deadlineNanos, Math.max(earliestNanos, queue.waitStartNanos + getStallTimeoutNanos()));
     }
     return deadlineNanos;
   }
@@ -199,7 +198,7 @@ final class OutgoingStreams {
   void handleTimeout(long nowNanos, Link link, SendQueue queue) {
     markUrgent(nowNanos, queue);
     boolean isStalled =
-        isSilent(queue) && nowNanos - queue.waitStartNanos >= table.config.stallTimeoutNanos();
+        isSilent(queue) && nowNanos - queue.waitStartNanos >= getStallTimeoutNanos();
     queue.timerStartNanos = nowNanos;
     queue.isBackoffSuspended = false;
     queue.probeCount++;
@@ -300,6 +299,12 @@ final class OutgoingStreams {
     long timeoutNanos = getTimeoutNanos(link);
     int shift = queue.isBackoffSuspended ? 0 : Math.min(Math.max(queue.probeCount - 1, 0), 16);
     return Math.max(timeoutNanos, Math.min(timeoutNanos << shift, MAX_PROBE_INTERVAL_NANOS));
+  }
+
+  /** A rarely used link's own estimate can date from before a lasting delay. */
+  private long getStallTimeoutNanos() {
+    long roundTripNanos = StreamHeader.toNanos(table.averagePath.getSmoothedRttTicks());
+    return Math.max(table.config.stallTimeoutNanos(), roundTripNanos * 3 / 2);
   }
 
   private static boolean isSilent(SendQueue queue) {
