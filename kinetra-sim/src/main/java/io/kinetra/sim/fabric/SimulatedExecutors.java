@@ -10,6 +10,9 @@ import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.hosting.ExecutorDriver;
 import io.kinetra.core.random.SeededRandom;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ final class SimulatedExecutors implements ExecutorDriver {
   private final ActivationObserver.Factory observers;
   private final SeededRandom random;
   private final ArrayDeque<Turn> waitingTurns = new ArrayDeque<>(0);
+  private final Map<Turn, Long> endNanosByTurn = new LinkedHashMap<>();
   private @Nullable ActorExecutor workerExecutor;
   private int idleWorkerCount;
   private @Nullable Turn runningTurn;
@@ -65,6 +69,16 @@ final class SimulatedExecutors implements ExecutorDriver {
   void setRunnable(boolean isRunnable) {
     this.isRunnable = isRunnable;
     wakeWorkers();
+  }
+
+  /**
+   * Multiplies the rest of each worker's turn by {@code ratio}, because the CPU's speed changed.
+   */
+  void rescaleBusyTime(double ratio) {
+    for (Turn turn : List.copyOf(endNanosByTurn.keySet())) {
+      long remainingNanos = endNanosByTurn.getOrDefault(turn, 0L) - node.getNowNanos();
+      scheduleFinish(turn, (long) (remainingNanos * ratio));
+    }
   }
 
   @Override
@@ -127,7 +141,19 @@ final class SimulatedExecutors implements ExecutorDriver {
     }
     run(Objects.requireNonNull(workerExecutor), turn, readNanos());
     node.afterApplicationCode();
-    node.schedule(node.getNowNanos() + turn.getHandlerNanos(), () -> finishOnWorker(turn));
+    scheduleFinish(turn, turn.getHandlerNanos());
+  }
+
+  private void scheduleFinish(Turn turn, long delayNanos) {
+    long endNanos = node.getNowNanos() + delayNanos;
+    endNanosByTurn.put(turn, endNanos);
+    node.schedule(
+        endNanos,
+        () -> {
+          if (endNanosByTurn.remove(turn, endNanos)) {
+            finishOnWorker(turn);
+          }
+        });
   }
 
   private void finishOnWorker(Turn turn) {

@@ -201,6 +201,7 @@ public final class SimulatedProcess {
   void rescaleBusyTime(double ratio) {
     control.rescaleBusyTime(ratio);
     data.rescaleBusyTime(ratio);
+    getExecutors().rescaleBusyTime(ratio);
   }
 
   long getCpuNanos() {
