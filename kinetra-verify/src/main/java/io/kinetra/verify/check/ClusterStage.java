@@ -146,7 +146,7 @@ final class ClusterStage {
       convergence.onView(node, view.change().id());
       hasNewInstallation = true;
       if (!measurement.hasEnded(nowNanos)) {
-        failures.onView(nowNanos, view.change());
+        failures.onView(nowNanos, node, view.change(), isExclusive);
       }
       if (views.install(
           nowNanos,

@@ -53,7 +53,12 @@ final class FailureHistory {
   private final List<Stall> stalls = new ArrayList<>();
   private int activeStallCount;
 
-  void onView(long nowNanos, Records.ViewChange view) {
+  void onView(long nowNanos, int installer, Records.ViewChange view, boolean isExclusive) {
+    // A node that rejoins lists as removed all that have left since its last view.
+    boolean mayBeOtherSide = !isExclusive;
+    for (int i = 0; i < view.added().size(); i += 2) {
+      mayBeOtherSide &= view.added().getInt(i) != installer;
+    }
     installationsByViewId.putIfAbsent(view.id(), new FirstInstallation(view.number(), nowNanos));
     for (int i = 0; i < view.removed().size(); i += 2) {
       Failure failure =
@@ -66,7 +71,7 @@ final class FailureHistory {
         failure.hasLeft = false;
       }
       // A node leaves one side of a split, and the other side has to evict it.
-      failure.hasLeft &= view.id() == failure.firstRemovingViewId;
+      failure.hasLeft &= !mayBeOtherSide || view.id() == failure.firstRemovingViewId;
       failure.removingViewNumber = Math.min(failure.removingViewNumber, view.number());
     }
   }

@@ -10,6 +10,7 @@ import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.MemberCause;
 import io.kinetra.core.event.MemberStatus;
+import io.kinetra.core.model.Member;
 import io.kinetra.core.model.View;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.trace.EventType;
@@ -100,14 +101,18 @@ class OneWayCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1002, 1", "2002, 0"})
-  void countsALeaveAsAFailureIfAnotherSideEvictsTheNodeLater(long viewId, int expectedLostCount) {
-    history.useAvailablePolicy().changeView(6, List.of(0, 1, 2, 3), List.of(0, 1, 2));
+  @CsvSource({"true, 1002, 1, 1", "true, 2002, 1, 0", "false, 2002, 1, 1", "true, 2002, 2, 1"})
+  void countsALeaveAsAFailureIfAnotherSideEvictsTheNodeLater(
+      boolean isAvailable, long viewId, int installerGeneration, int expectedLostCount) {
+    (isAvailable ? history.useAvailablePolicy() : history)
+        .changeView(6, List.of(0, 1, 2, 3), List.of(0, 1, 2));
     history.member(6, 0, 4, 1, 0, MemberStatus.LEFT, MemberCause.VIEW);
-    View lateView =
-        new View(2, viewId, 5, IntStream.range(0, 4).mapToObj(firstView::getMember).toList());
+    Member installer = new Member(3, ScriptedHistory.getAddress(3), installerGeneration, 3, false);
+    List<Member> members =
+        List.of(firstView.getMember(0), firstView.getMember(1), firstView.getMember(2), installer);
+    View lateView = new View(2, viewId, 5, members);
     history.atNode(8, 3, trace -> trace.onView(toNanos(8), firstView, lateView));
-    history.atNode(5, 4, trace -> trace.recordOneWayAccepted(toNanos(5), KEY, 1));
+    accept(5, 4, new View(1, 2_000, 5, List.of(firstView.getMember(1))), 1);
     assertThat(history.process(7, 4, ProcessEvent.STOP).check(60).oneWayMessages().lost())
         .isEqualTo(expectedLostCount);
   }
