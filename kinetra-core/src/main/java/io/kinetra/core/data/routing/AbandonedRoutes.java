@@ -3,9 +3,10 @@ package io.kinetra.core.data.routing;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.wire.Envelope;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members that this node has stopped waiting for, with messages perhaps still on the way.
@@ -16,10 +17,13 @@ import java.util.BitSet;
  * older ones.
  */
 final class AbandonedRoutes {
+  /** One name, or with a null {@code key} all names of {@code shard}. */
+  private record Scope(int shard, @Nullable ActorKey key) {}
+
   private final OutputLog outputs;
 
-  /** For each slot and shard, the id below which a bounce must not be sent again. */
-  private final Int2ObjectOpenHashMap<Int2LongOpenHashMap> endIdsBySlot =
+  /** For each slot and {@link Scope}, the id below which a bounce must not be sent again. */
+  private final Int2ObjectOpenHashMap<Object2LongOpenHashMap<Scope>> endIdsBySlot =
       new Int2ObjectOpenHashMap<>(0);
 
   private final BitSet flaggedShards = new BitSet(0);
@@ -28,16 +32,14 @@ final class AbandonedRoutes {
     this.outputs = outputs;
   }
 
-  /**
-   * Stops waiting for the messages of {@code shard} to {@code slot} with ids below {@code nextId}.
-   */
-  void add(int slot, int shard, long nextId) {
+  /** Stops waiting for the messages to {@code slot} below {@code nextId}; see {@link Scope}. */
+  void add(int slot, int shard, @Nullable ActorKey key, long nextId) {
     if (!endIdsBySlot.containsKey(slot)) {
-      endIdsBySlot.put(slot, new Int2LongOpenHashMap(1));
+      endIdsBySlot.put(slot, new Object2LongOpenHashMap<>(1));
       outputs.awaitMarkers(slot, () -> remove(slot));
     }
     outputs.addMarker(slot);
-    endIdsBySlot.get(slot).put(shard, nextId);
+    endIdsBySlot.get(slot).put(new Scope(shard, key), nextId);
     flaggedShards.set(shard);
   }
 
@@ -45,10 +47,13 @@ final class AbandonedRoutes {
     return !endIdsBySlot.isEmpty() && flaggedShards.get(ShardTable.getShard(key));
   }
 
-  /** Returns whether message {@code id} of {@code shard} was abandoned at {@code slot}. */
-  boolean contains(int slot, int shard, long id) {
-    Int2LongOpenHashMap endIds = endIdsBySlot.get(slot);
-    return endIds != null && id < endIds.get(shard);
+  /** Returns whether message {@code id} for {@code key} was abandoned at {@code slot}. */
+  boolean contains(int slot, ActorKey key, long id) {
+    Object2LongOpenHashMap<Scope> endIds = endIdsBySlot.get(slot);
+    int shard = ShardTable.getShard(key);
+    return endIds != null
+        && (id < endIds.getLong(new Scope(shard, key))
+            || id < endIds.getLong(new Scope(shard, null)));
   }
 
   /** Hosts tell callers apart by generation, so the next one starts afresh. */
@@ -60,8 +65,8 @@ final class AbandonedRoutes {
   private void remove(int slot) {
     endIdsBySlot.remove(slot);
     flaggedShards.clear();
-    for (Int2LongOpenHashMap endIds : endIdsBySlot.values()) {
-      endIds.keySet().forEach((int shard) -> flaggedShards.set(shard));
+    for (Object2LongOpenHashMap<Scope> endIds : endIdsBySlot.values()) {
+      endIds.keySet().forEach(scope -> flaggedShards.set(scope.shard()));
     }
   }
 }

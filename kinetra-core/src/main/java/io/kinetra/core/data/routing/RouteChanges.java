@@ -191,12 +191,11 @@ final class RouteChanges extends DataComponent {
 
   /** A message that is overtaken is refused, which only the caller of a request can make up for. */
   private boolean canAbandon(RouteChange change) {
-    if (cluster.isMarkedDead(change.oldSlot)
-        || !outputs.hasOneWayMessage(change.oldSlot, change.key)) {
-      return true;
-    }
-    return time.getNowNanos() - change.startNanos >= ONE_WAY_FLUSH_TIMEOUT_NANOS
-        && change.unsent.stream().anyMatch(held -> !held.isOneWay());
+    boolean isOverdue =
+        cluster.isMarkedDead(change.oldSlot)
+            || time.getNowNanos() - change.startNanos >= ONE_WAY_FLUSH_TIMEOUT_NANOS;
+    return !outputs.hasOneWayMessage(change.oldSlot, change.key)
+        || (isOverdue && change.unsent.stream().anyMatch(held -> !held.isOneWay()));
   }
 
   private void abandonFlushes(Predicate<RouteChange> filter) {

@@ -134,7 +134,7 @@ final class RouteTable extends DataComponent {
         }
         return ~previous;
       }
-      abandon(previous, key);
+      abandoned.add(previous, shard, null, nextId);
     }
     shardTargets[shard] = (short) (target + 1);
     lastDefaultIds[target] = id;
@@ -205,14 +205,14 @@ final class RouteTable extends DataComponent {
     return slot;
   }
 
-  /** Stops waiting for {@code slot}: later messages may overtake those in flight to it. */
+  /** Stops waiting for {@code slot}: later messages for {@code key} may overtake those to it. */
   void abandon(int slot, ActorKey key) {
-    abandoned.add(slot, ShardTable.getShard(key), nextId);
+    abandoned.add(slot, ShardTable.getShard(key), key, nextId);
   }
 
   /** Returns whether a later message may have overtaken message {@code id} to {@code slot}. */
   boolean mayBeOvertaken(int slot, ActorKey key, long id) {
-    return abandoned.contains(slot, ShardTable.getShard(key), id) || cache.mayHaveForgotten(id);
+    return abandoned.contains(slot, key, id) || cache.mayHaveForgotten(id);
   }
 
   /** Returns whether a message to {@code slot} might arrive after that member's last exchange. */

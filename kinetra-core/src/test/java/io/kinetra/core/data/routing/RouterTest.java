@@ -22,6 +22,7 @@ import io.kinetra.core.wire.RoutingMessages.Sync;
 import io.kinetra.core.wire.RoutingMessages.Synced;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +121,14 @@ class RouterTest {
   void waitsForALiveMemberThatMayReturnAOneWayMessage() {
     Envelope first = stallPrimaryWithAOneWayMessage();
     tell(2);
+    int shard = ShardTable.getShard(target.key());
+    target =
+        IntStream.range(0, 1_000_000)
+            .mapToObj(index -> KIND.getRef("neighbor-" + index))
+            .filter(ref -> ShardTable.getShard(ref.key()) == shard)
+            .findFirst()
+            .orElseThrow();
+    ask();
     fixture.runForMillis(30_000);
     router.handleStall(PRIMARY);
     fixture.unreachableSlots.clear();
