@@ -81,7 +81,6 @@ public final class Drain extends DataComponent {
   private long startNanos = NOT_STARTED;
   private long graceEndNanos;
   private long nextListingNanos = Long.MIN_VALUE;
-  private boolean isLeaving;
   private boolean havePeersStopped;
   private @Nullable AckBarrier lastBarrier;
   private boolean hasAskedToLeave;
@@ -137,7 +136,6 @@ public final class Drain extends DataComponent {
     candidates.clear();
     attemptsByName.clear();
     startNanos = NOT_STARTED;
-    isLeaving = false;
     havePeersStopped = false;
     lastBarrier = null;
     hasAskedToLeave = false;
@@ -222,6 +220,7 @@ public final class Drain extends DataComponent {
    */
   private void leave() {
     View view = cluster.getView();
+    boolean isLeaving = router.getOutputs().isLeaving();
     boolean isLeader =
         !isLeaving
             && hosts.isClusterStopping()
@@ -230,7 +229,6 @@ public final class Drain extends DataComponent {
       return;
     }
     if (!isLeaving) {
-      isLeaving = true;
       router.getOutputs().startLeaving(() -> havePeersStopped = true);
     }
     if (lastBarrier == null) {

@@ -157,7 +157,7 @@ public final class OutputLog extends DataComponent {
     waiters.add(new Waiter(getMarkerSourceId(slot), Long.MAX_VALUE, callback));
   }
 
-  boolean isLeaving() {
+  public boolean isLeaving() {
     return isLeaving;
   }
 

@@ -30,10 +30,7 @@ final class RouteChanges extends DataComponent {
 
   private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
   private static final long MIN_BACKOFF_NANOS = 1_000_000;
-  private static final int MAX_BACKOFF_SHIFT = 6;
-
-  /** After about 250 ms, the wait is for a whole rebuild, and the backoff doubles once more. */
-  private static final int LONG_WAIT_ATTEMPT_COUNT = 11;
+  private static final int MAX_BACKOFF_SHIFT = 7;
 
   /** About 20 s, which outlasts a failover, and a move whose target has failed. */
   private static final int MAX_ONE_WAY_ATTEMPT_COUNT = 166;
@@ -245,9 +242,7 @@ final class RouteChanges extends DataComponent {
   }
 
   private void scheduleRelease(RouteChange change) {
-    int attempt = change.attempt;
-    int maxShift = MAX_BACKOFF_SHIFT + (attempt < LONG_WAIT_ATTEMPT_COUNT ? 0 : 1);
-    int shift = Math.min(attempt - IMMEDIATE_ATTEMPT_COUNT, maxShift);
+    int shift = Math.min(change.attempt - IMMEDIATE_ATTEMPT_COUNT, MAX_BACKOFF_SHIFT);
     if (shift < 0) {
       time.defer(() -> release(change));
     } else {

@@ -276,7 +276,10 @@ public final class Router extends DataComponent {
     if (routes.trySend(slot, envelope)) {
       return null;
     }
-    return cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED;
+    // A stalled link takes one-way messages until its queue is full.
+    return envelope.type() != DataMessageType.TELL && cluster.isUnresponsive(slot)
+        ? Refusal.UNAVAILABLE
+        : Refusal.OVERLOADED;
   }
 
   /**
