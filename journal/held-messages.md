@@ -27,7 +27,7 @@ Seven runs of `matches` with 30 to 67 processes on 8 cores dropped nothing, alth
 6 to 30 busy loops, one run dropped 3 messages: a member had returned them after later ones had gone around it.
 
 The first guess was the wait of 4 s before a caller overtakes. With 10 s, and only for waiting requests, one of three runs still dropped 5. Giving up was recorded for a whole shard, so one
-name's request also made the late bounces of other names look overtaken. `RouterTest` shows that. SOCKETS
+name's request also made the late bounces of other names look overtaken. `RouterTest` shows that.
 
 ## What failed
 

@@ -66,3 +66,8 @@ Neither mechanism was redundant. Both figures are for 3 to 12 nodes.
 |---|---|---|---|
 | `restart-without-proof` | The target must start the actor, fail to confirm and be evicted. That is one round trip, and a crash cannot separate the start from the confirmation | A quarter of the aimed faults begin during a move; half of those cut the target's outgoing traffic | 2 of 4,230 seeds |
 | `no-watermark` | The abandoned request must be the caller's first to that name, and a later one must be in the move's buffer. Relays end most stalls sooner | A slow drain at time 0, to nodes that requests do not reach | 3 of 4,296 seeds |
+
+## Former primaries
+
+Since [shard transitions](shard-transitions.md), a sender uses a former primary for seconds, even if it has never called that name. One of 450 schedules lost a message at such a node when it crashed, and was reported.
+A sender now records the primaries of its views of the last 15 s, or of a longer transition. Recording each message's actual hops would be exact, but needs an event in the request path.

@@ -22,7 +22,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,7 @@ public final class NodeTrace implements EventSink {
   private final LongUnaryOperator toRunTime;
   private NameSample sample = NameSample.ALL;
   private EventSink listener = EventSink.NONE;
-  private Supplier<View> viewSource = () -> View.EMPTY;
+  private final RecentViews recentViews = new RecentViews();
   private ShardTable shards = ShardTable.EMPTY;
 
   /**
@@ -70,9 +69,9 @@ public final class NodeTrace implements EventSink {
     sample = newSample;
   }
 
-  /** Sets the source of the node's latest view, which gives the shards of one-way messages. */
-  public void setViewSource(Supplier<View> source) {
-    viewSource = source;
+  /** Returns the sink for the node's views, which give the paths of one-way messages. */
+  public RecentViews getRecentViews() {
+    return recentViews;
   }
 
   public int getNode() {
@@ -151,7 +150,7 @@ public final class NodeTrace implements EventSink {
 
   /** Records that this node has accepted a one-way message; see {@link OneWayStep}. */
   public void recordOneWayAccepted(long nowNanos, ActorKey target, long id) {
-    View view = viewSource.get();
+    View view = recentViews.getLatest();
     WireWriter body = beginOneWay(nowNanos, target, node, id).writeByte(OneWayStep.ACCEPTED_CODE);
     body.writeVarLong(view.getNumber());
     if (view.getMemberCount() == 0) {
@@ -159,12 +158,14 @@ public final class NodeTrace implements EventSink {
     } else {
       shards = shards.advanceTo(view);
       int shard = ShardTable.getShard(target);
-      writeAddress(body, view.getAddress(shards.getPrimary(shard)));
-      IntList backups = new IntArrayList(ShardTable.BACKUP_COUNT);
+      IntList slots = IntArrayList.of(shards.getPrimary(shard));
       for (int rank = 0; rank < ShardTable.BACKUP_COUNT; rank++) {
-        int slot = shards.findBackup(shard, rank);
-        if (slot >= 0 && !backups.contains(slot)) {
-          backups.add(slot);
+        slots.add(shards.findBackup(shard, rank));
+      }
+      recentViews.addFormerPrimaries(nowNanos, shards, shard, slots);
+      for (int index = 0; index < slots.size(); index++) {
+        int slot = slots.getInt(index);
+        if (slot >= 0 && slots.indexOf(slot) == index) {
           writeAddress(body, view.getAddress(slot));
         }
       }

@@ -17,7 +17,10 @@ public record OneWayStep(Records.Name target, int sender, long id, Detail detail
   /** What happened to the message. */
   public sealed interface Detail {}
 
-  /** {@code tell} returned true. The nodes are those of the target's shard in the sender's view. */
+  /**
+   * {@code tell} returned true. The nodes are those of the target's shard in the sender's view;
+   * {@code backups} includes its former primaries during a transition.
+   */
   public record Accepted(int viewNumber, int primary, List<Integer> backups) implements Detail {}
 
   /** The activation with {@code fencingToken} handled the message. */

@@ -1,5 +1,6 @@
 package io.kinetra.core.data;
 
+import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -32,14 +33,18 @@ public final class ShardTransitions {
     periodEndsBySlot.defaultReturnValue(Long.MIN_VALUE);
   }
 
+  /** Returns how long the transitions that {@code view} starts last, if it settles by then. */
+  public static long getPeriodNanos(View view) {
+    return Math.min(MAX_PERIOD_NANOS, PERIOD_NANOS_PER_MEMBER * view.getMemberCount());
+  }
+
   void handleView(ShardTable previous) {
     ShardTable shards = cluster.getShards();
     transitions.values().removeIf(next -> hasEnded(next) || !isStaying(next.formerSlot, previous));
     if (shards.equals(ShardTable.EMPTY) || previous.equals(ShardTable.EMPTY)) {
       return;
     }
-    long periodNanos =
-        Math.min(MAX_PERIOD_NANOS, PERIOD_NANOS_PER_MEMBER * cluster.getView().getMemberCount());
+    long periodNanos = getPeriodNanos(cluster.getView());
     for (int shard : shards.listMovedShards(previous)) {
       int former = previous.getPrimary(shard);
       if (isStaying(former, previous)) {

@@ -73,7 +73,8 @@ public final class NodeMain {
       builder.addObserver(channel, trace).addEventSink(channel, trace.getEvents());
     }
     builder.addEventSink(Channel.CONTROL, reporter).addObserver(Channel.DATA, reporter);
-    traces.get(Channel.DATA.ordinal()).getEvents().setViewSource(reporter::getView);
+    builder.addEventSink(
+        Channel.CONTROL, traces.get(Channel.DATA.ordinal()).getEvents().getRecentViews());
     workload =
         new Workload(
             scenario,

@@ -49,10 +49,6 @@ final class StateReporter implements EventSink, LoopObserver {
     }
   }
 
-  View getView() {
-    return view;
-  }
-
   synchronized void advanceTo(NodeReport.Stage next) {
     stage = next;
     printIfChanged();

@@ -113,7 +113,6 @@ public final class SimulatedProcess {
   void start(
       NodeIdentity bareIdentity, long lockId, Config config, byte[] hint, NodeSoftware software) {
     long localNanos = clock.read(node.getNowNanos());
-    dataTrace.setViewSource(() -> sharedView);
     List<Application> applications = software.createApplications(this);
     ApplicationCatalog catalog = ApplicationCatalog.of(applications);
     NodeIdentity identity =
@@ -247,7 +246,9 @@ public final class SimulatedProcess {
       control.getObserver().onPublish(published);
       boolean isNewView = published.view() != state.view();
       if (isNewView) {
+        View previous = sharedView;
         sharedView = node.getMachine().views().intern(published.view());
+        dataTrace.getRecentViews().onView(clock.read(node.getNowNanos()), previous, sharedView);
         software.onView(node, published.view());
       }
       state = published;

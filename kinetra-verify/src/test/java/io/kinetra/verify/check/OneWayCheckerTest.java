@@ -141,6 +141,24 @@ class OneWayCheckerTest {
         .isEqualTo(expectedLostCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6, 0", "4, 1"})
+  void acceptsALossAtAFormerPrimaryOnlyDuringItsTransition(
+      double viewSeconds, int expectedLostCount) {
+    View formerView = new View(1, 2_000, 5, List.of(firstView.getMember(4)));
+    history.atNode(
+        20,
+        0,
+        trace -> {
+          trace.getRecentViews().onView(toNanos(viewSeconds), formerView, firstView);
+          trace.recordOneWayAccepted(toNanos(20), KEY, 1);
+        });
+    accept(21, 2);
+    handle(21.1, 2);
+    assertThat(history.process(20.5, 4, ProcessEvent.CRASH).check(33).oneWayMessages().lost())
+        .isEqualTo(expectedLostCount);
+  }
+
   @Test
   void rejectsALossIfOnlyABystanderCrashed() {
     accept(3, 1);
@@ -269,7 +287,7 @@ class OneWayCheckerTest {
         seconds,
         sender,
         trace -> {
-          trace.setViewSource(() -> view);
+          trace.getRecentViews().onView(0, View.EMPTY, view);
           trace.recordOneWayAccepted(toNanos(seconds), KEY, id);
         });
   }
