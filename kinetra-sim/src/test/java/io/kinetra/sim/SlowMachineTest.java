@@ -93,6 +93,25 @@ class SlowMachineTest {
     assertThat(load.measure(Duration.ofSeconds(1)).answeredShare()).isGreaterThan(0.999);
   }
 
+  /** Node 0 sends an eighth of the calls, which alone is twice its capacity. */
+  @Test
+  void appliesItsShareToItsOwnCalls() {
+    handlerWork = () -> cluster.getProcess(0).spendCpu(200_000);
+    startCluster(false);
+    SlowMachineLoad load = new SlowMachineLoad(cluster, 100, 0);
+    load.setRate(80_000);
+    cluster.runFor(Duration.ofSeconds(4));
+    long initialCount =
+        cluster.getProcess(0).getDataLoop().getStatus().links().receivedMessageCount;
+
+    double answeredPerSecond = load.measure(Duration.ofSeconds(2)).answeredPerSecond();
+
+    long remoteCount =
+        cluster.getProcess(0).getDataLoop().getStatus().links().receivedMessageCount - initialCount;
+    assertThat(answeredPerSecond).isGreaterThan(0.7 * 5_000);
+    assertThat(remoteCount / 2.0).isGreaterThan(0.7 * answeredPerSecond);
+  }
+
   @Test
   void restartsTheNamesThatAnOverloadedNodeInheritsWithinSixSeconds() {
     handlerWork = () -> cluster.getProcess(12).spendCpu(200_000);

@@ -48,8 +48,15 @@ final class AdmissionGate {
   }
 
   boolean tryAdmit(int slot, int length, long flow, boolean isOneWay) {
-    if (slot == table.getState().selfSlot() || !table.getState().view().isOccupied(slot)) {
+    if (!table.getState().view().isOccupied(slot)) {
       return hasCapacity(slot, length);
+    }
+    if (slot == table.getState().selfSlot()) {
+      int level = table.backlog.node.share.getLevel(table.nowNanos);
+      return hasCapacity(slot, length)
+          && (isOneWay
+              || level == 0
+              || tryAdmitShare(slot, level, length, flow, isOneWay, /* isLinkQueued= */ false));
     }
     boolean isAdmitted;
     if (routed.willRoute(slot, length)) {

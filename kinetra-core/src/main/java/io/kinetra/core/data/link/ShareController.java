@@ -29,7 +29,12 @@ final class ShareController {
   /** In levels. A faster rise overshoots the capacity so far that the queue oscillates. */
   private static final int MAX_RISE = 4;
 
+  /** The levels that a short queue saves up, so that a few late time slices refuse nothing. */
+  private static final int MAX_RESERVE = AdmitShare.LEVELS_PER_HALVING;
+
   final AdmitShare share = new AdmitShare();
+
+  private double reserve = MAX_RESERVE;
 
   private long intervalStartNanos;
   private long minDelayNanos;
@@ -49,8 +54,10 @@ final class ShareController {
   void addDelay(long nowNanos, long delayNanos) {
     minDelayNanos = Math.min(minDelayNanos, delayNanos);
     if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
-      share.setLevel(
-          nowNanos, share.getExactLevel(nowNanos) + computeStep(nowNanos - intervalStartNanos));
+      double level =
+          share.getExactLevel(nowNanos) - reserve + computeStep(nowNanos - intervalStartNanos);
+      reserve = Math.max(0, Math.min(-level, MAX_RESERVE));
+      share.setLevel(nowNanos, level);
       // A queue that has appeared at once, as after a pause, shows no trend yet.
       referenceDelayNanos = minDelayNanos == 0 ? delayNanos : minDelayNanos;
       lastDelayNanos = minDelayNanos;

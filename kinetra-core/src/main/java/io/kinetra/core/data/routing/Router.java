@@ -254,7 +254,9 @@ public final class Router extends DataComponent {
     if (slot < 0) {
       refusal = routeChanges.hold(envelope, OutputLog.getSourceId(source));
     } else if (localReceiver != null && sender.canDeliverDirectly(slot)) {
-      refusal = localReceiver.apply(envelope);
+      boolean isAdmitted =
+          request == null || links.tryAdmitRequest(slot, payload.length, key.getHash());
+      refusal = isAdmitted ? localReceiver.apply(envelope) : Refusal.OVERLOADED;
     } else {
       refusal = transmit(slot, envelope);
       if (refusal != null && routes.tryDivert(key, slot)) {

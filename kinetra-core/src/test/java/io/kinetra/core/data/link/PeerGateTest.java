@@ -47,16 +47,17 @@ class PeerGateTest {
   }
 
   @Test
-  void admitsItsPartOfTwoRequestsPerSecondAtTheLowestShare() {
+  void admitsItsPartOfEightRequestsPerSecondAtTheLowestShareBesideOneWayMessages() {
     long admittedCount =
         IntStream.range(0, 1_000)
+            .filter(i -> gate.tryAdmitOneWay(i * SECOND / 10, AdmitShare.MAX_LEVEL, 100, 1 << 20))
             .filter(
                 i ->
                     gate.tryAdmitRequest(
                         i * SECOND / 10, AdmitShare.MAX_LEVEL, SENDER_COUNT, 100, i, false))
             .count();
 
-    assertThat(admittedCount).isBetween(19L, 21L);
+    assertThat(admittedCount).isBetween(79L, 81L);
   }
 
   @Test
