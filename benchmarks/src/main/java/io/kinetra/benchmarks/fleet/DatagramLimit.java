@@ -3,23 +3,32 @@ package io.kinetra.benchmarks.fleet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.Locale;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Measures how many plain datagrams a set of machines can exchange, each sending evenly to all
  * others. Start it on all of them together. For each offered rate it prints what this machine
- * received. It has no dependencies, so {@code java DatagramLimit.java} runs it.
+ * received, and the p99 round-trip time of the datagrams that it had echoed. It has no
+ * dependencies, so {@code java DatagramLimit.java} runs it.
  */
 public final class DatagramLimit {
   private static final int SOCKET_COUNT = 2;
   private static final long STEP_MILLIS = 4_000;
   private static final long SETTLE_MILLIS = 1_000;
 
+  private static final int DATAGRAMS_PER_ECHO = 101;
+  private static final byte ECHO_REQUEST = 1;
+  private static final byte ECHO_REPLY = 2;
+
+  private final Queue<Long> roundTripNanos = new ConcurrentLinkedQueue<>();
   private final LongAdder receivedCount = new LongAdder();
   private final String[] hosts;
   private final int ownIndex;
@@ -49,14 +58,17 @@ public final class DatagramLimit {
       probe.sendIntervalNanos = SOCKET_COUNT * 1_000_000_000L / Long.parseLong(rate);
       Thread.sleep(SETTLE_MILLIS);
       long startCount = probe.receivedCount.sum();
+      probe.roundTripNanos.clear();
       Thread.sleep(STEP_MILLIS);
+      long[] sorted = probe.roundTripNanos.stream().mapToLong(Long::longValue).sorted().toArray();
       System.out.printf(
           Locale.ROOT,
-          "%s:%d ",
+          "%s:%d:%.1f ",
           rate,
-          (probe.receivedCount.sum() - startCount) * 1_000 / STEP_MILLIS);
+          (probe.receivedCount.sum() - startCount) * 1_000 / STEP_MILLIS,
+          sorted.length == 0 ? Double.NaN : sorted[sorted.length * 99 / 100] / 1e6);
     }
-    System.out.println("(offered:received datagrams/s)");
+    System.out.println("(offered:received datagrams/s:p99 ms)");
   }
 
   private void openSocket(int port) throws IOException {
@@ -71,8 +83,14 @@ public final class DatagramLimit {
   private void receive(DatagramChannel channel) {
     ByteBuffer buffer = ByteBuffer.allocateDirect(datagramLength);
     try {
-      while (channel.receive(buffer.clear()) != null) {
+      while (channel.isOpen()) {
+        SocketAddress source = channel.receive(buffer.clear());
         receivedCount.increment();
+        if (buffer.get(0) == ECHO_REQUEST) {
+          channel.send(buffer.flip().put(0, ECHO_REPLY), source);
+        } else if (buffer.get(0) == ECHO_REPLY) {
+          roundTripNanos.add(System.nanoTime() - buffer.getLong(1));
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -87,11 +105,15 @@ public final class DatagramLimit {
     ByteBuffer buffer = ByteBuffer.allocateDirect(datagramLength);
     long dueNanos = System.nanoTime();
     try {
-      for (int index = 0; channel.isOpen(); index = (index + 1) % peers.length) {
+      for (long count = 0; channel.isOpen(); count++) {
         long nowNanos = System.nanoTime();
         dueNanos = Math.max(dueNanos + sendIntervalNanos, nowNanos - 10_000_000);
         LockSupport.parkNanos(dueNanos - nowNanos);
-        channel.send(buffer.clear(), peers[index]);
+        buffer
+            .clear()
+            .put(0, count % DATAGRAMS_PER_ECHO == 0 ? ECHO_REQUEST : 0)
+            .putLong(1, dueNanos);
+        channel.send(buffer, peers[(int) (count % peers.length)]);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

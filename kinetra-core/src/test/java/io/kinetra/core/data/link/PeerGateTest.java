@@ -21,8 +21,7 @@ class PeerGateTest {
   void admitsTheShareOfBusyAndOfRarePairs(long gapNanos) {
     long admittedCount =
         IntStream.range(0, 10_000)
-            .filter(
-                i -> gate.tryAdmitRequest(i * gapNanos, QUARTER_LEVEL, SENDER_COUNT, 100, i, false))
+            .filter(i -> gate.tryAdmitRequest(i * gapNanos, QUARTER_LEVEL, 1_200, 100, i, false))
             .count();
 
     assertThat(admittedCount).isBetween(2_350L, 2_650L);
