@@ -38,6 +38,9 @@ final class DefaultRoutes extends DataComponent {
   private long[] refusalExpiryNanos = new long[0];
   private long lastRefusalExpiryNanos;
 
+  /** The view of the first message. Earlier transitions are probably those of empty shards. */
+  private int firstViewNumber = Integer.MAX_VALUE;
+
   DefaultRoutes(DataContext context) {
     super(context);
   }
@@ -104,7 +107,10 @@ final class DefaultRoutes extends DataComponent {
 
   private int getDefaultHost(int shard) {
     ShardTransitions.Transition transition = cluster.getTransitions().find(shard);
-    return transition == null ? cluster.getShards().getPrimary(shard) : transition.formerSlot();
+    firstViewNumber = Math.min(firstViewNumber, cluster.getView().getNumber());
+    return transition == null || transition.viewNumber() <= firstViewNumber
+        ? cluster.getShards().getPrimary(shard)
+        : transition.formerSlot();
   }
 
   /** A name on a shedding host pays for the detour, so there must be names that gain by it. */
