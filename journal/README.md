@@ -73,8 +73,9 @@ present.
 | [saturated-throughput](saturated-throughput.md) | A batch's cache misses overlap | Yes, with one prefetcher |
 | [request-path](request-path.md) | One prefetcher, and where a request spends its time | Yes; the speed target was missed |
 | [node-footprint](node-footprint.md) | Small JVM options, and a warm-up before joining | Yes; [cold-start](cold-start.md) added a class archive |
-| [fleet-cpu-time](fleet-cpu-time.md) | Cheaper compilation and lower priorities on crowded machines | The priorities do; [fleet-compilers](fleet-first-compiler.md) replaced the compiler options |
-| [fleet-compilers](fleet-first-compiler.md) | Crowded machines run without the optimizing compiler | Yes |
+| [fleet-cpu-time](fleet-cpu-time.md) | Cheaper compilation and lower priorities on crowded machines | Yes |
+| [fleet-compilers](fleet-compilers.md) | Crowded machines keep both compilers | Yes |
+| [shard-transitions](shard-transitions.md) | A joiner's actors and their callers' routes move together | Yes |
 | [fleet-faults](fleet-faults.md) | What the busy fleet showed, and every run | Yes |
 | [open-failures](open-failures/README.md) | The schedules that still fail | No decision |
 | [cold-start](cold-start.md) | An automatic class archive, and compilers at a lower priority | Yes |

@@ -77,3 +77,11 @@ With the share alone, routed traffic still fell to nothing for 5 to 10 s. Each c
 
 They get four times the requests' share, after a burst of `link.peer_queue` divided by the members. Holding them at the sender without any share would put minutes of work in front of a slow node's
 registry traffic. A silent peer reports no share, so a pause refuses none.
+
+## A reserve, a floor and local calls
+
+- One of ten machines lost 3.5 of its 8 cores to its host's other tenants. It refused 4% of its calls at 8,500 requests/s, although it still had idle time: each late time slice looked
+  like a growing queue. A short queue now saves up 16 levels, which a real overload spends within one or two intervals. That was not measured alone, since the theft cannot be repeated.
+- One-way messages alone can saturate a very slow host, and hold its share at 1/1024. With a floor of two requests a second, one schedule still failed S7 on 1 of 60 seeds, because few
+  of its nodes called that host. With eight, it fails on none of 150.
+- A node's calls to its own actors bypassed its share. Two local callers then took the whole node, and every remote call was refused for 17 s.
