@@ -33,9 +33,6 @@ final class BatchPolicy {
   /** Stays below {@code link.ack_delay}, so that a sleeping loop causes no retransmission. */
   private static final long MAX_CROWDED_INTERVAL_NANOS = 3_000_000;
 
-  /** Up to here, longer intervals double the latency to save a fifth of the CPU time. */
-  private static final double MAX_UNCROWDED_NODES_PER_CORE = 2;
-
   private final long configuredIntervalNanos;
   private long maxIntervalNanos;
   private double nodesPerCore = 1;
@@ -59,7 +56,8 @@ final class BatchPolicy {
    * node from a core and its caches, so frequent ones lengthen every queue.
    */
   void setNodesPerCore(double ratio) {
-    nodesPerCore = ratio > MAX_UNCROWDED_NODES_PER_CORE ? ratio : 1;
+    // Below that limit, longer intervals double the latency to save a fifth of the CPU time.
+    nodesPerCore = ratio > LoopConfig.MAX_UNCROWDED_NODES_PER_CORE ? ratio : 1;
     maxIntervalNanos =
         Math.min((long) (configuredIntervalNanos * nodesPerCore), MAX_CROWDED_INTERVAL_NANOS);
   }

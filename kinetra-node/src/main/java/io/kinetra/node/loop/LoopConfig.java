@@ -4,6 +4,9 @@ import io.kinetra.core.config.ConfigKey;
 
 /** The tuning keys of the loops and their threads. */
 public final class LoopConfig {
+  /** A host with more nodes for each core trades latency and peak speed for CPU time. */
+  public static final int MAX_UNCROWDED_NODES_PER_CORE = 2;
+
   public static final ConfigKey<Long> BATCH_INTERVAL =
       ConfigKey.ofDuration(
           "node.batch_interval",

@@ -1,6 +1,7 @@
 package io.kinetra.node.process;
 
 import io.kinetra.config.PrivateFiles;
+import io.kinetra.node.loop.LoopConfig;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.File;
 import java.io.IOException;
@@ -109,7 +110,9 @@ public final class JvmLauncher implements AutoCloseable {
    * overrides}.
    */
   public static List<String> chooseNodeOptions(int nodeCount, List<String> overrides) {
-    boolean isCrowded = nodeCount > 2 * Runtime.getRuntime().availableProcessors();
+    boolean isCrowded =
+        nodeCount
+            > LoopConfig.MAX_UNCROWDED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors();
     return Stream.concat(isCrowded ? CROWDED_OPTIONS.stream() : Stream.empty(), overrides.stream())
         .toList();
   }

@@ -141,6 +141,7 @@ class SlowStartTest {
       cluster.partition(IntStream.range(0, 80).toArray(), IntStream.range(80, 120).toArray());
       cluster.runFor(Duration.ofSeconds(8));
       refs.forEach(ref -> cluster.ask(79, ref, new Append(1)));
+      IntStream.range(0, 15).forEach(caller -> cluster.lookup(caller, refs.get(0)));
       cluster.heal().runUntil("a rejoin", TIMEOUT, () -> getView(cluster).getMemberCount() == 120);
 
       // No caller asks a name twice, so no route is cached.

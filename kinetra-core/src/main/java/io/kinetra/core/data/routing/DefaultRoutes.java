@@ -108,7 +108,9 @@ final class DefaultRoutes extends DataComponent {
   private int getDefaultHost(int shard) {
     ShardTransitions.Transition transition = cluster.getTransitions().find(shard);
     firstViewNumber = Math.min(firstViewNumber, cluster.getView().getNumber());
-    return transition == null || transition.viewNumber() <= firstViewNumber
+    return transition == null
+            || transition.viewNumber()
+                <= Math.min(firstViewNumber, cluster.getState().settledViewNumber())
         ? cluster.getShards().getPrimary(shard)
         : transition.formerSlot();
   }
