@@ -1,5 +1,6 @@
 package io.kinetra.gateway.server;
 
+import io.kinetra.gateway.metrics.GatewayMetrics;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;

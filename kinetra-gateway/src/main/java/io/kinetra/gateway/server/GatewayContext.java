@@ -3,6 +3,7 @@ package io.kinetra.gateway.server;
 import io.kinetra.gateway.auth.Authenticator;
 import io.kinetra.gateway.auth.Caller;
 import io.kinetra.gateway.auth.RateLimiter;
+import io.kinetra.gateway.metrics.GatewayMetrics;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;

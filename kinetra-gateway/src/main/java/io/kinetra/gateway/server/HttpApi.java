@@ -1,6 +1,7 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.auth.Caller;
+import io.kinetra.gateway.metrics.GatewayMetrics;
 import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.gateway.protocol.Payload;
 import io.kinetra.gateway.protocol.Reason;

@@ -1,4 +1,4 @@
-package io.kinetra.gateway.server;
+package io.kinetra.gateway.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.kinetra.gateway.server;
+package io.kinetra.gateway.metrics;
 
 import io.kinetra.api.Service;
 import io.kinetra.gateway.protocol.Reason;
@@ -17,11 +17,11 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the gateway's work and exports it, with the node's counters, for Prometheus. */
-final class GatewayMetrics {
-  static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+public final class GatewayMetrics {
+  public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-  final AtomicLong connectionCount = new AtomicLong();
-  final AtomicLong topicCount = new AtomicLong();
+  public final AtomicLong connectionCount = new AtomicLong();
+  public final AtomicLong topicCount = new AtomicLong();
 
   private final LongAdder okCount = new LongAdder();
   private final LongAdder unknownCount = new LongAdder();
@@ -32,13 +32,13 @@ final class GatewayMetrics {
   /** Micrometer is loaded by the first scrape, so that an unmonitored node does not pay for it. */
   private @Nullable Exporter exporter;
 
-  GatewayMetrics() {
+  public GatewayMetrics() {
     for (Reason reason : Reason.values()) {
       refusalCounts.put(reason, new LongAdder());
     }
   }
 
-  void countResult(Result result) {
+  public void countResult(Result result) {
     LongAdder counter = result instanceof Result.Ok ? okCount : unknownCount;
     if (result instanceof Result.Refused refused) {
       counter = refusalCounts.getOrDefault(refused.reason(), counter);
@@ -46,12 +46,12 @@ final class GatewayMetrics {
     counter.increment();
   }
 
-  void countUpdate(boolean hasReplacedOne) {
+  public void countUpdate(boolean hasReplacedOne) {
     (hasReplacedOne ? skippedUpdateCount : updateCount).increment();
   }
 
   /** Returns the text that Prometheus reads; any thread may call it. */
-  synchronized String scrape(NodeStatus status, List<Service> services) {
+  public synchronized String scrape(NodeStatus status, List<Service> services) {
     if (exporter == null) {
       exporter = new Exporter();
     }

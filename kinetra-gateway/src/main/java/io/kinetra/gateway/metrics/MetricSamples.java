@@ -1,4 +1,4 @@
-package io.kinetra.gateway.server;
+package io.kinetra.gateway.metrics;
 
 import io.kinetra.api.Service;
 import io.micrometer.core.instrument.FunctionCounter;

@@ -1,4 +1,4 @@
-package io.kinetra.gateway.server;
+package io.kinetra.gateway.metrics;
 
 import io.kinetra.core.data.DurationHistogram;
 import io.kinetra.core.data.hosting.EffectStatus;
