@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.Records;
+import io.kinetra.verify.model.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**

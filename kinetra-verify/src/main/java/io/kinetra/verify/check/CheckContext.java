@@ -2,6 +2,9 @@ package io.kinetra.verify.check;
 
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.RunManifest;
+import io.kinetra.verify.model.FigureWindow;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Measurement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

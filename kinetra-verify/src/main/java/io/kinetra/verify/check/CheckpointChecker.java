@@ -1,6 +1,8 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.trace.StateChange;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.report.Violations;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -8,6 +8,16 @@ import io.kinetra.trace.Impairment;
 import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RunManifest;
+import io.kinetra.verify.model.DiskHistory;
+import io.kinetra.verify.model.FailureHistory;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.HostChanges;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Measurement;
+import io.kinetra.verify.model.NodeRoles;
+import io.kinetra.verify.model.ProcessTable;
+import io.kinetra.verify.model.ViewHistory;
+import io.kinetra.verify.report.Violations;
 import java.util.List;
 
 /**

@@ -2,6 +2,12 @@ package io.kinetra.verify.check;
 
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.RunManifest;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.ProcessTable;
+import io.kinetra.verify.model.Situation;
+import io.kinetra.verify.model.ViewHistory;
+import io.kinetra.verify.report.Violations;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;

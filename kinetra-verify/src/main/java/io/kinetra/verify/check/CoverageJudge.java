@@ -1,6 +1,8 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.scenario.Expectation;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.Measurement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

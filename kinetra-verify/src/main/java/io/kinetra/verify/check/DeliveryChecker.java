@@ -4,6 +4,9 @@ import io.kinetra.trace.Records;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.Sequences;
 import io.kinetra.trace.WorkloadNames;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.report.Violations;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**

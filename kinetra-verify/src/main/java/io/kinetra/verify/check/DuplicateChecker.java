@@ -1,7 +1,11 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Situation;
 import io.kinetra.verify.report.Overlap;
 import io.kinetra.verify.report.Violation;
+import io.kinetra.verify.report.Violations;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;

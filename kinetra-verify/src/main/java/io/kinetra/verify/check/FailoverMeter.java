@@ -2,7 +2,11 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.trace.RequestResult;
-import io.kinetra.verify.check.HostChanges.Loss;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.HostChanges;
+import io.kinetra.verify.model.HostChanges.Loss;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Measurement;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;

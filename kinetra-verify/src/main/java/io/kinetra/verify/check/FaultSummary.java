@@ -1,6 +1,9 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.verify.check.CallCounts.Column;
+import io.kinetra.verify.model.HostChanges;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.report.FaultFigures;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -6,6 +6,8 @@ import io.kinetra.trace.Records;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.trace.TraceWriter;
+import io.kinetra.verify.input.TaskPool;
+import io.kinetra.verify.model.FigureWindow;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

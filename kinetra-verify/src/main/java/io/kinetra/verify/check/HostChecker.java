@@ -3,6 +3,8 @@ package io.kinetra.verify.check;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.Sequences;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.report.Violations;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 

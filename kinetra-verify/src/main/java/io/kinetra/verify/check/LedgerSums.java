@@ -3,6 +3,8 @@ package io.kinetra.verify.check;
 import io.kinetra.trace.LedgerCounters;
 import io.kinetra.trace.LedgerIds;
 import io.kinetra.trace.OneWayStep;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.report.LedgerRow;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;

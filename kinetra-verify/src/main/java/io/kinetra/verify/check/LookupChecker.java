@@ -3,6 +3,8 @@ package io.kinetra.verify.check;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RequestResult;
 import io.kinetra.trace.WorkloadNames;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.report.Violations;
 import java.util.BitSet;
 
 /**

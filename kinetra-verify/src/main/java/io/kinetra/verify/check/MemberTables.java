@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.trace.Records;
+import io.kinetra.verify.model.ViewHistory;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 

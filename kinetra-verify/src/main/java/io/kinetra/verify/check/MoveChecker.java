@@ -1,6 +1,9 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.StopReason;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.report.Violations;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

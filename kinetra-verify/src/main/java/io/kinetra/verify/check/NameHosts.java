@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.model.ViewHistory;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**

@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
+import io.kinetra.verify.model.Limits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;

@@ -15,7 +15,9 @@ import io.kinetra.trace.StoredHeader;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.trace.TraceWriter;
 import io.kinetra.trace.WorkloadNames;
+import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.report.Violation;
+import io.kinetra.verify.report.Violations;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.model.Limits;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;

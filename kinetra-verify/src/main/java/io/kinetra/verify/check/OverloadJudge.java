@@ -3,6 +3,14 @@ package io.kinetra.verify.check;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.verify.check.CallCounts.Column;
+import io.kinetra.verify.model.FailureHistory;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.HostChanges;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Measurement;
+import io.kinetra.verify.model.NodeRoles;
+import io.kinetra.verify.model.ViewHistory;
+import io.kinetra.verify.report.Violations;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -2,6 +2,8 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.verify.check.CallCounts.Column;
+import io.kinetra.verify.model.Measurement;
+import io.kinetra.verify.model.NodeRoles;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /** Counts the bystanders' requests to one shard of names by the role of the name's host. */

@@ -2,6 +2,9 @@ package io.kinetra.verify.check;
 
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.Records;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.report.Violations;
 import java.util.ArrayList;
 import java.util.List;
 

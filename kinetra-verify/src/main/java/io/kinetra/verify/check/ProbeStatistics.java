@@ -1,5 +1,7 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.Report;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

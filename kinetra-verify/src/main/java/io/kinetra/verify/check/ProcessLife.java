@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.model.Limits;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** When one process ran and held its lease. Only the node stage modifies it. */

@@ -1,6 +1,9 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.trace.WorkloadNames;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Situation;
 import io.kinetra.verify.report.Violation;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.kinetra.verify.check;
 
 import io.kinetra.api.Refusal;
 import io.kinetra.trace.Records;
+import io.kinetra.verify.model.Measurement;
 
 /**
  * Counts the requests that one process refuses because it is itself joining or leaving. They are

@@ -1,6 +1,8 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.trace.Sequences;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.report.Violations;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 

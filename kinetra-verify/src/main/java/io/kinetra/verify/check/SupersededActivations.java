@@ -2,6 +2,8 @@ package io.kinetra.verify.check;
 
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.Sequences;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.report.Violations;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

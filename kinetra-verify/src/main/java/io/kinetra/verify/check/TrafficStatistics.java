@@ -5,6 +5,8 @@ import io.kinetra.core.transport.Channel;
 import io.kinetra.trace.LoadSample;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RequestResult;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Measurement;
 import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.Report;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;

@@ -1,5 +1,10 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.verify.model.FailureHistory;
+import io.kinetra.verify.model.GroundTruth;
+import io.kinetra.verify.model.Limits;
+import io.kinetra.verify.model.Measurement;
+import io.kinetra.verify.model.Situation;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;

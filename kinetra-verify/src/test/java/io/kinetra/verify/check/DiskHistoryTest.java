@@ -10,6 +10,7 @@ import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.ProcessEvent;
+import io.kinetra.verify.model.DiskHistory;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;
 import org.junit.jupiter.api.Test;

@@ -17,6 +17,7 @@ import io.kinetra.trace.Trace;
 import io.kinetra.trace.TraceDifference;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.trace.TraceReader;
+import io.kinetra.verify.model.FigureWindow;
 import io.kinetra.verify.report.LoadFigures;
 import io.kinetra.verify.report.Report;
 import io.kinetra.verify.report.Verdict;

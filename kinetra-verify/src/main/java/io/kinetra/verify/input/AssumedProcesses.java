@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.input;
 
 import io.kinetra.scenario.FaultTimeline;
 import io.kinetra.scenario.ScenarioReader;
@@ -9,6 +9,7 @@ import io.kinetra.trace.ProcessEvent;
 import io.kinetra.trace.RunManifest;
 import io.kinetra.trace.Trace;
 import io.kinetra.trace.TraceWriter;
+import io.kinetra.verify.model.Limits;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 /** The part of the measured interval that the load's figures cover, in time since its start. */
 public record FigureWindow(long fromNanos, long toNanos) {

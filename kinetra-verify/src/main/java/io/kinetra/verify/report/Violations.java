@@ -1,8 +1,7 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.report;
 
 import io.kinetra.trace.Records;
 import io.kinetra.trace.TraceEvent;
-import io.kinetra.verify.report.Violation;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,19 +9,19 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the violations of one task, and formats only those that the report can list. */
-final class Violations {
+public final class Violations {
 
   private final List<Violation> listed = new ArrayList<>();
   private final Object2IntOpenHashMap<String> listedCounts = new Object2IntOpenHashMap<>();
   private long count;
 
   @SuppressWarnings("AnnotateFormatMethod")
-  void add(String invariant, long timeNanos, int node, String format, Object... values) {
+  public void add(String invariant, long timeNanos, int node, String format, Object... values) {
     addForName(invariant, timeNanos, node, null, format, values);
   }
 
   @SuppressWarnings("AnnotateFormatMethod")
-  void addForName(
+  public void addForName(
       String invariant,
       long timeNanos,
       int node,
@@ -38,7 +37,7 @@ final class Violations {
     }
   }
 
-  void add(Violation violation) {
+  public void add(Violation violation) {
     addForName(
         violation.invariant(),
         violation.timeNanos(),
@@ -49,16 +48,16 @@ final class Violations {
   }
 
   /** Adds a {@link EventType#FAILURE} event. */
-  void addFailure(TraceEvent event) {
+  public void addFailure(TraceEvent event) {
     add("run", event.getTimeNanos(), event.getNode(), "%s", Records.readNote(event));
   }
 
-  long getCount() {
+  public long getCount() {
     return count;
   }
 
   /** Returns the earliest violations of each invariant among {@code parts}, in time order. */
-  static List<Violation> merge(List<Violations> parts) {
+  public static List<Violation> merge(List<Violations> parts) {
     return Violation.selectEarliest(parts.stream().flatMap(part -> part.listed.stream()));
   }
 }

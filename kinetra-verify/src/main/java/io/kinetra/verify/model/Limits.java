@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import io.kinetra.trace.RunManifest;
 
@@ -11,28 +11,28 @@ import io.kinetra.trace.RunManifest;
  * @param pauseNanos the longest pause of a healthy node
  * @param failureSecondCount the seconds with failed calls in a settled cluster that violate P5
  */
-record Limits(
+public record Limits(
     long clockErrorNanos,
     long handoffNanos,
     long timerSlackNanos,
     long pauseNanos,
     int failureSecondCount) {
-  static final long MILLISECOND = 1_000_000;
-  static final long SECOND = 1_000 * MILLISECOND;
+  public static final long MILLISECOND = 1_000_000;
+  public static final long SECOND = 1_000 * MILLISECOND;
 
   /** The time of what has not happened. */
-  static final long NEVER = Long.MAX_VALUE;
+  public static final long NEVER = Long.MAX_VALUE;
 
   /** A time before every event, from which any duration can be subtracted. */
-  static final long LONG_AGO = Long.MIN_VALUE / 2;
+  public static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-  static final long DETECTION_NANOS = 15 * SECOND;
-  static final long UNROUTABLE_NANOS = 15 * SECOND;
-  static final long CONVERGENCE_NANOS = 30 * SECOND;
-  static final long REQUEST_TIMEOUT_NANOS = 2 * SECOND;
+  public static final long DETECTION_NANOS = 15 * SECOND;
+  public static final long UNROUTABLE_NANOS = 15 * SECOND;
+  public static final long CONVERGENCE_NANOS = 30 * SECOND;
+  public static final long REQUEST_TIMEOUT_NANOS = 2 * SECOND;
 
   /** Returns the limits for a run whose machines' clock offsets err by at most the given bound. */
-  static Limits of(RunManifest manifest) {
+  public static Limits of(RunManifest manifest) {
     if (manifest.transport().equals(RunManifest.SIMULATOR)) {
       return new Limits(0, 0, 250 * MILLISECOND, 2 * SECOND, 1);
     }
@@ -41,7 +41,7 @@ record Limits(
   }
 
   /** Returns seconds, rounded to microseconds. */
-  static double toSeconds(long nanos) {
+  public static double toSeconds(long nanos) {
     return Math.round(nanos / 1e3) / 1e6;
   }
 }

@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.input;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -11,17 +11,17 @@ import org.jspecify.annotations.Nullable;
  * Runs batches in order on a background thread, and each batch's tasks in parallel. With one thread
  * it runs everything on the caller's.
  */
-final class TaskPool implements AutoCloseable {
+public final class TaskPool implements AutoCloseable {
   private final @Nullable ForkJoinPool workers;
   private CompletableFuture<?> previousBatch = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> latestBatch = previousBatch;
 
-  TaskPool(int threadCount) {
+  public TaskPool(int threadCount) {
     workers = threadCount > 1 ? new ForkJoinPool(threadCount) : null;
   }
 
   /** Queues a batch, after waiting until at most one other is unfinished. */
-  void submit(Runnable batch) {
+  public void submit(Runnable batch) {
     if (workers == null) {
       batch.run();
       return;
@@ -32,19 +32,19 @@ final class TaskPool implements AutoCloseable {
   }
 
   /** Waits for every batch, and rethrows the failure of any. */
-  void drain() {
+  public void drain() {
     await(latestBatch);
   }
 
   /** From within a batch, runs {@code task} for each index below {@code taskCount}. */
-  void run(int taskCount, IntConsumer task) {
+  public void run(int taskCount, IntConsumer task) {
     IntStream indexes = IntStream.range(0, taskCount);
     // A parallel stream uses the pool of the thread that starts it.
     (workers == null ? indexes : indexes.parallel()).forEach(task);
   }
 
   /** From within a batch, runs independent tasks. */
-  void runAll(Runnable... tasks) {
+  public void runAll(Runnable... tasks) {
     run(tasks.length, index -> tasks[index].run());
   }
 

@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import io.kinetra.trace.Records;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -12,19 +12,19 @@ import java.util.TreeMap;
  * When each node had failed, by a crash, an eviction or a gap in its events, and when the store
  * stalled. The cluster stage writes it, and it is read at the end of the run.
  */
-final class FailureHistory {
+public final class FailureHistory {
   /** The time within which the nodes' data loops install a new view. */
   private static final long VIEW_SPREAD_NANOS = Limits.SECOND;
 
   /** The end of one generation, until the last node has installed a view without it. */
-  static final class Failure {
-    final int node;
+  public static final class Failure {
+    public final int node;
 
     /** The generation that ended, or 0 for a gap or a process that never joined. */
-    final int generation;
+    public final int generation;
 
-    long startNanos;
-    long endNanos = Limits.NEVER;
+    public long startNanos;
+    public long endNanos = Limits.NEVER;
     private int removingViewNumber = Integer.MAX_VALUE;
     private long firstRemovalNanos = Limits.NEVER;
     private long firstRemovingViewId;
@@ -39,7 +39,7 @@ final class FailureHistory {
   }
 
   /** A period in which the store did not answer. */
-  record Stall(long startNanos, long endNanos) {}
+  public record Stall(long startNanos, long endNanos) {}
 
   private record FirstInstallation(int viewNumber, long timeNanos) {}
 
@@ -53,7 +53,7 @@ final class FailureHistory {
   private final List<Stall> stalls = new ArrayList<>();
   private int activeStallCount;
 
-  void onView(long nowNanos, int installer, Records.ViewChange view, boolean isExclusive) {
+  public void onView(long nowNanos, int installer, Records.ViewChange view, boolean isExclusive) {
     // A node that rejoins lists as removed all that have left since its last view.
     boolean mayBeOtherSide = !isExclusive;
     for (int i = 0; i < view.added().size(); i += 2) {
@@ -80,13 +80,13 @@ final class FailureHistory {
    * Notes that the generation has left gracefully, which is no failure unless another side of a
    * split evicts it.
    */
-  void onLeft(long nowNanos, int node, int generation) {
+  public void onLeft(long nowNanos, int node, int generation) {
     Failure failure = getFailure(nowNanos, node, generation);
     failure.hasLeft |= nowNanos <= failure.firstRemovalNanos;
   }
 
   /** Notes the end of a process whose {@code generation} is 0 if it never joined. */
-  void onExit(long nowNanos, int node, int generation, boolean isCrash) {
+  public void onExit(long nowNanos, int node, int generation, boolean isCrash) {
     Failure failure =
         generation == 0 ? addFailure(node, 0, nowNanos) : getFailure(nowNanos, node, generation);
     failure.hasCrashed |= isCrash;
@@ -97,7 +97,7 @@ final class FailureHistory {
   }
 
   /** Notes a start. If a node's first one {@code isDuringLoad}, its earlier events are missing. */
-  void onStart(long nowNanos, int node, boolean isDuringLoad) {
+  public void onStart(long nowNanos, int node, boolean isDuringLoad) {
     if (isDuringLoad && !startedNodes.get(node)) {
       onGap(Limits.LONG_AGO, node);
     }
@@ -109,7 +109,7 @@ final class FailureHistory {
   }
 
   /** A failure during a pause dates from the start of that pause. */
-  void setPaused(long nowNanos, int node, boolean isPaused) {
+  public void setPaused(long nowNanos, int node, boolean isPaused) {
     if (isPaused) {
       pauseStartNanosByNode.putIfAbsent(node, nowNanos);
     } else {
@@ -117,11 +117,11 @@ final class FailureHistory {
     }
   }
 
-  void onGap(long nowNanos, int node) {
+  public void onGap(long nowNanos, int node) {
     openGapsByNode.computeIfAbsent(node, unused -> addFailure(node, 0, nowNanos));
   }
 
-  void onStoreStall(long nowNanos, boolean isStart) {
+  public void onStoreStall(long nowNanos, boolean isStart) {
     activeStallCount = Math.max(0, activeStallCount + (isStart ? 1 : -1));
     if (isStart && activeStallCount == 1) {
       stalls.add(new Stall(nowNanos, Limits.NEVER));
@@ -130,11 +130,11 @@ final class FailureHistory {
     }
   }
 
-  List<Failure> listFailures() {
+  public List<Failure> listFailures() {
     return failures.stream().filter(failure -> failure.hasCrashed || !failure.hasLeft).toList();
   }
 
-  List<Stall> getStalls() {
+  public List<Stall> getStalls() {
     return stalls;
   }
 
@@ -142,7 +142,8 @@ final class FailureHistory {
    * Returns whether the failed node may have had other shards, between the two times, than in the
    * view with {@code viewNumber}.
    */
-  boolean mayHaveOtherShards(Failure failure, int viewNumber, long startNanos, long endNanos) {
+  public boolean mayHaveOtherShards(
+      Failure failure, int viewNumber, long startNanos, long endNanos) {
     return failure.removingViewNumber <= viewNumber
         || installationsByViewId.values().stream()
             .filter(

@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.input;
 
 import io.kinetra.trace.EventType;
 import io.kinetra.trace.NodeAddresses;
@@ -8,6 +8,7 @@ import io.kinetra.trace.RunManifest;
 import io.kinetra.trace.Trace;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.trace.TraceWriter;
+import io.kinetra.verify.model.Limits;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;

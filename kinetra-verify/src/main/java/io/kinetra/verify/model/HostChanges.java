@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -7,17 +7,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The losses and returns of hosts during the load. Those that happen together form one event. */
-final class HostChanges {
+public final class HostChanges {
   /** How long a node counts as returning, which is about how long its JVM is cold. */
-  static final long RETURN_NANOS = 60 * Limits.SECOND;
+  public static final long RETURN_NANOS = 60 * Limits.SECOND;
 
   private static final long LOSS_SPREAD_NANOS = Limits.SECOND;
   private static final long RETURN_SPREAD_NANOS = 5 * Limits.SECOND;
 
   /** Hosts that crashed, or that were evicted after a fault had cut them off or paused them. */
-  static final class Loss {
-    final long timeNanos;
-    int hostCount;
+  public static final class Loss {
+    public final long timeNanos;
+    public int hostCount;
 
     private Loss(long timeNanos) {
       this.timeNanos = timeNanos;
@@ -25,12 +25,12 @@ final class HostChanges {
   }
 
   /** Processes that started, or that were admitted again after an eviction. */
-  static final class Return {
-    final long timeNanos;
-    int nodeCount;
+  public static final class Return {
+    public final long timeNanos;
+    public int nodeCount;
 
     /** The longest time that a process took to open its sockets. */
-    long startDurationNanos;
+    public long startDurationNanos;
 
     private Return(long timeNanos) {
       this.timeNanos = timeNanos;
@@ -51,7 +51,7 @@ final class HostChanges {
 
   private int[] generations;
 
-  HostChanges(Measurement measurement, GroundTruth truth, int nodeCount) {
+  public HostChanges(Measurement measurement, GroundTruth truth, int nodeCount) {
     this.measurement = measurement;
     this.truth = truth;
     latestReturns = new Return[nodeCount];
@@ -59,11 +59,11 @@ final class HostChanges {
     generations = new int[nodeCount];
   }
 
-  void onCrash(long nowNanos, int node, int generation) {
+  public void onCrash(long nowNanos, int node, int generation) {
     addLoss(nowNanos, node, generation);
   }
 
-  void onRemoval(ViewHistory.Removal removal) {
+  public void onRemoval(ViewHistory.Removal removal) {
     int node = removal.node();
     long beforeNanos = removal.timeNanos() - 1;
     Situation situation = truth.getSituation(beforeNanos);
@@ -74,20 +74,20 @@ final class HostChanges {
     }
   }
 
-  void onStart(long nowNanos, int node) {
+  public void onStart(long nowNanos, int node) {
     startNanos[node] = nowNanos;
     unadmittedNodes.set(node);
     addReturn(nowNanos, node);
   }
 
-  void onSocketsOpen(long nowNanos, int node) {
+  public void onSocketsOpen(long nowNanos, int node) {
     Return latest = latestReturns[node];
     if (latest != null) {
       latest.startDurationNanos = Math.max(latest.startDurationNanos, nowNanos - startNanos[node]);
     }
   }
 
-  void onLatestView(long nowNanos, int[] newGenerations) {
+  public void onLatestView(long nowNanos, int[] newGenerations) {
     for (int node = 0; node < generations.length; node++) {
       if (newGenerations[node] != 0 && newGenerations[node] != generations[node]) {
         if (!unadmittedNodes.get(node)) {
@@ -100,20 +100,20 @@ final class HostChanges {
   }
 
   /** Returns the loss of the generation with the {@link ViewHistory#toKey} {@code hostKey}. */
-  @Nullable Loss findLoss(long hostKey) {
+  public @Nullable Loss findLoss(long hostKey) {
     return lossesByHost.get(hostKey);
   }
 
-  boolean hasReturnedSince(int node, long timeNanos) {
+  public boolean hasReturnedSince(int node, long timeNanos) {
     Return latest = latestReturns[node];
     return latest != null && latest.timeNanos > timeNanos;
   }
 
-  List<Loss> getLosses() {
+  public List<Loss> getLosses() {
     return losses;
   }
 
-  List<Return> getReturns() {
+  public List<Return> getReturns() {
     return returns;
   }
 

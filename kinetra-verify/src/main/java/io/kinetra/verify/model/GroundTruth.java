@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import io.kinetra.trace.Impairment;
 import io.kinetra.trace.ProcessEvent;
@@ -16,7 +16,7 @@ import java.util.function.ToDoubleFunction;
  * What really happened to the processes and the network, over the whole run so far. The cluster
  * stage advances it; the later stages of a batch only query it, from several threads.
  */
-final class GroundTruth {
+public final class GroundTruth {
   private final RunManifest manifest;
   private final ProcessTable processes;
   private final ViewHistory views;
@@ -38,7 +38,8 @@ final class GroundTruth {
   private boolean isStale;
   private long nowNanos = Limits.LONG_AGO;
 
-  GroundTruth(RunManifest manifest, ProcessTable processes, ViewHistory views, DiskHistory disks) {
+  public GroundTruth(
+      RunManifest manifest, ProcessTable processes, ViewHistory views, DiskHistory disks) {
     this.disks = disks;
     this.manifest = manifest;
     this.processes = processes;
@@ -48,7 +49,7 @@ final class GroundTruth {
   }
 
   /** Completes the history before {@code timeNanos}. */
-  void advance(long timeNanos) {
+  public void advance(long timeNanos) {
     if (timeNanos <= nowNanos) {
       return;
     }
@@ -65,17 +66,17 @@ final class GroundTruth {
   }
 
   /** Notes that the processes or the latest view have changed now. */
-  void invalidate() {
+  public void invalidate() {
     isStale = true;
   }
 
   /** Notes that a fault has begun, acted or ended now. */
-  void disturb() {
+  public void disturb() {
     disturbanceTimes.add(nowNanos);
   }
 
   /** Notes a transition of a process now. A gap in its events counts as a crash. */
-  void noteProcessEvent(ProcessEvent event) {
+  public void noteProcessEvent(ProcessEvent event) {
     disturb();
     switch (event) {
       case CRASH -> {
@@ -88,7 +89,7 @@ final class GroundTruth {
     }
   }
 
-  void setCondition(Records.Condition condition) {
+  public void setCondition(Records.Condition condition) {
     if (condition.impairments().isEmpty()) {
       conditions.remove(condition.id());
     } else {
@@ -100,27 +101,27 @@ final class GroundTruth {
   }
 
   /** Notes a queue overflow, which under a bandwidth fault is loss that the fault causes. */
-  void noteCongestion() {
+  public void noteCongestion() {
     if (network.hasBandwidthLimit() && !isCongested) {
       isCongested = true;
       rebuildNetwork();
     }
   }
 
-  boolean hasLostDisks() {
+  public boolean hasLostDisks() {
     return disks.hasLostDisks();
   }
 
-  boolean needsOperator() {
+  public boolean needsOperator() {
     return disks.needsOperator();
   }
 
-  Situation getSituation(long timeNanos) {
+  public Situation getSituation(long timeNanos) {
     return situations.get(situationTimes.findIndex(timeNanos));
   }
 
   /** Returns whether {@code test} holds from {@code startNanos} to {@code endNanos} inclusive. */
-  boolean holdsThroughout(long startNanos, long endNanos, Predicate<Situation> test) {
+  public boolean holdsThroughout(long startNanos, long endNanos, Predicate<Situation> test) {
     for (int i = situationTimes.findIndex(endNanos); test.test(situations.get(i)); i--) {
       if (i == 0 || situationTimes.get(i) <= startNanos) {
         return true;
@@ -139,29 +140,29 @@ final class GroundTruth {
   }
 
   /** Returns the time of the last disturbance up to {@code timeNanos}. */
-  long findLastDisturbance(long timeNanos) {
+  public long findLastDisturbance(long timeNanos) {
     return disturbanceTimes.findLast(timeNanos);
   }
 
   /** Returns the last time up to {@code timeNanos} from which S7 allows a new outage. */
-  long findLastOnset(long timeNanos) {
+  public long findLastOnset(long timeNanos) {
     return onsetTimes.findLast(timeNanos);
   }
 
   /** Returns whether a process crashed, paused or resumed between the two times. */
-  boolean hasProcessFault(long startNanos, long endNanos) {
+  public boolean hasProcessFault(long startNanos, long endNanos) {
     return processFaultTimes.findLast(endNanos) >= startNanos;
   }
 
   /** Returns whether a process stopped gracefully between the two times. */
-  boolean hasStop(long startNanos, long endNanos) {
+  public boolean hasStop(long startNanos, long endNanos) {
     return stopTimes.findLast(endNanos) >= startNanos;
   }
 
   /**
    * Returns whether nothing but graceful stops and starts affected the cluster between the times.
    */
-  boolean isOnlyPlanned(long startNanos, long endNanos) {
+  public boolean isOnlyPlanned(long startNanos, long endNanos) {
     return !hasProcessFault(startNanos, endNanos)
         && holdsThroughout(
             startNanos,
@@ -175,7 +176,7 @@ final class GroundTruth {
   /**
    * Returns whether some node was a host of the quorum from {@code startNanos} to {@code endNanos}.
    */
-  boolean hasLastingMember(long startNanos, long endNanos) {
+  public boolean hasLastingMember(long startNanos, long endNanos) {
     BitSet members = (BitSet) getSituation(endNanos).hosts().clone();
     return holdsThroughout(
         startNanos,
@@ -187,12 +188,12 @@ final class GroundTruth {
   }
 
   /** Returns whether the faults had stopped for the P5 bound at {@code timeNanos}. */
-  boolean isSettled(long timeNanos) {
+  public boolean isSettled(long timeNanos) {
     return timeNanos - findLastDisturbance(timeNanos) >= Limits.CONVERGENCE_NANOS;
   }
 
   /** Returns whether a view had removed the generation by {@code timeNanos}, or may have unseen. */
-  boolean isRemoved(int node, int generation, long timeNanos) {
+  public boolean isRemoved(int node, int generation, long timeNanos) {
     return views.getRemovalNanos(node, generation) <= timeNanos
         || (processes.hasAssumedNodes()
             && !holdsThroughout(
@@ -202,7 +203,7 @@ final class GroundTruth {
   }
 
   /** Returns the mean of {@code figure} between the two times, or 0 if they are equal. */
-  double computeMean(long startNanos, long endNanos, ToDoubleFunction<Situation> figure) {
+  public double computeMean(long startNanos, long endNanos, ToDoubleFunction<Situation> figure) {
     double sum = 0;
     for (int i = 0; i < situations.size(); i++) {
       long from = Math.max(startNanos, situationTimes.get(i));

@@ -1,11 +1,11 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import io.kinetra.trace.ProcessEvent;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 
 /** The present state of each node's process, as the cluster stage knows it. */
-final class ProcessTable {
+public final class ProcessTable {
   /** Pauses with less running time than this between them count as one. */
   private static final long MIN_RUN_NANOS = 1_500 * Limits.MILLISECOND;
 
@@ -27,7 +27,7 @@ final class ProcessTable {
   /** For each node, its generation in the latest view when its present process started. */
   private final int[] earlierGenerations;
 
-  ProcessTable(int nodeCount, long maxPauseNanos, BitSet assumed) {
+  public ProcessTable(int nodeCount, long maxPauseNanos, BitSet assumed) {
     this.assumed = assumed;
     earlierGenerations = new int[nodeCount];
     this.maxPauseNanos = maxPauseNanos;
@@ -38,7 +38,7 @@ final class ProcessTable {
   }
 
   /** Returns false if the event repeats another machine's report or does not apply. */
-  boolean isApplicable(int node, ProcessEvent event) {
+  public boolean isApplicable(int node, ProcessEvent event) {
     return switch (event) {
       case START -> true;
       case CRASH, STOP -> running.get(node);
@@ -48,7 +48,7 @@ final class ProcessTable {
   }
 
   /** Applies an event, and returns whether the set of responsive nodes may have changed. */
-  boolean apply(long nowNanos, int node, ProcessEvent event) {
+  public boolean apply(long nowNanos, int node, ProcessEvent event) {
     boolean wasFrozen = frozen.get(node);
     frozen.clear(node);
     paused.set(node, event == ProcessEvent.PAUSE);
@@ -94,21 +94,21 @@ final class ProcessTable {
     return hasChanged;
   }
 
-  void beginGap(int node) {
+  public void beginGap(int node) {
     unobserved.set(node);
   }
 
   /** Sets the generation that the node's process reported as its own. */
-  void setGeneration(int node, int generation) {
+  public void setGeneration(int node, int generation) {
     generations[node] = generation;
   }
 
-  void setEarlierGeneration(int node, int generation) {
+  public void setEarlierGeneration(int node, int generation) {
     earlierGenerations[node] = generation;
   }
 
   /** Gives each process without events of its own the generation that a view has admitted. */
-  void assumeGenerations(int[] viewGenerations, IntConsumer onAdmission) {
+  public void assumeGenerations(int[] viewGenerations, IntConsumer onAdmission) {
     assumed.stream()
         .filter(
             node ->
@@ -123,45 +123,45 @@ final class ProcessTable {
             });
   }
 
-  boolean isAssumed(int node) {
+  public boolean isAssumed(int node) {
     return assumed.get(node);
   }
 
-  boolean hasAssumedNodes() {
+  public boolean hasAssumedNodes() {
     return !assumed.isEmpty();
   }
 
-  int getGeneration(int node) {
+  public int getGeneration(int node) {
     return generations[node];
   }
 
   /** Sets whether the process has reported the end of its own generation and has no new one yet. */
-  void setDeparted(int node, boolean hasDeparted) {
+  public void setDeparted(int node, boolean hasDeparted) {
     departed.set(node, hasDeparted);
   }
 
-  boolean hasDeparted(int node) {
+  public boolean hasDeparted(int node) {
     return departed.get(node);
   }
 
-  void beginLeave(int node) {
+  public void beginLeave(int node) {
     leaving.set(node);
   }
 
   /** Returns whether the process has joined, and has not been asked to leave. */
-  boolean isStaying(int node) {
+  public boolean isStaying(int node) {
     return generations[node] != 0 && !leaving.get(node);
   }
 
-  int countRunning() {
+  public int countRunning() {
     return running.cardinality();
   }
 
-  boolean isRunning(int node) {
+  public boolean isRunning(int node) {
     return running.get(node);
   }
 
-  boolean isObserved(int node) {
+  public boolean isObserved(int node) {
     return !unobserved.get(node);
   }
 

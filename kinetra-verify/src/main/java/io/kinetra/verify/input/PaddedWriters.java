@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.input;
 
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.trace.TraceWriter;

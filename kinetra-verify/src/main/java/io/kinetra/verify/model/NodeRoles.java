@@ -1,11 +1,11 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /** What S9 expects of each node in each second of the load, as of that second's beginning. */
-final class NodeRoles {
+public final class NodeRoles {
   /** The time in which a node must answer everything again after its slowness has ended. */
   private static final long RECOVERY_NANOS = 5 * Limits.SECOND;
 
@@ -16,7 +16,7 @@ final class NodeRoles {
    *
    * @param bystanders the healthy nodes that are neither slow, recovering nor returning
    */
-  record Roles(BitSet bystanders, BitSet slow) {}
+  public record Roles(BitSet bystanders, BitSet slow) {}
 
   private final Measurement measurement;
   private final GroundTruth truth;
@@ -25,7 +25,7 @@ final class NodeRoles {
   private final int nodeCount;
   private final List<Roles> rolesBySecond = new ArrayList<>();
 
-  NodeRoles(
+  public NodeRoles(
       Measurement measurement,
       GroundTruth truth,
       HostChanges changes,
@@ -39,7 +39,7 @@ final class NodeRoles {
   }
 
   /** Adds the seconds that begin by {@code nowNanos}, up to which the ground truth is known. */
-  void advance(long nowNanos) {
+  public void advance(long nowNanos) {
     while (measurement.hasStarted(nowNanos)
         && measurement.getSecondNanos(rolesBySecond.size())
             < measurement.getLoadEndNanos(nowNanos)) {
@@ -47,7 +47,7 @@ final class NodeRoles {
     }
   }
 
-  Roles getRoles(int second) {
+  public Roles getRoles(int second) {
     return second >= 0 && second < rolesBySecond.size() ? rolesBySecond.get(second) : NONE;
   }
 

@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import java.util.BitSet;
 
@@ -17,7 +17,7 @@ import java.util.BitSet;
  * @param isCoreComplete whether the core holds every running node
  * @param isFaultFree whether no condition or long pause is active
  */
-record Situation(
+public record Situation(
     Network network,
     BitSet frozen,
     BitSet healthy,
@@ -38,12 +38,12 @@ record Situation(
   }
 
   /** Returns whether some nodes are obliged to serve. */
-  boolean hasServingSide() {
+  public boolean hasServingSide() {
     return !core.isEmpty() || !quorum.isEmpty();
   }
 
   /** Returns whether the network explains hardly any failed call within the core. */
-  boolean isCoreReliable() {
+  public boolean isCoreReliable() {
     return !core.isEmpty() && timeoutProbability <= FailureBounds.MAX_JUDGED_PROBABILITY;
   }
 }

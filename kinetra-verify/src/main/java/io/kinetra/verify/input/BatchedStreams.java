@@ -1,6 +1,7 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.input;
 
 import io.kinetra.trace.TraceWriter;
+import io.kinetra.verify.model.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -10,12 +11,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * The in-memory streams of a run: one for the events without a node, then one for each partition.
  * It cuts them into batches and passes these to a consumer on the pool.
  */
-final class BatchedStreams {
+public final class BatchedStreams {
   private static final long MAX_BATCH_NANOS = Limits.SECOND;
   private static final long TARGET_BATCH_LENGTH = 24 << 20;
 
   /** Receives batches one at a time; the chunks are valid only during the call. */
-  interface BatchConsumer {
+  public interface BatchConsumer {
     void accept(List<TraceWriter.Chunk> chunks, long endNanos, boolean isFinal);
   }
 
@@ -25,7 +26,7 @@ final class BatchedStreams {
   private final Queue<List<TraceWriter.Chunk>> spareBatches = new ConcurrentLinkedQueue<>();
   private long batchStartNanos;
 
-  BatchedStreams(int partitionCount, TaskPool pool, BatchConsumer consumer) {
+  public BatchedStreams(int partitionCount, TaskPool pool, BatchConsumer consumer) {
     this.pool = pool;
     this.consumer = consumer;
     for (int i = 0; i <= partitionCount; i++) {
@@ -33,16 +34,16 @@ final class BatchedStreams {
     }
   }
 
-  TraceWriter getGlobalWriter() {
+  public TraceWriter getGlobalWriter() {
     return writers.get(0);
   }
 
-  TraceWriter getPartitionWriter(int partition) {
+  public TraceWriter getPartitionWriter(int partition) {
     return writers.get(partition + 1);
   }
 
   /** Submits a batch if enough has accumulated; all events before {@code timeNanos} are written. */
-  void submitIfDue(long timeNanos) {
+  public void submitIfDue(long timeNanos) {
     if (isFull() || timeNanos - batchStartNanos >= MAX_BATCH_NANOS) {
       submit(timeNanos, false);
     }
@@ -57,7 +58,7 @@ final class BatchedStreams {
     return length >= TARGET_BATCH_LENGTH;
   }
 
-  void submit(long endNanos, boolean isFinal) {
+  public void submit(long endNanos, boolean isFinal) {
     batchStartNanos = endNanos;
     List<TraceWriter.Chunk> spare = spareBatches.poll();
     List<TraceWriter.Chunk> chunks = new ArrayList<>(writers.size());

@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import io.kinetra.trace.Impairment;
 import io.kinetra.trace.RunManifest;
@@ -13,7 +13,7 @@ import java.util.Map;
  * The quality of every link under one set of impairments. Nodes that the impairments treat alike
  * form a group, so that the work grows with the square of the groups and not of the nodes.
  */
-final class Network {
+public final class Network {
   private static final double MAX_LOSS_RATE = 0.05 + 1e-9;
   private static final double MAX_BURST_LENGTH = 8;
   private static final double MAX_DELAY_NANOS = 500.0 * Limits.MILLISECOND;
@@ -84,7 +84,7 @@ final class Network {
     return qualities[leftGroup][rightGroup];
   }
 
-  boolean canReach(int left, int right) {
+  public boolean canReach(int left, int right) {
     return left == right || qualities[groupByNode[left]][groupByNode[right]] == Quality.GOOD;
   }
 
@@ -104,30 +104,30 @@ final class Network {
   }
 
   /** Returns whether the node's CPU cost is raised at all. */
-  boolean isSlow(int node) {
+  public boolean isSlow(int node) {
     return slowNodes.get(node);
   }
 
   /** Returns the nodes whose CPU cost is raised; the caller must not modify them. */
-  BitSet getSlowNodes() {
+  public BitSet getSlowNodes() {
     return slowNodes;
   }
 
   /** Returns whether nothing is impaired but CPU costs, by at most {@code maxFactor}. */
-  boolean isOnlySlow(double maxFactor) {
+  public boolean isOnlySlow(double maxFactor) {
     return linkImpairments.isEmpty() && !hasBandwidthLimit && maxCpuFactor <= maxFactor;
   }
 
   /** Returns whether the node is too slow to count as healthy. */
-  boolean isStarved(int node) {
+  public boolean isStarved(int node) {
     return starvedNodes.get(node);
   }
 
-  boolean hasSlowNode() {
+  public boolean hasSlowNode() {
     return !slowNodes.isEmpty();
   }
 
-  boolean hasBandwidthLimit() {
+  public boolean hasBandwidthLimit() {
     return hasBandwidthLimit;
   }
 

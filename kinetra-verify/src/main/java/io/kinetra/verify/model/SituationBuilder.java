@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,8 +1,9 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.Records;
 import io.kinetra.trace.RunManifest;
+import io.kinetra.verify.report.Violations;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -15,14 +16,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The members of the views that any node has installed, and when each generation was removed. */
-final class ViewHistory {
+public final class ViewHistory {
   /**
    * The first view without a generation.
    *
    * @param isWitnessed whether the installer had the view just before it
    * @param wasParentKnown whether any running process had the view just before it
    */
-  record Removal(
+  public record Removal(
       long timeNanos,
       int node,
       int generation,
@@ -44,7 +45,7 @@ final class ViewHistory {
   private Entry latest;
   private boolean hasForked;
 
-  ViewHistory(RunManifest manifest, Violations violations) {
+  public ViewHistory(RunManifest manifest, Violations violations) {
     this.violations = violations;
     isExclusive = manifest.isExclusive();
     empty = new Entry(0, new int[manifest.nodeCount()]);
@@ -55,12 +56,13 @@ final class ViewHistory {
   }
 
   /** Returns one number for a generation of a node. */
-  static long toKey(int node, int generation) {
+  public static long toKey(int node, int generation) {
     return (long) node << Integer.SIZE | generation;
   }
 
   /** Notes an installation, and returns whether the view is the new latest one. */
-  boolean install(long nowNanos, int node, Records.ViewChange change, boolean isOnLargerSide) {
+  public boolean install(
+      long nowNanos, int node, Records.ViewChange change, boolean isOnLargerSide) {
     Entry previous = change.isFirst() ? null : viewsById.get(change.previousId());
     Entry replaced = installed[node];
     installed[node] = viewsById.getOrDefault(change.id(), empty);
@@ -101,28 +103,28 @@ final class ViewHistory {
   }
 
   /** Returns each node's generation in the view with the highest number; 0 for a non-member. */
-  int[] getLatestGenerations() {
+  public int[] getLatestGenerations() {
     return latest.generations();
   }
 
   /** Returns each node's generation in a view, or null if the view is unknown. */
-  int @Nullable [] findGenerations(long viewId) {
+  public int @Nullable [] findGenerations(long viewId) {
     Entry view = viewsById.get(viewId);
     return view == null ? null : view.generations();
   }
 
   /** Returns when a node first installed a view without the generation, or {@link Limits#NEVER}. */
-  long getRemovalNanos(int node, int generation) {
+  public long getRemovalNanos(int node, int generation) {
     return removalTimes.get(toKey(node, generation));
   }
 
   /** Passes the removals since the last call to {@code consumer}. */
-  void drainRemovals(Consumer<Removal> consumer) {
+  public void drainRemovals(Consumer<Removal> consumer) {
     newRemovals.forEach(consumer);
     newRemovals.clear();
   }
 
-  void onStart(int node) {
+  public void onStart(int node) {
     installed[node] = empty;
   }
 
@@ -136,11 +138,11 @@ final class ViewHistory {
   }
 
   /** Returns whether the views have ever branched, as the available policy allows. */
-  boolean hasForked() {
+  public boolean hasForked() {
     return hasForked;
   }
 
-  int getViewCount() {
+  public int getViewCount() {
     return viewsById.size();
   }
 

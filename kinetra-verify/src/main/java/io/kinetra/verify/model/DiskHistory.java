@@ -1,11 +1,11 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 
 /** Which nodes have restarted without their latest data, and have not been admitted since. */
-final class DiskHistory {
+public final class DiskHistory {
   /** The nodes whose disk cannot stand for the member that they were. */
   private final BitSet lost = new BitSet();
 
@@ -17,7 +17,7 @@ final class DiskHistory {
   private long rollbackNanos = Limits.NEVER;
 
   /** Notes a start with an empty or a stale disk; {@code viewGenerations} is the latest view. */
-  void onStart(long nowNanos, int node, boolean isEmpty, int[] viewGenerations) {
+  public void onStart(long nowNanos, int node, boolean isEmpty, int[] viewGenerations) {
     lastGenerations.remove(node);
     everEmptied.set(node, isEmpty || everEmptied.get(node));
     stale.set(node, !isEmpty);
@@ -36,35 +36,35 @@ final class DiskHistory {
   }
 
   /** Notes that the node has a generation, and so has caught up. */
-  void onAdmission(int node) {
+  public void onAdmission(int node) {
     lost.clear(node);
     stale.clear(node);
   }
 
-  void onOperator() {
+  public void onOperator() {
     hasOperatorActed = true;
   }
 
-  boolean hasLostDisks() {
+  public boolean hasLostDisks() {
     return !lost.isEmpty();
   }
 
   /** Returns whether a cluster without a quorum may have to wait for an operator. */
-  boolean needsOperator() {
+  public boolean needsOperator() {
     return !lost.isEmpty() && !hasOperatorActed;
   }
 
-  void onGeneration(int node, int generation) {
+  public void onGeneration(int node, int generation) {
     fallen.set(node, generation <= lastGenerations.put(node, generation));
   }
 
   /** Returns whether the node's generation is not above the previous one on the same disk. */
-  boolean hasGenerationFallen(int node) {
+  public boolean hasGenerationFallen(int node) {
     return fallen.get(node);
   }
 
   /** Returns when a quorum of a view first had stale disks at once, which the promises exclude. */
-  long getQuorumRollbackNanos() {
+  public long getQuorumRollbackNanos() {
     return rollbackNanos;
   }
 }

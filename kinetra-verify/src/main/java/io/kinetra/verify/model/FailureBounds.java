@@ -1,12 +1,12 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 /** How many failed calls loss and delay can explain. */
-final class FailureBounds {
+public final class FailureBounds {
   /** Above this probability that a call times out, its failure says nothing about the cluster. */
   static final double MAX_JUDGED_PROBABILITY = 0.01;
 
   /** The accepted probability that chance alone produces a violation. */
-  static final double FALSE_ALARM_PROBABILITY = 1e-9;
+  public static final double FALSE_ALARM_PROBABILITY = 1e-9;
 
   /** A call may be redirected, start its actor and register the name before it is answered. */
   private static final int ROUND_TRIP_COUNT = 4;
@@ -41,7 +41,7 @@ final class FailureBounds {
    * Returns the highest count of independent failures that chance explains, by the Chernoff bound
    * on the tail of the Poisson distribution with {@code meanCount}.
    */
-  static long computeExplainedCount(double meanCount) {
+  public static long computeExplainedCount(double meanCount) {
     long count = (long) meanCount + 1;
     while (meanCount > 0
         && count - meanCount + count * StrictMath.log(meanCount / count)

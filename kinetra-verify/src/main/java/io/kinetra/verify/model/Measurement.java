@@ -1,9 +1,9 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.model;
 
 import io.kinetra.trace.RunPhase;
 
 /** The measured interval and the first fault, which are known before a batch's stages run. */
-final class Measurement {
+public final class Measurement {
   private final FigureWindow window;
   private long startNanos = Limits.NEVER;
   private long endNanos = Limits.NEVER;
@@ -12,18 +12,18 @@ final class Measurement {
   private final boolean isCpuInterval;
 
   /** A window from the start leaves out the ramp, unless it lies within it. */
-  Measurement(FigureWindow window, long rampNanos) {
+  public Measurement(FigureWindow window, long rampNanos) {
     boolean skipsRamp = window.fromNanos() == 0 && window.toNanos() > rampNanos;
     this.window = skipsRamp ? new FigureWindow(rampNanos, window.toNanos()) : window;
     isCpuInterval = this.window.equals(new FigureWindow(rampNanos, FigureWindow.WHOLE.toNanos()));
   }
 
   /** Returns whether the figures cover the interval in which a run measures its CPU time. */
-  boolean isCpuInterval() {
+  public boolean isCpuInterval() {
     return isCpuInterval;
   }
 
-  void onPhase(long nowNanos, RunPhase phase) {
+  public void onPhase(long nowNanos, RunPhase phase) {
     if (phase == RunPhase.MEASUREMENT_START) {
       startNanos = Math.min(startNanos, nowNanos);
     } else {
@@ -31,20 +31,20 @@ final class Measurement {
     }
   }
 
-  void onFault(long nowNanos) {
+  public void onFault(long nowNanos) {
     firstFaultNanos = Math.min(firstFaultNanos, nowNanos);
   }
 
-  boolean hasStarted(long timeNanos) {
+  public boolean hasStarted(long timeNanos) {
     return timeNanos >= startNanos;
   }
 
-  boolean hasEnded(long timeNanos) {
+  public boolean hasEnded(long timeNanos) {
     return timeNanos >= endNanos;
   }
 
   /** Returns whether the time counts for the figures. */
-  boolean contains(long timeNanos) {
+  public boolean contains(long timeNanos) {
     long elapsedNanos = timeNanos - startNanos;
     return hasStarted(timeNanos)
         && !hasEnded(timeNanos)
@@ -53,39 +53,39 @@ final class Measurement {
   }
 
   /** Returns the index of the second of the load that holds {@code timeNanos}, or -1 outside it. */
-  int findSecond(long timeNanos) {
+  public int findSecond(long timeNanos) {
     return hasStarted(timeNanos) && !hasEnded(timeNanos)
         ? (int) ((timeNanos - startNanos) / Limits.SECOND)
         : -1;
   }
 
   /** Returns the run time at which a second of the load begins; the load must have started. */
-  long getSecondNanos(int second) {
+  public long getSecondNanos(int second) {
     return startNanos + second * Limits.SECOND;
   }
 
   /** Returns the end of the load, whatever part of it the figures cover. */
-  long getLoadEndNanos(long runEndNanos) {
+  public long getLoadEndNanos(long runEndNanos) {
     return Math.min(endNanos, runEndNanos);
   }
 
   /**
    * Returns the earliest time at which a fault can still affect the cluster at {@code timeNanos}.
    */
-  long getLookBackNanos(long timeNanos) {
+  public long getLookBackNanos(long timeNanos) {
     return Math.max(Math.min(startNanos, timeNanos), timeNanos - Limits.CONVERGENCE_NANOS);
   }
 
-  boolean isBeforeFaults(long timeNanos) {
+  public boolean isBeforeFaults(long timeNanos) {
     return timeNanos < firstFaultNanos;
   }
 
   /** Returns the start, or {@code runEndNanos} if the measurement never began. */
-  long getStartNanos(long runEndNanos) {
+  public long getStartNanos(long runEndNanos) {
     return limit(window.fromNanos(), runEndNanos);
   }
 
-  long getEndNanos(long runEndNanos) {
+  public long getEndNanos(long runEndNanos) {
     return limit(window.toNanos(), runEndNanos);
   }
 

@@ -1,4 +1,4 @@
-package io.kinetra.verify.check;
+package io.kinetra.verify.input;
 
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.codec.WireWriter;
@@ -9,6 +9,7 @@ import io.kinetra.trace.TraceDigest;
 import io.kinetra.trace.TraceEvent;
 import io.kinetra.trace.TraceReader;
 import io.kinetra.trace.TraceWriter;
+import io.kinetra.verify.model.Limits;
 import java.util.BitSet;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * time after another. Each group of streams first routes its events, and each partition then merges
  * what the groups have routed to it. The order is that of one {@link TraceReader}.
  */
-final class TracePartitioner {
+public final class TracePartitioner {
   private static final int GROUP_COUNT = 64;
   private static final long MIN_SLICE_NANOS = Limits.MILLISECOND;
 
@@ -85,7 +86,7 @@ final class TracePartitioner {
   }
 
   /** Learns that a stream has an event of a node. Different streams may call it at once. */
-  interface SourceListener {
+  public interface SourceListener {
     void accept(int sourceIndex, int node);
   }
 
@@ -106,7 +107,8 @@ final class TracePartitioner {
   private final GapInference gaps;
   private final SourceListener sourceListener;
 
-  TracePartitioner(Trace trace, int partitionCount, TaskPool pool, SourceListener sourceListener) {
+  public TracePartitioner(
+      Trace trace, int partitionCount, TaskPool pool, SourceListener sourceListener) {
     this.partitionCount = partitionCount;
     this.pool = pool;
     this.sourceListener = sourceListener;
@@ -117,17 +119,17 @@ final class TracePartitioner {
     groups = trace.readInGroups(GROUP_COUNT).stream().map(Group::new).toList();
   }
 
-  BitSet getAssumedNodes() {
+  public BitSet getAssumedNodes() {
     return assumed.getNodes();
   }
 
   /** Returns the trace's digest, once all events are submitted. */
-  String formatDigest() {
+  public String formatDigest() {
     return groups.isEmpty() ? new TraceDigest(0).format() : groups.get(0).reader.formatDigest();
   }
 
   /** Submits every event to {@code streams}, and returns the time that follows the last one. */
-  long submitAll(BatchedStreams streams) {
+  public long submitAll(BatchedStreams streams) {
     long sliceNanos = MIN_SLICE_NANOS;
     for (long startNanos = findNextNanos();
         startNanos != Limits.NEVER;
