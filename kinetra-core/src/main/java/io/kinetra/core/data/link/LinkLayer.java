@@ -178,6 +178,13 @@ public final class LinkLayer implements Loop {
     return loopback.hasMessages();
   }
 
+  /** Returns whether another member has acknowledged all messages to it, or its link is dropped. */
+  public boolean isAcknowledged(int slot) {
+    return slot != table.getState().selfSlot()
+        && table.hasDeliveredMessages(slot)
+        && routed.findRetainingStream(slot) == null;
+  }
+
   /**
    * Returns a barrier after everything sent to {@code slot} so far.
    *

@@ -3,6 +3,7 @@ package io.kinetra.core.data.link;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.link.Frames;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
@@ -91,7 +92,7 @@ final class RoutedStreams {
   /** Sends a message to another member through routers, unless its own link is the better path. */
   boolean trySend(int slot, byte[] buffer, int offset, int length) {
     if (table.isRemote(slot)) {
-      demand.addMessage();
+      demand.addMessage(length > 0 && buffer[offset] == DataMessageType.REPLY.getCode());
       if (isRoutable(length)
           && sender.trySendMessage(getOrCreateStream(slot), buffer, offset, length)) {
         table.counters.routedMessageCount++;
@@ -116,7 +117,7 @@ final class RoutedStreams {
   /** Counts a refused request as demand; otherwise shedding would turn the routers off. */
   void handleRefusal(int slot) {
     if (table.getState().view().isOccupied(slot) && table.isRemote(slot)) {
-      demand.addMessage();
+      demand.addMessage(/* isReply= */ false);
     }
   }
 
@@ -134,10 +135,17 @@ final class RoutedStreams {
     return link != null && link.isStalled;
   }
 
+  @Nullable RoutedStream findRetainingStream(int slot) {
+    RoutedStream stream = findStream(slot);
+    return stream != null && stream.getFirstRetainedSequence() < stream.nextSendSequence
+        ? stream
+        : null;
+  }
+
   /** Waits for the ack of the retained messages, or for the link once that has taken them over. */
   AckBarrier createBarrier(int slot, boolean isUrgent) {
-    RoutedStream stream = findStream(slot);
-    if (stream == null || stream.getFirstRetainedSequence() >= stream.nextSendSequence) {
+    RoutedStream stream = findRetainingStream(slot);
+    if (stream == null) {
       return AckBarrier.COMPLETE;
     }
     if (isUrgent && stream.recovery == null) {
@@ -235,6 +243,7 @@ final class RoutedStreams {
       stream.nextReceiveSequence++;
       stream.isRepeatRequested = false;
       table.counters.receivedMessageCount++;
+      demand.allowReply();
       table.listener.onMessage(stream.getSlot(), refutation, message);
     }
   }

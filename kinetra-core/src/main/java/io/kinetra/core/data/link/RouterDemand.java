@@ -24,6 +24,7 @@ final class RouterDemand {
   private long epochEndNanos;
   private int credit;
   private int messageCount;
+  private int replyAllowance;
 
   /** The count at which this epoch's demand is next examined. */
   private int decisionCount;
@@ -38,11 +39,23 @@ final class RouterDemand {
     return credit > 0;
   }
 
-  /** Counts a message to another machine, whether it is sent or refused. */
-  void addMessage() {
+  /** Lets one more reply count, because other nodes use routers. */
+  void allowReply() {
+    replyAllowance++;
+  }
+
+  /**
+   * Counts a message to another machine, whether it is sent or refused. Replies that outnumber the
+   * other messages are those of a hot actor, and say nothing about the rest of the machine.
+   */
+  void addMessage(boolean isReply) {
     if (table.nowNanos >= epochEndNanos) {
       startEpoch();
     }
+    if (isReply && replyAllowance <= 0 && threshold > 0) {
+      return;
+    }
+    replyAllowance += isReply ? -1 : 1;
     if (++messageCount == decisionCount) {
       decide();
     }
@@ -57,6 +70,7 @@ final class RouterDemand {
     decisionCount = isDense ? 0 : getRequiredCount(maxLocalCount);
     epochEndNanos = table.nowNanos + EPOCH_NANOS;
     messageCount = 0;
+    replyAllowance /= 2;
   }
 
   private void decide() {

@@ -194,6 +194,8 @@ final class LoadBalancer {
     Load peer = report.load();
     long peerMeanCost = report.meanCost();
     Load own = meter.getLoad();
+    // One far report may come from an outlier, which probes many peers.
+    Load previousPeer = reports.isEmpty() ? peer : reports.get(reports.lastIntKey()).load();
     reports.putAndMoveToLast(slot, new Report(peer, nowNanos + REPORT_NANOS));
     if (reports.size() > MAX_REPORT_COUNT) {
       reports.removeFirst();
@@ -210,7 +212,8 @@ final class LoadBalancer {
     } else if (state == State.BALANCED
         && nowNanos >= restStartNanos + extendIfIdle(nowNanos, STALL_NANOS)
         && !meter.isOutdated()
-        && isFarFrom(own, peer, nowNanos)) {
+        && isFarFrom(own, peer, nowNanos)
+        && isFarFrom(own, previousPeer, nowNanos)) {
       // A survey's own reports must not prolong it.
       surveyEndNanos = nowNanos + SURVEY_NANOS;
       restStartNanos = surveyEndNanos;

@@ -75,6 +75,8 @@ public final class OutputLog extends DataComponent {
     @Nullable AckBarrier barrier;
   }
 
+  private static final Peer UNKNOWN_PEER = new Peer();
+
   private final RouteTable routes;
   private final PendingRequests requests;
 
@@ -217,7 +219,7 @@ public final class OutputLog extends DataComponent {
     IntPredicate isRemoved = slot -> !cluster.getShards().hasSameMember(slot, previous);
     // A barrier also completes when its link is dropped.
     peers.forEach((slot, peer) -> peer.barrier = isRemoved.test(slot) ? null : peer.barrier);
-    removeAccepted();
+    removeAccepted(slot -> false);
     peers.keySet().removeIf(isRemoved);
     entries.replaceAll(
         (long entry) -> isRemoved.test(getSlot(entry)) ? entry | TO_REMOVED_MEMBER : entry);
@@ -243,7 +245,7 @@ public final class OutputLog extends DataComponent {
     }
     nextTrimNanos = isIntervalOver ? time.getNowNanos() + TRIM_INTERVAL_NANOS : nextTrimNanos;
     syncTurn = (syncTurn + (isIntervalOver ? 1 : 0)) % TRIM_INTERVALS_PER_SYNC;
-    removeAccepted();
+    removeAccepted(links::isAcknowledged);
     long barrierId = entries.isEmpty() ? 0 : routes.allocateId();
     for (int index = 0; index < entries.size(); index++) {
       int slot = getSlot(entries.getLong(index));
@@ -271,7 +273,7 @@ public final class OutputLog extends DataComponent {
     entries.add((long) source << Integer.SIZE | Integer.toUnsignedLong(target));
   }
 
-  private void removeAccepted() {
+  private void removeAccepted(IntPredicate isAcknowledged) {
     for (Peer peer : peers.values()) {
       peer.oneWayCount = 0;
       if (peer.barrier != null && peer.barrier.isComplete()) {
@@ -281,7 +283,7 @@ public final class OutputLog extends DataComponent {
     }
     int count = 0;
     for (int index = 0; index < entries.size(); index++) {
-      if (!isAccepted(ids.getLong(index), entries.getLong(index))) {
+      if (!isAccepted(ids.getLong(index), entries.getLong(index), isAcknowledged)) {
         ids.set(count, ids.getLong(index));
         entries.set(count++, entries.getLong(index));
       }
@@ -295,17 +297,17 @@ public final class OutputLog extends DataComponent {
     }
   }
 
-  private boolean isAccepted(long id, long entry) {
+  private boolean isAccepted(long id, long entry, IntPredicate isAcknowledged) {
     long type = entry & TYPE_MASK;
     if (type == TO_REMOVED_MEMBER) {
       return entry == BOUNCED_ENTRY
           || (cluster.getState().isMember()
               && time.getNowNanos() >= cluster.getState().fenceNanos());
     }
-    Peer peer = getPeer(getSlot(entry));
+    Peer peer = peers.getOrDefault(getSlot(entry), UNKNOWN_PEER);
     // A request that has its outcome is not sent again if it bounces.
     return id < peer.syncedId
-        || (id < peer.ackedId
+        || ((id < peer.ackedId || isAcknowledged.test(getSlot(entry)))
             && (type == ANSWER || (type == REQUEST && requests.find(id) == null)));
   }
 
@@ -319,11 +321,13 @@ public final class OutputLog extends DataComponent {
   /** Runs the waiters that are done, and sends the {@code SYNC}s that the others need. */
   private void scan() {
     long delayNanos = SCAN_DELAY_NANOS_PER_ENTRY * (entries.size() + 10L * waiters.size());
-    removeAccepted();
     Int2LongOpenHashMap oldestIds = new Int2LongOpenHashMap(waiters.size());
     oldestIds.defaultReturnValue(Long.MAX_VALUE);
     Int2LongOpenHashMap endIds = new Int2LongOpenHashMap(waiters.size());
     waiters.forEach(waiter -> endIds.mergeLong(waiter.source(), waiter.endId(), Math::max));
+    if (entries.longStream().anyMatch(entry -> endIds.containsKey(getSource(entry)))) {
+      removeAccepted(links::isAcknowledged);
+    }
     int syncCount = 0;
     for (int index = entries.size() - 1; index >= 0; index--) {
       long entry = entries.getLong(index);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.link.LinkNetwork.Node;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.core.wire.DataMessageType;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -157,6 +158,24 @@ class RoutedDeliveryTest {
     traffic.sendUniformly(isMemoryShared ? 10 : 150, 300);
 
     assertThat(traffic.sumCounter(links -> links.routedMessageCount)).isZero();
+  }
+
+  @ParameterizedTest(name = "sendsRequests={0}")
+  @ValueSource(booleans = {false, true})
+  void routesRepliesOnlyOfANodeThatSendsOtherMessagesToo(boolean sendsRequests) {
+    LinkNetwork network = new LinkNetwork(1, NODE_COUNT, Config.DEFAULT);
+    network.isMemoryShared = true;
+    Node sender = network.getNode(SENDER);
+
+    for (int index = 0; index < 300; index++) {
+      DataMessageType type =
+          sendsRequests && index % 2 == 0 ? DataMessageType.ASK : DataMessageType.REPLY;
+      sender.sendMessage(
+          NODES_PER_MACHINE + index % NODES_PER_MACHINE, new byte[] {(byte) type.getCode()});
+      network.runFor(MILLISECOND);
+    }
+
+    assertThat(sender.links.getCounters().routedMessageCount > 0).isEqualTo(sendsRequests);
   }
 
   @ParameterizedTest(name = "routerSlot={0}")

@@ -158,6 +158,20 @@ class LoadBalancerTest {
   }
 
   @Test
+  void startsNoSurveyAtThePeersOfAnOutlierThatCannotGiveLoadAway() {
+    start(300, slot -> 2_500);
+    Node outlier = nodes.get(0);
+
+    for (int second = 0; second < 60; second++) {
+      outlier.handledCount += 40_000;
+      outlier.budget = Integer.MIN_VALUE;
+      runFor(1);
+    }
+
+    assertThat(reportCount / 60.0 / nodes.size()).as("reports per node and second").isLessThan(1);
+  }
+
+  @Test
   void givesNothingToACongestedNode() {
     start(6, slot -> slot == 0 ? 500 : 2_500);
 
