@@ -38,7 +38,8 @@ public final class PrivateFiles {
       Files.createFile(
           file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
-    return Files.newOutputStream(file);
+    // A channel's stream costs several times as much until it is compiled.
+    return new FileOutputStream(file.toFile());
   }
 
   /**

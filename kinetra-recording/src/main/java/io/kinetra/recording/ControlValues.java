@@ -23,6 +23,9 @@ public final class ControlValues {
 
   private final SnapshotCodec codec = new SnapshotCodec();
 
+  /** The only command of an idle node. */
+  private final byte[] progressValue = codec.writeValue(new ControlCommand.ReportProgress());
+
   WireWriter writeIdentity(WireWriter writer, NodeIdentity identity) {
     return writer.writeBytes(codec.writeValue(identity));
   }
@@ -34,7 +37,10 @@ public final class ControlValues {
   WireWriter writeCommand(WireWriter writer, ControlCommand command) {
     return writer
         .writeString(command.getClass().getSimpleName())
-        .writeBytes(codec.writeValue(command));
+        .writeBytes(
+            command instanceof ControlCommand.ReportProgress
+                ? progressValue
+                : codec.writeValue(command));
   }
 
   public ControlCommand readCommand(WireReader reader) {

@@ -19,12 +19,16 @@ final class SegmentRing {
   private static final int MIN_SEGMENT_COUNT = 8;
 
   private static final int NUMBER_LENGTH = 10;
+  private static final int MAX_FRAME_OVERHEAD = 64;
 
   private final Path directory;
   private final Ring ring;
   private final long maxSizeBytes;
   private @Nullable Path file;
   private @Nullable BlockSink writer;
+
+  /** An upper bound on the size of {@link #file}, which saves a system call for most blocks. */
+  private long sizeBoundBytes;
 
   SegmentRing(Path directory, Ring ring, long maxSizeBytes) {
     this.directory = directory;
@@ -63,6 +67,7 @@ final class SegmentRing {
     try {
       writer = ring.createWriter(next, stream, header);
       file = next;
+      sizeBoundBytes = maxSizeBytes;
     } catch (IOException e) {
       stream.close();
       Files.deleteIfExists(next);
@@ -76,7 +81,12 @@ final class SegmentRing {
       return false;
     }
     writer.writeBlock(block);
-    return Files.size(file) >= maxSizeBytes / MIN_SEGMENT_COUNT;
+    long limitBytes = maxSizeBytes / MIN_SEGMENT_COUNT;
+    sizeBoundBytes += 2L * block.length + MAX_FRAME_OVERHEAD;
+    if (sizeBoundBytes >= limitBytes) {
+      sizeBoundBytes = Files.size(file);
+    }
+    return sizeBoundBytes >= limitBytes;
   }
 
   void closeSegment() throws IOException {

@@ -25,7 +25,9 @@ import java.util.function.IntConsumer;
 public final class Stripe {
   public static final int COUNT = 8;
 
-  private static final int BLOCK_LENGTH = 60 << 10;
+  /** Waking the writer for each 60 KiB costs 2.5 times as much per byte. */
+  private static final int BLOCK_LENGTH = 250 << 10;
+
   private static final int MAX_SPIN_COUNT = 200;
   private static final long PARK_NANOS = 20_000;
 
