@@ -103,6 +103,11 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
         : checksum + extras.messageHoldCount + extras.observer.prefetchState();
   }
 
+  /** Returns the input that this activation is handling. */
+  public Input getRunningInput() {
+    return Objects.requireNonNull(executor.turn).getInput(executor.turn.handledCount);
+  }
+
   public boolean isSuspended() {
     return phase == SUSPENDED;
   }

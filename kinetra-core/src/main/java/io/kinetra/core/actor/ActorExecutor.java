@@ -26,7 +26,7 @@ public final class ActorExecutor {
   long nowNanos;
 
   private final @Nullable DirectPort port;
-  private @Nullable Turn turn;
+  @Nullable Turn turn;
 
   /** Creates an executor for kinds with parallel execution. */
   public ActorExecutor(ExecutorEnvironment environment) {

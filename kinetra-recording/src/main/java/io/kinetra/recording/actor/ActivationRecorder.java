@@ -18,12 +18,22 @@ public final class ActivationRecorder implements ActivationObserver {
   /** An actor that had no state to save is asked again after this many inputs. */
   private static final int SNAPSHOT_RETRY_INPUT_COUNT = 16;
 
+  /**
+   * Stays empty. It spares an actor that answers each request at once a cache miss and a dirty card
+   * for each input.
+   */
+  private static final Handles NO_HANDLES = new Handles();
+
   private final Activation<?, ?> activation;
   private final int nameHash;
   private final Stripe stripe;
   private final long clusterId;
-  private final Handles handles = new Handles();
   private final List<ActorLocal> locals = new ArrayList<>(0);
+  private Handles handles = NO_HANDLES;
+
+  /** Whether the running input is an unanswered request that {@link #handles} does not know. */
+  private boolean hasOpenRequest;
+
   private int segmentNumber = -1;
   private int id;
   private long inputCount;
@@ -70,11 +80,20 @@ public final class ActivationRecorder implements ActivationObserver {
     wallOffsetNanos = wallNanos - nowNanos;
     inputCount++;
     recordCount++;
-    handles.beginInput(input);
+    if (hasOwnHandles()) {
+      handles.beginInput(input);
+    } else {
+      hasOpenRequest = type == RecordedInput.Type.ASK;
+    }
   }
 
   @Override
   public void onOutput(Output output, boolean isAccepted) {
+    if (output instanceof Output.Answer answer) {
+      hasOpenRequest = hasOpenRequest && !activation.getRunningInput().equals(answer.request());
+    } else if (RecordedOutput.needsHandles(output)) {
+      ensureOwnHandles();
+    }
     RecordedOutput recorded = RecordedOutput.of(output, isAccepted, handles);
     if (recorded != null) {
       stripe.lock();
@@ -91,6 +110,9 @@ public final class ActivationRecorder implements ActivationObserver {
 
   @Override
   public void onInputHandled() {
+    if (hasOpenRequest) {
+      ensureOwnHandles();
+    }
     handles.endInput();
   }
 
@@ -104,6 +126,18 @@ public final class ActivationRecorder implements ActivationObserver {
   @Override
   public int prefetchState() {
     return (int) (inputCount + handles.getCount());
+  }
+
+  private boolean hasOwnHandles() {
+    return !handles.equals(NO_HANDLES);
+  }
+
+  private void ensureOwnHandles() {
+    handles = hasOwnHandles() ? handles : new Handles();
+    if (hasOpenRequest) {
+      hasOpenRequest = false;
+      handles.beginInput(activation.getRunningInput());
+    }
   }
 
   private void enterSegment() {

@@ -51,7 +51,8 @@ public final class Handles {
       openRequest = null;
       return NONE;
     }
-    return Objects.requireNonNullElse(numbers.remove(object), NONE);
+    // The first identity hash of an object is a call into the JVM.
+    return numbers.isEmpty() ? NONE : Objects.requireNonNullElse(numbers.remove(object), NONE);
   }
 
   /** Returns the objects in the order in which they were numbered. */

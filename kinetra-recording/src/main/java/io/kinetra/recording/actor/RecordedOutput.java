@@ -54,6 +54,14 @@ public record RecordedOutput(
   private static final List<Type> TYPES = List.of(Type.values());
   private static final byte[] NO_BYTES = {};
 
+  /** Returns whether {@link #of} may add a handle, or end a request without an answer. */
+  static boolean needsHandles(Output output) {
+    return output instanceof Output.StartTimer
+        || output instanceof Call
+        || output instanceof Watch
+        || output instanceof Output.Rejection;
+  }
+
   /** Returns null for an output that says nothing about the actor's own code. */
   public static @Nullable RecordedOutput of(Output output, boolean isAccepted, Handles handles) {
     if (output instanceof Output.Answer answer) {
