@@ -102,9 +102,6 @@ public enum DataMessageType {
       case TELL, ASK, CREATE, LOOKUP, WATCH -> Envelope.read(this, reader);
       case REPLY -> RoutingMessages.Reply.read(reader);
       case BOUNCE -> RoutingMessages.Bounce.read(reader);
-
-      case FLUSH -> RoutingMessages.Flush.read(reader);
-      case FLUSHED -> RoutingMessages.Flushed.read(reader);
       case UPDATE -> WatchMessages.Update.read(reader);
       default -> Layouts.read(messageClass, reader);
     };

@@ -37,11 +37,6 @@ public final class MembershipMessages {
     }
 
     @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.PING;
-    }
-
-    @Override
     public void write(WireWriter writer) {
       target.write(writer.writeVarLong(nonce).writeVarLong(originSlot + 1L));
       writer.writeVarLong(round);
@@ -55,11 +50,6 @@ public final class MembershipMessages {
   public record Ack(long nonce, int originSlot) implements ControlMessage {
     static Ack read(WireReader reader) {
       return new Ack(reader.readVarLong(), reader.readVarInt() - 1);
-    }
-
-    @Override
-    public ControlMessageType getType() {
-      return ControlMessageType.ACK;
     }
 
     @Override

@@ -60,41 +60,10 @@ public final class RoutingMessages {
   }
 
   /** Stop bouncing {@code key}, unless a message above {@code id} has bounced. */
-  public record Flush(long id, ActorKey key, boolean expectsAnswer) implements DataMessage {
-    public static Flush read(WireReader reader) {
-      return new Flush(reader.readVarLong(), ActorKey.read(reader), reader.readBoolean());
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.FLUSH;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      writer.writeVarLong(id);
-      key.write(writer);
-      writer.writeBoolean(expectsAnswer);
-    }
-  }
+  public record Flush(long id, ActorKey key, boolean expectsAnswer) implements DataMessage {}
 
   /** Every bounce of a message before the flush precedes this one. */
-  public record Flushed(long id, ActorKey key) implements DataMessage {
-    public static Flushed read(WireReader reader) {
-      return new Flushed(reader.readVarLong(), ActorKey.read(reader));
-    }
-
-    @Override
-    public DataMessageType type() {
-      return DataMessageType.FLUSHED;
-    }
-
-    @Override
-    public void write(WireWriter writer) {
-      writer.writeVarLong(id);
-      key.write(writer);
-    }
-  }
+  public record Flushed(long id, ActorKey key) implements DataMessage {}
 
   /** Asks for a {@link Synced}; a sender that is leaving must get no further message. */
   public record Sync(long id, boolean isLeaving) implements DataMessage {}
