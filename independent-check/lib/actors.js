@@ -236,7 +236,8 @@ export const ACTOR_CHECKS = {
       const times = [group[0]?.sentMs ?? 0, ...answerTimes, group.at(-1)?.sentMs ?? 0];
       const gap = listPairs(times.sort((a, b) => a - b)).find(([fromMs, toMs]) => {
         const outage = outages.find(
-          ({ startMs, endMs }) => startMs <= fromMs + FAILOVER_MS && endMs >= fromMs,
+          ({ startMs, endMs, liveMs = endMs }) =>
+            startMs <= fromMs + FAILOVER_MS && liveMs >= fromMs,
         );
         return toMs > (outage ? outage.endMs + CONVERGENCE_MS : fromMs + FAILOVER_MS);
       });
