@@ -5,7 +5,6 @@ import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.NetworkFault;
 import io.kinetra.scenario.Selection;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,6 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ final class LinkSchedule {
   private final List<NetworkFault> periods;
   private final Map<Block, Integer> firstSeconds = new LinkedHashMap<>();
   private final List<Fault> faults = new ArrayList<>();
+  private final Map<Integer, Map<FaultEffect.Directed, BitSet>> averagesBySource = new TreeMap<>();
+  private List<NetworkFault> activePeriods = List.of();
 
   private LinkSchedule(Observations observations, Symptom symptom, List<Fault> periods) {
     this.observations = observations;
@@ -78,6 +81,10 @@ final class LinkSchedule {
     long middleNanos = second * Observations.SECOND + Observations.SECOND / 2;
     List<NetworkFault> active =
         periods.stream().filter(fault -> fault.isActive(middleNanos)).toList();
+    if (!active.equals(activePeriods)) {
+      activePeriods = active;
+      averagesBySource.clear();
+    }
     BitSet sources = new BitSet();
     streamMeasurable(second)
         .filter(index -> symptom.isAffected(observations, index))
@@ -87,7 +94,7 @@ final class LinkSchedule {
           .filter(fault::hasSource)
           .forEach(sources::set);
     }
-    Int2ObjectOpenHashMap<IntArrayList> indexesByLink = new Int2ObjectOpenHashMap<>();
+    SortedMap<Integer, IntArrayList> indexesByLink = new TreeMap<>();
     streamMeasurable(second)
         .filter(index -> sources.get(observations.getSource(index)))
         .forEach(
@@ -99,7 +106,7 @@ final class LinkSchedule {
     sources.stream()
         .forEach(
             source ->
-                groupDestinations(source, indexesByLink, active)
+                groupDestinations(source, indexesByLink)
                     .forEach(
                         (effect, destinations) ->
                             sourcesByTarget
@@ -113,14 +120,34 @@ final class LinkSchedule {
   }
 
   private Map<FaultEffect.Directed, BitSet> groupDestinations(
-      int source, Int2ObjectOpenHashMap<IntArrayList> indexesByLink, List<NetworkFault> active) {
+      int source, SortedMap<Integer, IntArrayList> indexesByLink) {
+    Map<FaultEffect.Directed, BitSet> destinationsByEffect = new LinkedHashMap<>();
+    averagesBySource
+        .computeIfAbsent(source, this::groupAverages)
+        .forEach((effect, nodes) -> destinationsByEffect.put(effect, (BitSet) nodes.clone()));
+    int firstLink = source * observations.getNodeCount();
+    indexesByLink
+        .subMap(firstLink, firstLink + observations.getNodeCount())
+        .forEach(
+            (link, indexes) -> {
+              int destination = link - firstLink;
+              destinationsByEffect.values().forEach(nodes -> nodes.clear(destination));
+              FaultEffect.Directed effect =
+                  symptom.describeSecond(observations, indexes.toIntArray());
+              if (effect != null && destination != source) {
+                destinationsByEffect
+                    .computeIfAbsent(effect, unused -> new BitSet())
+                    .set(destination);
+              }
+            });
+    destinationsByEffect.values().removeIf(BitSet::isEmpty);
+    return destinationsByEffect;
+  }
+
+  private Map<FaultEffect.Directed, BitSet> groupAverages(int source) {
     Map<FaultEffect.Directed, BitSet> destinationsByEffect = new LinkedHashMap<>();
     for (int destination = 0; destination < observations.getNodeCount(); destination++) {
-      IntArrayList indexes = indexesByLink.get(source * observations.getNodeCount() + destination);
-      FaultEffect.Directed effect =
-          indexes == null
-              ? findAverage(active, source, destination)
-              : symptom.describeSecond(observations, indexes.toIntArray());
+      FaultEffect.Directed effect = findAverage(activePeriods, source, destination);
       if (effect != null && destination != source) {
         destinationsByEffect.computeIfAbsent(effect, unused -> new BitSet()).set(destination);
       }
