@@ -106,7 +106,7 @@ public final class DataLoop implements Loop {
   /** Accepts the result of an effect that {@link DataOutput#startEffect} started. */
   public void handleEffectResult(long nowNanos, long effectId, EffectResult result) {
     advanceTime(nowNanos);
-    actors.handleEffectResult(effectId, result);
+    actors.effects.handleResult(effectId, result);
   }
 
   /** Takes back a turn that {@link ExecutorDriver#startTurn} passed to another thread. */
@@ -169,7 +169,7 @@ public final class DataLoop implements Loop {
     actors.poll();
     links.poll(time.getNowNanos());
     inbound.flush();
-    // Messages to this node itself are delivered by the poll above, and may complete a fence.
+    // Messages to this node itself are delivered by the poll above, and may complete a barrier.
     actors.poll();
     transfers.reportCompletion();
     progress.recordSleep(getNextDeadlineNanos());
@@ -199,7 +199,7 @@ public final class DataLoop implements Loop {
         actors.getActorCount(),
         executors.sumHandledCounts(),
         directory.getEntryCount(),
-        actors.getPendingEffectCount(),
+        actors.effects.getPendingCount(),
         router.getStatus(),
         router.getDeadLetters().getCounts(),
         links.getCounters(),

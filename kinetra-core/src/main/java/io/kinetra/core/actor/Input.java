@@ -74,10 +74,6 @@ public abstract class Input {
     /** The content of the {@link StoreClaim} that has moved with {@code state}. */
     public final byte @Nullable [] claim;
 
-    public Start(StartReason reason, byte @Nullable [] state) {
-      this(reason, state, null);
-    }
-
     public Start(StartReason reason, byte @Nullable [] state, byte @Nullable [] claim) {
       size += state == null ? 0 : state.length;
       this.claim = claim;

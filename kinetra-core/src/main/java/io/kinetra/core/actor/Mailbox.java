@@ -41,11 +41,7 @@ public class Mailbox {
     return inputs.isEmpty() || inputs.getFirst().isAwaited();
   }
 
-  /** Removes the messages and passes each to {@code consumer}. */
-  public final void removeMessages(Consumer<Input> consumer) {
-    removeMessages(message -> true, consumer);
-  }
-
+  /** Removes the messages that pass {@code filter}, and gives each to {@code consumer}. */
   public final void removeMessages(Predicate<Input.Message> filter, Consumer<Input> consumer) {
     for (int remaining = inputs.size(); remaining > 0; remaining--) {
       Input input = Objects.requireNonNull(poll(false));

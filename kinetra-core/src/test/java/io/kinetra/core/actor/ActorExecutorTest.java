@@ -79,7 +79,7 @@ class ActorExecutorTest {
   private Activation<String, String> startActivation(long token) {
     Activation<String, String> started =
         new Activation<>(kind, new Identity(kind.getRef("one").key(), token), executor);
-    assertThat(runTurn(started, new Input.Start(StartReason.CREATED, null)).outputs)
+    assertThat(runTurn(started, new Input.Start(StartReason.CREATED, null, null)).outputs)
         .containsExactly(new Output.Started());
     return started;
   }

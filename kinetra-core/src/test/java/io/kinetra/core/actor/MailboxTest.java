@@ -31,7 +31,7 @@ class MailboxTest {
         mailbox.addFirst(input);
         expected.add(0, input);
       } else if (choice < 51) {
-        mailbox.removeMessages(expected::remove);
+        mailbox.removeMessages(message -> true, expected::remove);
         assertThat(expected).noneMatch(Input.Message.class::isInstance);
       } else {
         boolean isGateClosed = choice < 70;

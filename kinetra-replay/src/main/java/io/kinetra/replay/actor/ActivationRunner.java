@@ -126,7 +126,7 @@ final class ActivationRunner
    */
   boolean resume(ActivationSnapshot snapshot) {
     initialSnapshot = snapshot.state();
-    run(new Input.Start(StartReason.MIGRATED, null), List.of());
+    run(new Input.Start(StartReason.MIGRATED, null, null), List.of());
     Actor<?, ?> actor = activation.getActor();
     if (actor == null) {
       return false;

@@ -106,6 +106,7 @@ final class Activations extends DataComponent {
     } else if (actor.mailbox != null) {
       // Their callers have given up, and their senders may have had successors since.
       actor.mailbox.removeMessages(
+          message -> true,
           message -> {
             mailboxes.release(actor, message);
             arrivals.refuse(

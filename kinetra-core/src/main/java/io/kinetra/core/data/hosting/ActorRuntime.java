@@ -1,13 +1,11 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.DeadLetter;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.ApplicationCatalog;
-import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Turn;
@@ -22,7 +20,6 @@ import io.kinetra.core.data.migration.Departures;
 import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.data.migration.HostSelector;
 import io.kinetra.core.data.placement.PlacementPolicy;
-import io.kinetra.core.data.placement.WorkCounters;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.TransferQueue;
@@ -44,7 +41,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Connects the parts that host the actors of one node. It runs actors only while it is leased. */
-public final class ActorRuntime extends DataComponent implements PlacementPolicy.Counters {
+public final class ActorRuntime extends DataComponent {
   private static final long RANDOM_STREAM_LABEL = 0xAC7025;
   private static final long PLACEMENT_STREAM_LABEL = 0x706C6163L;
 
@@ -56,7 +53,7 @@ public final class ActorRuntime extends DataComponent implements PlacementPolicy
   final Admission admission;
   public final Scheduler scheduler;
   public final ActorPrefetcher prefetcher;
-  final Effects effects;
+  public final Effects effects;
   final Watches watches;
   final Subscriptions subscriptions;
 
@@ -100,17 +97,15 @@ public final class ActorRuntime extends DataComponent implements PlacementPolicy
     watches = new Watches(context, router, mailboxes, admission);
     subscriptions = new Subscriptions(context, router.getResponder());
 
-    kinds = new HostedKinds(context, this);
-    for (ActorKind<?, ?> kind : catalog.getKinds()) {
-      kinds.add(new HostedKind(kind, catalog.findStateSchema(kind), this));
-    }
+    kinds = new HostedKinds(cluster, catalog, this);
     hosts = new HostSelector(cluster);
     arrivals = new Arrivals(context, kinds, directory, registrar, router.getResponder());
     buffers = new DepartureBuffers(context, arrivals);
     departures =
         new Departures(context, kinds, router, directory, registrar, hosts, arrivals, buffers);
     SeededRandom random = identity.createRandom(PLACEMENT_STREAM_LABEL);
-    placement = new PlacementPolicy(context, router, registrar, hosts, departures, this, random);
+    placement =
+        new PlacementPolicy(context, router, registrar, hosts, departures, kinds::sumWork, random);
     drain = new Drain(context, kinds, router, registrar, hosts, departures, placement);
     activations = new Activations(context, this);
     deliveries = new Deliveries(context, this);
@@ -162,10 +157,6 @@ public final class ActorRuntime extends DataComponent implements PlacementPolicy
       default ->
           throw new IllegalArgumentException("type=" + message.type() + " is not a host's message");
     }
-  }
-
-  public void handleEffectResult(long effectId, EffectResult result) {
-    effects.handleResult(effectId, result);
   }
 
   /** Fails the actor whose {@code turn} does not end, and quarantines its name. */
@@ -255,10 +246,6 @@ public final class ActorRuntime extends DataComponent implements PlacementPolicy
     return registrar.getCount();
   }
 
-  public int getPendingEffectCount() {
-    return effects.getPendingCount();
-  }
-
   public ExecutorStatus getStatus() {
     return new ExecutorStatus(
         mailboxes.getByteCount(),
@@ -267,16 +254,6 @@ public final class ActorRuntime extends DataComponent implements PlacementPolicy
         effects.getStatuses(),
         outputs.requestLatencies.copy(),
         departures.copyPauses());
-  }
-
-  @Override
-  public WorkCounters sumWork() {
-    return kinds.sumWork();
-  }
-
-  @Override
-  public long getMoveCount() {
-    return departures.getMoveCount() + arrivals.getMoveCount();
   }
 
   /** Returns at most {@code count} actors, by descending handler time in the last few seconds. */

@@ -24,7 +24,7 @@ import java.util.List;
  * The effects that have no result yet. Each effect has its own queue, concurrency and memory, so a
  * service that hangs holds back only its own calls.
  */
-final class Effects extends DataComponent {
+public final class Effects extends DataComponent {
   /** An asynchronous handler needs no thread while it waits. */
   private static final int DEFAULT_ASYNC_CONCURRENCY = 256;
 
@@ -50,11 +50,17 @@ final class Effects extends DataComponent {
     long totalNanos;
     final DurationHistogram latencies = new DurationHistogram();
 
-    EffectQueue(String name, boolean isAsync, boolean isBatched, int maxRunningCount) {
-      this.name = name;
-      this.isAsync = isAsync;
-      this.isBatched = isBatched;
-      this.maxRunningCount = maxRunningCount;
+    EffectQueue(Effect<?, ?> effect, ApplicationCatalog catalog, int threadCount) {
+      name = effect.name();
+      isAsync = catalog.isAsyncEffect(name);
+      isBatched = catalog.isBatchEffect(name);
+      int defaultConcurrency = isAsync ? DEFAULT_ASYNC_CONCURRENCY : threadCount;
+      maxRunningCount = effect.maxConcurrency() == 0 ? defaultConcurrency : effect.maxConcurrency();
+    }
+
+    EffectStatus getStatus() {
+      int count = waiting.size() + unfinishedCount;
+      return new EffectStatus(name, count, startedCount, failedCount, totalNanos, latencies.copy());
     }
   }
 
@@ -107,22 +113,14 @@ final class Effects extends DataComponent {
     maxPendingCount = config.get(DataConfig.MAX_PENDING_EFFECTS);
     maxWaitingCount = config.get(ExecutorConfig.EFFECT_QUEUE_CAPACITY);
     maxBytes = config.get(ExecutorConfig.MAX_EFFECT_SIZE);
+    int threadCount = config.get(ExecutorConfig.EFFECT_THREAD_COUNT);
     for (Effect<?, ?> effect : catalog.getEffects()) {
-      boolean isAsync = catalog.isAsyncEffect(effect.name());
-      int defaultConcurrency =
-          isAsync ? DEFAULT_ASYNC_CONCURRENCY : config.get(ExecutorConfig.EFFECT_THREAD_COUNT);
-      queues.put(
-          effect.name(),
-          new EffectQueue(
-              effect.name(),
-              isAsync,
-              catalog.isBatchEffect(effect.name()),
-              effect.maxConcurrency() == 0 ? defaultConcurrency : effect.maxConcurrency()));
+      queues.put(effect.name(), new EffectQueue(effect, catalog, threadCount));
     }
   }
 
   /** Returns the number of calls whose callers have no outcome yet. */
-  int getPendingCount() {
+  public int getPendingCount() {
     return pendingCount;
   }
 
@@ -139,17 +137,7 @@ final class Effects extends DataComponent {
   }
 
   List<EffectStatus> getStatuses() {
-    return queues.values().stream()
-        .map(
-            queue ->
-                new EffectStatus(
-                    queue.name,
-                    queue.waiting.size() + queue.unfinishedCount,
-                    queue.startedCount,
-                    queue.failedCount,
-                    queue.totalNanos,
-                    queue.latencies.copy()))
-        .toList();
+    return queues.values().stream().map(EffectQueue::getStatus).toList();
   }
 
   /** Starts or queues {@code call}. */
@@ -173,7 +161,7 @@ final class Effects extends DataComponent {
     }
   }
 
-  void handleResult(long effectId, EffectResult result) {
+  public void handleResult(long effectId, EffectResult result) {
     List<Invocation> batch = running.get(effectId);
     if (batch == null) {
       return;

@@ -1,9 +1,10 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.ActorKind;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
-import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.ActorHost;
 import io.kinetra.core.data.migration.PendingStart;
 import io.kinetra.core.data.placement.WorkCounters;
@@ -27,16 +28,16 @@ final class HostedKinds implements ActorHost {
   private final Int2ObjectLinkedOpenHashMap<HostedKind> kindsById =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  HostedKinds(DataContext context, ActorRuntime runtime) {
-    cluster = context.cluster();
+  HostedKinds(ClusterContext cluster, ApplicationCatalog catalog, ActorRuntime runtime) {
+    this.cluster = cluster;
     registrar = runtime.registrar;
     mailboxes = runtime.mailboxes;
     admission = runtime.admission;
     effects = runtime.effects;
-  }
-
-  void add(HostedKind kind) {
-    kindsById.put(ActorKey.computeKindId(kind.kind.name()), kind);
+    for (ActorKind<?, ?> kind : catalog.getKinds()) {
+      HostedKind hosted = new HostedKind(kind, catalog.findStateSchema(kind), runtime);
+      kindsById.put(ActorKey.computeKindId(kind.name()), hosted);
+    }
   }
 
   List<KindStatus> getStatuses() {
@@ -89,7 +90,7 @@ final class HostedKinds implements ActorHost {
 
   @Override
   public boolean isQuarantined(ActorKey key) {
-    return admission.checkStart(key, 0) == Refusal.QUARANTINED;
+    return admission.quarantine.contains(key);
   }
 
   @Override

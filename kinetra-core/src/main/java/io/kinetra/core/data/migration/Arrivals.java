@@ -107,7 +107,8 @@ public final class Arrivals extends DataComponent {
   /** The names whose last delegated start failed. Their next message stays, to learn the reason. */
   private final ObjectOpenHashSet<ActorKey> failedNames = new ObjectOpenHashSet<>(0);
 
-  private long moveCount;
+  /** The actors that have moved here since the process started. */
+  long moveCount;
 
   public Arrivals(
       DataContext context,
@@ -120,11 +121,6 @@ public final class Arrivals extends DataComponent {
     this.directory = directory;
     this.registrar = registrar;
     this.responder = responder;
-  }
-
-  /** Returns the number of actors that have moved here since the process started. */
-  public long getMoveCount() {
-    return moveCount;
   }
 
   /**

@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,9 +120,11 @@ public final class Departures extends DataComponent {
     return pending.size();
   }
 
-  /** Returns the number of actors that have moved to another node since the process started. */
+  /**
+   * Returns the number of actors that have moved to or from this node since the process started.
+   */
   public long getMoveCount() {
-    return moveCount;
+    return moveCount + arrivals.moveCount;
   }
 
   /**
@@ -288,13 +291,9 @@ public final class Departures extends DataComponent {
 
   public void handleView() {
     View view = cluster.getView();
-    drainingNeighborCount = 0;
-    for (int slot = 0; cluster.isDraining() && slot < view.getSlotCount(); slot++) {
-      boolean isNeighbor =
-          view.isOccupied(slot)
-              && view.getMachineId(slot) == view.getMachineId(cluster.getSelfSlot());
-      drainingNeighborCount += isNeighbor && view.isDraining(slot) ? 1 : 0;
-    }
+    IntPredicate isDrainingNeighbor =
+        slot -> view.isDraining(slot) && cluster.getState().isOnOwnMachine(slot);
+    drainingNeighborCount = cluster.isDraining() ? view.listSlots(isDrainingNeighbor).size() : 0;
     for (Departure departure : active) {
       if (departure.phase == Phase.OFFERED && !hasSameTarget(departure)) {
         departure.phase = Phase.ORPHANED;

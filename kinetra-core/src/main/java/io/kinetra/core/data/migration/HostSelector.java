@@ -6,7 +6,6 @@ import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** Finds the members that can take an actor: those that run its kind and do not drain. */
 public final class HostSelector {
@@ -61,10 +60,6 @@ public final class HostSelector {
       slotsByKindId.clear();
     }
     return slotsByKindId.computeIfAbsent(
-        kindId,
-        unused ->
-            IntStream.range(0, cluster.getView().getSlotCount())
-                .filter(slot -> canHost(slot, kindId))
-                .toArray());
+        kindId, unused -> cluster.getView().listSlots(slot -> canHost(slot, kindId)).toIntArray());
   }
 }

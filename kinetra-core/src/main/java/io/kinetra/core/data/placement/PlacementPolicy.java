@@ -21,16 +21,10 @@ import io.kinetra.core.wire.PlacementMessages.LoadTransfer;
 import io.kinetra.core.wire.PlacementMessages.Proposal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** One node's part of the placement policy: it observes actors, and runs the rules in rounds. */
 public final class PlacementPolicy extends DataComponent implements Drain.Planner {
-  /** The cumulative counters of the node's actors. */
-  public interface Counters {
-    WorkCounters sumWork();
-
-    /** Returns the number of actors that have moved to or from this node. */
-    long getMoveCount();
-  }
 
   private static final long ROUND_NANOS = 250_000_000;
 
@@ -49,7 +43,8 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
 
   private final Registrar<? extends PlacedActor> registrar;
   private final HostSelector hosts;
-  private final Counters counters;
+  private final Departures departures;
+  private final Supplier<WorkCounters> workCounters;
   private final boolean isEnabled;
   private final boolean isTrackingPairs;
   private final PairTracker tracker;
@@ -72,12 +67,13 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
       Registrar<? extends PlacedActor> registrar,
       HostSelector hosts,
       Departures departures,
-      Counters counters,
+      Supplier<WorkCounters> workCounters,
       SeededRandom random) {
     super(context);
     this.registrar = registrar;
     this.hosts = hosts;
-    this.counters = counters;
+    this.departures = departures;
+    this.workCounters = workCounters;
     lastRoundNanos = time.getNowNanos();
     keptUpNanos = lastRoundNanos;
     isEnabled = config.get(PlacementConfig.IS_ENABLED);
@@ -184,7 +180,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     }
     lastRoundNanos = nowNanos;
     int actorCount = registrar.getCount();
-    WorkCounters work = counters.sumWork();
+    WorkCounters work = workCounters.get();
     events.onLoad(nowNanos, work.handlerNanos(), work.handledCount());
     tracker.maintain(nowNanos, actorCount);
     if (!isEnabled) {
@@ -195,8 +191,8 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     moveBudget.refill(nowNanos, actorCount);
     proposalBudget.refill(nowNanos, actorCount);
 
-    if (counters.getMoveCount() != lastMoveCount) {
-      lastMoveCount = counters.getMoveCount();
+    if (departures.getMoveCount() != lastMoveCount) {
+      lastMoveCount = departures.getMoveCount();
       balancer.noteMoves(nowNanos);
     }
     if (!mover.isClusterStable()) {
