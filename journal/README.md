@@ -118,3 +118,4 @@ present.
 | [actor-replay](actor-replay.md) | Actors are recorded and replayed one by one | Yes |
 | [replay-speed](replay-speed.md), [clock-time](clock-time.md) | A replay runs in parallel, and states its clocks' error | Yes |
 | [build](build.md) | The launcher builds into a directory named by a hash | Yes |
+| [design-review](design-review.md) | The core has almost no dead code; only fewer mechanisms would shrink it much | Yes |
