@@ -33,4 +33,4 @@ gateway's metrics got packages of their own.
 ## Open
 
 A much smaller core needs fewer mechanisms. The candidates are the three ways to relay and the three ways to fragment a message; merging them changes the protocol.
-`LinkTable` still has three jobs: the links, their timers and the peers' admit shares. "Router" still means both `routing.Router` and a machine's routers.
+`LinkTable` still has three jobs: the links, their timers and the peers' admit shares. "Router" still means `routing.Router`, `InboundRouter` and a machine's routers.
