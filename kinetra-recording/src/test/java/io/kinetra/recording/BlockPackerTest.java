@@ -113,7 +113,7 @@ class BlockPackerTest {
         encodeDatagram(
             member,
             1,
-            new RenewalAck(VIEW, sentNanos, nowNanos, tallyNanos, tallyNanos, false, 200)));
+            new RenewalAck(VIEW, sentNanos, nowNanos, tallyNanos, tallyNanos, false, 1_200, 200)));
     appendEntry(EntryType.POLL, random.nextInt(16_000), new WireWriter());
     appendEntry(
         EntryType.DEADLINE,

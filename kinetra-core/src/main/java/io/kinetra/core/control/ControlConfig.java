@@ -82,10 +82,6 @@ public record ControlConfig(
         config.get(SEND_RATE));
   }
 
-  public SplitPolicy getSplitPolicy() {
-    return SplitPolicy.of(policy);
-  }
-
   /** Returns for how long an issuer leads after its last contact with a quorum: above a pause. */
   public long getLeaderTimeoutNanos() {
     return 6 * getRenewNanos();
@@ -94,6 +90,14 @@ public record ControlConfig(
   /** Returns the longest round trip of a good path. */
   public long getMaxRoundTripNanos() {
     return evictionTimeoutNanos * 2 / 5;
+  }
+
+  /**
+   * Returns whether a path with this round trip is too slow to connect a side under {@code
+   * available}.
+   */
+  public boolean separatesSides(long roundTripNanos) {
+    return !policy.hasOneHistory() && roundTripNanos > getMaxRoundTripNanos() * 9 / 8;
   }
 
   /** Returns the interval between a member's lease renewals. */

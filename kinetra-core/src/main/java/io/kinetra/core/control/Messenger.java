@@ -40,9 +40,12 @@ public final class Messenger {
     sendBytesPerSecond = config.sendBytesPerSecond();
   }
 
-  /** Sets the header of later datagrams. */
-  public void setIdentity(long newClusterId, int newGeneration) {
+  /** Sets the cluster that this process belongs to or is joining. */
+  public void setClusterId(long newClusterId) {
     clusterId = newClusterId;
+  }
+
+  public void setGeneration(int newGeneration) {
     generation = newGeneration;
   }
 
@@ -60,14 +63,6 @@ public final class Messenger {
       encode(message)
           .forEach(datagram -> transport.send(destination, datagram, 0, datagram.length));
     }
-  }
-
-  /** Sends {@code message} to a cluster that this process is not yet a member of. */
-  public void sendToCluster(long targetClusterId, NodeAddress destination, ControlMessage message) {
-    long ownClusterId = clusterId;
-    clusterId = targetClusterId;
-    send(destination, message);
-    clusterId = ownClusterId;
   }
 
   /** Returns the datagrams of {@code message}. */

@@ -47,6 +47,7 @@ public enum ControlMessageType {
   STATE_REPORT(85, RecoveryMessages.StateReport.class),
   VIEW_REQUEST(86, ViewRequest.class),
   EVIDENCE(87, LeaseMessages.Evidence.class),
+  NOTICE_REQUEST(88, JoinMessages.NoticeRequest.class),
   CONTRACT_REQUEST(100, ContractMessages.ContractRequest.class),
   CONTRACT_PAGE(101, ContractMessages.ContractPage.class);
 

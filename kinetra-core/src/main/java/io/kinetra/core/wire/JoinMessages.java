@@ -21,24 +21,26 @@ public final class JoinMessages {
   /**
    * Describes the sender's view, and what it records about the receiver's address.
    *
-   * @param hasQuorum whether a quorum has just vouched for {@code view}
-   * @param challengeNanos the sender's clock if it asks for a notice that echoes it, or 0
+   * @param contactCount the number of members that answer the leader of {@code view}
+   * @param hasQuorum whether a quorum has just vouched for {@code view}, and the sender can serve
+   *     and reaches its leader
+   * @param echoNanos the time of the {@link NoticeRequest} that this notice answers, or 0
    * @param subjectGeneration the present or last generation at the receiver's address, or 0
    * @param removalViewNumber the view that removed that generation, or 0 if it is a member
-   * @param isPadded true for an echo, so that no member yields to a side whose view it cannot
-   *     download
+   * @param members in such an answer, the sender and a sample of the other members
+   * @param isPadded true in such an answer
    */
   public record ViewNotice(
       ViewRef view,
-      @Encoded(SLOT) int memberCount,
+      @Encoded(SLOT) int contactCount,
       @Encoded(VIEW_NUMBER) int oldestGeneration,
       NodeAddress oldestAddress,
       boolean hasQuorum,
-      @Encoded(TIME) long challengeNanos,
       @Encoded(TIME) long echoNanos,
       @Encoded(FIXED) int configFingerprint,
       @Encoded(VIEW_NUMBER) int subjectGeneration,
       @Encoded(VIEW_NUMBER) int removalViewNumber,
+      List<NodeAddress> members,
       @Encoded(PADDING) boolean isPadded)
       implements ControlMessage {
 
@@ -46,15 +48,30 @@ public final class JoinMessages {
     public boolean containsReceiver(int generation) {
       return subjectGeneration == generation && removalViewNumber == 0;
     }
+
+    /** Orders two sides: by size, and then by their oldest members. */
+    public boolean outranks(ViewNotice other) {
+      if (contactCount != other.contactCount) {
+        return contactCount > other.contactCount;
+      }
+      return oldestGeneration == other.oldestGeneration
+          ? oldestAddress.compareTo(other.oldestAddress) < 0
+          : oldestGeneration < other.oldestGeneration;
+    }
   }
+
+  /** Asks a member for a {@link ViewNotice}. Both have full size, as a view's download does. */
+  public record NoticeRequest(@Encoded(TIME) long sentNanos, @Encoded(PADDING) boolean isPadded)
+      implements ControlMessage {}
 
   /**
    * Asks for admission. A member forwards it to the proposer.
    *
    * @param joinId a random number that the process changes after each membership
    * @param endedJoinId the join id of an earlier process whose lock this one holds, or 0
-   * @param seenViewNumber the highest view of which this process has had a notice, which proves
-   *     that it was alive after that view; 0 in the first request, which only asks for a notice
+   * @param seenChangeNumber one more than the last view that admitted or removed a process at
+   *     {@code address}, according to a notice; 0 in a request that only asks for a notice or a
+   *     welcome
    * @param floorViewNumber a number that the admitting view must exceed
    * @param profile the joiner's profile; empty in a request that only asks for a notice
    * @param needsSlowStart whether the process runs kinds, and is new or was on probation
@@ -68,7 +85,7 @@ public final class JoinMessages {
       @Encoded(FIXED) int joinId,
       @Encoded(FIXED) int endedJoinId,
       @Encoded(FIXED) int configFingerprint,
-      @Encoded(VIEW_NUMBER) int seenViewNumber,
+      @Encoded(VIEW_NUMBER) int seenChangeNumber,
       @Encoded(VIEW_NUMBER) int floorViewNumber,
       MemberProfile profile,
       boolean needsSlowStart,

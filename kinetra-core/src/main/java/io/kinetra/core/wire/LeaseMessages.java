@@ -54,6 +54,8 @@ public final class LeaseMessages {
    * @param quorumNanos when a quorum was last in direct contact with the issuer, or 0
    * @param isYielding whether the issuer is impaired or has just paused, so that another should
    *     lead
+   * @param contactCount the number of members that answer the issuer, on any path; 0 if it is too
+   *     impaired to lead
    */
   public record RenewalAck(
       ViewRef view,
@@ -62,6 +64,7 @@ public final class LeaseMessages {
       @Encoded(TIME) long leaseStartNanos,
       @Encoded(TIME) long quorumNanos,
       boolean isYielding,
+      @Encoded(SLOT) int contactCount,
       @Encoded(VIEW_NUMBER) int settledViewNumber)
       implements Relayable {}
 

@@ -73,9 +73,8 @@ class ControlMessageTest {
         new Golden(new MembershipMessages.SyncRequest(IntList.of(1, 2)), "07 02 0100000002000000"),
         new Golden(new MembershipMessages.SyncReply(List.of(ALIVE)), "08 ac02020300"),
         new Golden(new MembershipMessages.StallReport(), "09"),
-        new Golden(new PathMessages.PathProbe(5, false), "0a 0500"),
-        new Golden(
-            new PathMessages.PathProbeAck(0, List.of(ADDRESS), false), "0b 0001e8b9848080c00200"));
+        new Golden(new PathMessages.PathProbe(5, 3 * UNIT, false), "0a 050300"),
+        new Golden(new PathMessages.PathProbeAck(5, 3 * UNIT, false), "0b 050300"));
   }
 
   private static List<Golden> listLeaseAndConsensusMessages() {
@@ -89,8 +88,8 @@ class ControlMessageTest {
             new LeaseMessages.Renewal(VIEW, UNIT, 2 * UNIT, 3 * UNIT, true, report),
             "41 VIEW 010203010602020401020100"),
         new Golden(
-            new LeaseMessages.RenewalAck(VIEW, UNIT, 2 * UNIT, 3 * UNIT, 4 * UNIT, true, 5),
-            "42 VIEW 010203040105"),
+            new LeaseMessages.RenewalAck(VIEW, UNIT, 2 * UNIT, 3 * UNIT, 4 * UNIT, true, 6, 5),
+            "42 VIEW 01020304010605"),
         new Golden(
             new LeaseMessages.Evidence(VIEW, UNIT, 6, IntList.of(2, 5), IntList.of(9, 0)),
             "57 VIEW 01 0600000000000000 020202 0900"),
@@ -125,8 +124,9 @@ class ControlMessageTest {
     return List.of(
         new Golden(
             new JoinMessages.ViewNotice(
-                VIEW, 1, 2, ADDRESS, true, 3 * UNIT, 4 * UNIT, 5, 6, 7, false),
-            "4d VIEW 0102e8b9848080c00201030405000000060700"),
+                VIEW, 1, 2, ADDRESS, true, 4 * UNIT, 5, 6, 7, List.of(ADDRESS), false),
+            "4d VIEW 0102e8b9848080c0020104050000000607 01e8b9848080c002 00"),
+        new Golden(new JoinMessages.NoticeRequest(3 * UNIT, false), "58 0300"),
         new Golden(
             new JoinMessages.JoinRequest(
                 ADDRESS, "c", 1, 2, 3, 4, 5, 6, 7, profile, true, List.of(9L)),
@@ -190,7 +190,8 @@ class ControlMessageTest {
 
   @Test
   void padsToTheLengthThatEveryPathCarries() {
-    assertThat(encode(new PathMessages.PathProbe(5, true))).hasSize(Transport.BASE_DATAGRAM_LENGTH);
+    assertThat(encode(new PathMessages.PathProbe(5, 0, true)))
+        .hasSize(Transport.BASE_DATAGRAM_LENGTH);
   }
 
   @Test

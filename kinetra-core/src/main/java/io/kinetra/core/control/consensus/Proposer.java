@@ -147,17 +147,23 @@ public final class Proposer {
 
   private void countAnswer(int slot, State stateAtQuorum) {
     broadcast.acknowledge(view.getAddress(slot));
-    answeredSlots.set(slot, !absentSlots.contains(slot));
-    if (Quorums.isQuorum(
-        answeredSlots.cardinality(),
-        answeredSlots.get(view.getOldestSlot()),
-        view.getMemberCount() - absentSlots.size())) {
+    answeredSlots.set(slot);
+    if (isQuorumWithout(IntList.of()) || isQuorumWithout(absentSlots)) {
       state = stateAtQuorum;
       // A decided value is still sent, because further accepts can bring its fence forward.
       if (state == State.PREPARED) {
         broadcast.stop();
       }
     }
+  }
+
+  private boolean isQuorumWithout(IntList slots) {
+    BitSet voters = (BitSet) answeredSlots.clone();
+    slots.forEach(voters::clear);
+    return Quorums.isQuorum(
+        voters.cardinality(),
+        voters.get(view.getOldestSlot()),
+        view.getMemberCount() - slots.size());
   }
 
   /** Returns whether {@code promisedBallot} is this ballot, and yields to a higher one. */

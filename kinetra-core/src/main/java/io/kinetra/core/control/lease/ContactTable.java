@@ -16,6 +16,9 @@ final class ContactTable {
   /** The end of the last contact in which both directions were direct. */
   long[] directNanos = new long[0];
 
+  /** When a renewal last arrived late, or through a relay before any other path. */
+  long[] badPathNanos = new long[0];
+
   /** The end of the last contact, on any path, that entitles the member to a lease. */
   long[] servingNanos = new long[0];
 
@@ -48,6 +51,7 @@ final class ContactTable {
   void enterView(long admissionNanos, View next) {
     int slotCount = next.getSlotCount();
     directNanos = Arrays.copyOf(directNanos, slotCount);
+    badPathNanos = Arrays.copyOf(badPathNanos, slotCount);
     servingNanos = Arrays.copyOf(servingNanos, slotCount);
     leaseStartNanos = Arrays.copyOf(leaseStartNanos, slotCount);
     arrivalNanos = Arrays.copyOf(arrivalNanos, slotCount);
@@ -97,13 +101,24 @@ final class ContactTable {
     if (echoedNanos == 0 || echoedNanos > nowNanos) {
       return;
     }
-    directNanos[slot] = Math.max(directNanos[slot], getContactNanos(nowNanos, renewal));
+    long contactNanos = getContactNanos(nowNanos, renewal);
+    if (config.separatesSides(nowNanos - contactNanos)) {
+      badPathNanos[slot] = nowNanos;
+    } else {
+      directNanos[slot] = Math.max(directNanos[slot], contactNanos);
+    }
     long round = nowNanos / roundNanos;
     long endRound = Math.min(nowNanos, echoedNanos + config.getRenewNanos()) / roundNanos;
     long coveredRounds =
         shift(-1, round - endRound) & ~shift(-1, round - echoedNanos / roundNanos + 1);
     roundMasks[slot] = getEchoedRounds(slot, round) | coveredRounds;
     maskRounds[slot] = round;
+  }
+
+  /** Returns the number of members whose time in {@code nanosBySlot} is recent. */
+  int countRecent(long nowNanos, long[] nanosBySlot) {
+    long limitNanos = Math.max(0, nowNanos - config.getLeaderTimeoutNanos());
+    return view.listSlots(slot -> nanosBySlot[slot] > limitNanos).size();
   }
 
   /** Returns a mask whose bit i is set if {@code slot} has echoed the round {@code round - i}. */

@@ -75,7 +75,9 @@ final class Election {
     }
     for (RemoteIssuer issuer : issuers) {
       int order = getOrder(issuer.slot, issuer.quorumAgeNanos, issuer.isYielding);
-      if (order < bestOrder && nowNanos - issuer.ackDueNanos < renewNanos * 3 / 5) {
+      if (order < bestOrder
+          && issuer.contactCount > 0
+          && nowNanos - issuer.ackDueNanos < renewNanos * 3 / 5) {
         bestSlot = issuer.slot;
         bestOrder = order;
       }

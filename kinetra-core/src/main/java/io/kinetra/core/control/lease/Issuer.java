@@ -43,6 +43,7 @@ final class Issuer {
   private SettlementTracker settlement;
   private long[] vouchedNanos;
   private int voucherCount;
+  private int contactCount;
   private boolean isOwnVouchFrozen;
 
   /** Until when a quorum has vouched in the current view, or 0. */
@@ -133,6 +134,7 @@ final class Issuer {
     if (relaySlot == LeaseSender.DIRECT && renewal.isEchoDirect()) {
       contacts.recordDirectContact(nowNanos, slot, renewal);
     } else if (isNew && relaySlot != LeaseSender.DIRECT) {
+      contacts.badPathNanos[slot] = nowNanos;
       detector.recordRelay(relaySlot);
     }
     long contactNanos = contacts.getContactNanos(nowNanos, renewal);
@@ -156,6 +158,7 @@ final class Issuer {
             leaseStartNanos,
             getQuorumNanos(),
             isYielding(nowNanos),
+            isExcluded(selfSlot) ? 0 : contactCount,
             settlement.getSettledViewNumber(slot)));
   }
 
@@ -171,6 +174,7 @@ final class Issuer {
       contacts.impairments.remove(slot);
     } else {
       contacts.impairments.put(slot, report.impairment());
+      contacts.badPathNanos[slot] = 0;
     }
 
     hasUntalliedRenewals = true;
@@ -201,8 +205,11 @@ final class Issuer {
   }
 
   /** Returns whether this member leaves the role to others: it is impaired or degraded. */
-  private boolean isYielding(long nowNanos) {
-    return isExcluded(selfSlot) || sender.context.membership().isDegraded(nowNanos);
+  boolean isYielding(long nowNanos) {
+    return (config.policy().hasOneHistory()
+            ? isExcluded(selfSlot)
+            : contacts.impairments.containsKey(selfSlot))
+        || sender.context.membership().isDegraded(nowNanos);
   }
 
   /** Returns whether {@code slot} is impaired, and the others can serve without it. */
@@ -213,10 +220,11 @@ final class Issuer {
   /** Returns the start of a lease for a member that was in contact until a time, or 0. */
   private long issueLease(long nowNanos, int slot, long contactNanos) {
 
-    long backedNanos =
-        config
-            .getSplitPolicy()
-            .findBackedNanos(config, nowNanos, getVouchedLeaseStartNanos(), quorumNanos);
+    // Under `available`, an issuer without a quorum backs its side's leases alone.
+    boolean needsVouches =
+        config.policy().hasOneHistory()
+            || (quorumNanos != 0 && nowNanos - quorumNanos < 3 * renewNanos);
+    long backedNanos = needsVouches ? getVouchedLeaseStartNanos() : nowNanos;
     long startNanos =
         isExcluded(slot) || withheldSlots.get(slot) ? 0 : Math.min(backedNanos, contactNanos);
     contacts.leaseStartNanos[slot] = Math.max(contacts.leaseStartNanos[slot], startNanos);
@@ -239,6 +247,11 @@ final class Issuer {
     long previousQuorumNanos = quorumNanos;
     contacts.directNanos[selfSlot] = nowNanos;
     quorumNanos = Math.max(quorumNanos, Quorums.findQuorumValue(view, contacts.directNanos));
+    contactCount = 1 + contacts.countRecent(nowNanos, contacts.arrivalNanos);
+    if (2 * contacts.countRecent(nowNanos, contacts.badPathNanos) >= contactCount) {
+      // Witnesses and ballots need good direct paths, which another member may have.
+      sender.context.membership().markDegraded(nowNanos);
+    }
     excludesImpaired = !contacts.impairments.isEmpty() && canOthersServe(nowNanos);
     long previousNanos = vouchedByQuorumNanos;
     long previousBackedNanos = getVouchedLeaseStartNanos();
@@ -261,7 +274,7 @@ final class Issuer {
       lease.extend(nowNanos, ownStartNanos, view.getNumber());
     }
     if (quorumNanos != 0) {
-      lease.recordQuorum(quorumNanos);
+      lease.recordQuorum(quorumNanos, contactCount);
     }
     long gainNanos =
         Math.max(
@@ -294,8 +307,21 @@ final class Issuer {
         absentSlots.add(slot);
       }
     }
-    return absentSlots.size() < view.getMemberCount()
-        && config.getSplitPolicy().mayLead(Quorums.remainsQuorum(view, absentSlots));
+    // A side needs a majority of the members that answer.
+    int servingCount = view.getMemberCount() - absentSlots.size();
+    long impairedCount =
+        contacts
+            .impairments
+            .keySet()
+            .intStream()
+            .filter(
+                slot ->
+                    slot == selfSlot
+                        || nowNanos - contacts.arrivalNanos[slot] < config.getLeaderTimeoutNanos())
+            .count();
+    return config.policy().hasOneHistory()
+        ? Quorums.remainsQuorum(view, absentSlots)
+        : servingCount > impairedCount;
   }
 
   private void pollWaitingMembers(long nowNanos) {

@@ -13,6 +13,7 @@ public final class Lease {
   private final ControlConfig config;
   private long startNanos = Durations.DISTANT_PAST;
   private long quorumNanos = Durations.DISTANT_PAST;
+  private int contactCount;
   private int viewNumber;
   private int settledViewNumber;
 
@@ -33,6 +34,18 @@ public final class Lease {
   /** Returns whether a quorum was in contact with an issuer within three renewal intervals. */
   public boolean hasFreshQuorum(long nowNanos) {
     return nowNanos - quorumNanos < 3 * config.getRenewNanos();
+  }
+
+  /**
+   * Returns whether no quorum has been in contact for longer than a pause or a slow path explains.
+   */
+  public boolean hasLostQuorum(long nowNanos) {
+    return nowNanos - quorumNanos > config.getLeaderTimeoutNanos();
+  }
+
+  /** Returns how many members answered the issuer that last had a quorum. */
+  public int getContactCount() {
+    return contactCount;
   }
 
   public int getSettledViewNumber() {
@@ -61,8 +74,11 @@ public final class Lease {
     }
   }
 
-  void recordQuorum(long nanos) {
-    quorumNanos = Math.max(quorumNanos, nanos);
+  void recordQuorum(long nanos, int newContactCount) {
+    if (nanos >= quorumNanos) {
+      quorumNanos = nanos;
+      contactCount = newContactCount;
+    }
   }
 
   void recordSettledView(int number) {

@@ -108,6 +108,25 @@ public final class LeaseManager {
     return issuer != null && issuer.hasReported(slot);
   }
 
+  /** Returns the size of the largest side whose issuer is in {@code slots} and answers, or 0. */
+  public int findLargestSideSize(long nowNanos, IntList slots) {
+    return renewer.getIssuers().stream()
+        .filter(
+            remote ->
+                slots.contains(remote.slot)
+                    && nowNanos - remote.ackDueNanos < 2 * config.getRenewNanos())
+        .mapToInt(remote -> remote.contactCount)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns whether this member can pass a join request on, which no relay does for it. */
+  public boolean reachesLeaderDirectly() {
+    return renewer.getIssuers().stream()
+        .noneMatch(
+            remote -> remote.slot == getLeaderSlot() && remote.relaySlot != LeaseSender.DIRECT);
+  }
+
   /** Returns when this member installed the current view. */
   public long getViewStartNanos() {
     return viewStartNanos;
@@ -315,7 +334,10 @@ public final class LeaseManager {
             ? Durations.NEVER
             : Renewer.getQuorumAgeNanos(config, nowNanos, issuer.getQuorumNanos());
     boolean isImpaired = issuer != null && issuer.isExcluded(selfSlot);
-    boolean isYielding = isImpaired || sender.context.membership().isDegraded(nowNanos);
+    boolean isYielding =
+        issuer == null
+            ? sender.context.membership().isDegraded(nowNanos)
+            : issuer.isYielding(nowNanos);
     int leaderSlot =
         election.selectLeader(
             nowNanos, renewer.getIssuers(), ownNanos, isYielding, getLeaderSlot());
@@ -325,7 +347,7 @@ public final class LeaseManager {
     }
     if (leaderSlot == selfSlot
         && !isImpaired
-        && config.getSplitPolicy().mayLead(hasQuorum(nowNanos))) {
+        && (hasQuorum(nowNanos) || !config.policy().hasOneHistory())) {
       detector = getIssuer(nowNanos).detector;
       election.endCandidacy();
       return;

@@ -24,6 +24,7 @@ final class RemoteIssuer {
   /** When the next ack is expected. */
   long ackDueNanos = Durations.DISTANT_PAST;
 
+  int contactCount;
   boolean isYielding;
   boolean isAwaitingAck;
   long roundTripNanos;

@@ -92,8 +92,15 @@ final class Renewer {
     boolean isTimely = nowNanos - ack.echoNanos() <= config.getMaxRoundTripNanos();
     issuer.relaySlot = isDirect && isTimely ? LeaseSender.DIRECT : issuer.relaySlot;
     issuer.quorumAgeNanos = getQuorumAgeNanos(config, ack.issuerNanos(), ack.quorumNanos());
-    issuer.ackDueNanos = nowNanos + renewNanos;
+    // A distant issuer would otherwise seem to fail after each ack, and the role would never
+    // settle.
+    issuer.ackDueNanos =
+        nowNanos
+            + (config.separatesSides(nowNanos - ack.echoNanos())
+                ? config.getLeaderTimeoutNanos()
+                : renewNanos);
     issuer.isYielding = ack.isYielding();
+    issuer.contactCount = ack.contactCount();
     issuer.isAwaitingAck = false;
     // A pause of either end must not pass for a slow path.
     issuer.roundTripNanos = Math.min(nowNanos - ack.echoNanos(), renewNanos / 2);
@@ -102,7 +109,7 @@ final class Renewer {
       lease.extend(nowNanos, convertToLocal(ack, ack.leaseStartNanos()), ack.view().number());
     }
     if (ack.quorumNanos() != 0) {
-      lease.recordQuorum(convertToLocal(ack, ack.quorumNanos()));
+      lease.recordQuorum(convertToLocal(ack, ack.quorumNanos()), ack.contactCount());
     }
     lease.recordSettledView(isCurrent ? Math.min(ack.settledViewNumber(), ack.view().number()) : 0);
     if (slot == getLeaderSlot() && isCurrent) {

@@ -51,7 +51,6 @@ public final class SilenceDetector {
   /** The latest round from which a quorum has echoed enough rounds, or 0. */
   private long witnessedRound;
 
-  private int unwitnessedRoundCount;
   private boolean hasSilentMembers;
   private IntList longMissingSlots = IntList.of();
 
@@ -131,11 +130,15 @@ public final class SilenceDetector {
     View view = sender.getView();
     int[] echoCounts = new int[2 * ROUNDS_PER_TIMEOUT];
     long witnessedRounds = 0;
+    long oldestMask = getEchoedRounds(view.getOldestSlot());
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
       long mask = view.isOccupied(slot) ? getEchoedRounds(slot) : 0;
       for (int age = 0; age < echoCounts.length; age++) {
         echoCounts[age] += (int) (mask >>> age & 1);
-        witnessedRounds |= 2 * echoCounts[age] > view.getMemberCount() ? 1L << age : 0;
+        witnessedRounds |=
+            Quorums.isQuorum(echoCounts[age], (oldestMask >>> age & 1) != 0, view.getMemberCount())
+                ? 1L << age
+                : 0;
       }
     }
     // A contact that this leader never had may have been just before its first round.
@@ -183,12 +186,6 @@ public final class SilenceDetector {
       boolean isRecent = round - witnessedRound <= 3 * ROUNDS_PER_TIMEOUT;
       witnessedRound = Math.max(findWitnessedRound(), isRecent ? witnessedRound : 0);
       hasSilentMembers = !listSlotsMissing(witnessedRound).isEmpty();
-      unwitnessedRoundCount =
-          witnessedRound == 0 && !longMissingSlots.isEmpty() ? unwitnessedRoundCount + 1 : 0;
-      if (unwitnessedRoundCount > ROUNDS_PER_TIMEOUT * 3 / 2) {
-        // This leader's quorum is too lossy to witness anything, and another's may not be.
-        sender.context.membership().markDegraded(nowNanos);
-      }
       sendPolls(nowNanos);
     }
     polls.poll(nowNanos);
@@ -237,8 +234,11 @@ public final class SilenceDetector {
     for (int slot = 0; slot < firstRounds.length; slot++) {
       firstRounds[slot] = findFirstRound(getEchoedRounds(slot));
     }
-    IntList absentSlots = config.getSplitPolicy().listAbsentSlots(view, listSlotsMissing(round));
-    return Quorums.findQuorumValue(view, firstRounds, absentSlots);
+    long quorumRound = Quorums.findQuorumValue(view, firstRounds);
+    return config.policy().hasOneHistory()
+        ? quorumRound
+        : Math.max(
+            quorumRound, Quorums.findQuorumValue(view, firstRounds, listSlotsMissing(round)));
   }
 
   /**
@@ -279,6 +279,10 @@ public final class SilenceDetector {
       }
     }
 
+    // A bare quorum waits for its last witness, so none is left to renew in its own time.
+    if (!hasSilentMembers && 3 * longMissingSlots.size() > sender.getView().getMemberCount()) {
+      overdueSlots = sender.getView().listSlots(sender::isPeer);
+    }
     IntList lastChanceSlots = new IntArrayList(longMissingSlots);
     lastChanceSlots.removeAll(contacts.impairments.keySet());
     polls.sendRound(nowNanos, overdueSlots, relayedSlots, lastChanceSlots, relaySlots);

@@ -69,9 +69,9 @@ final class ChangeQueue {
   }
 
   /**
-   * Returns whether {@code request} may change {@code view}. Its sender must have been alive after
-   * the latest change at its address. A delayed request of an earlier process fails that test, and
-   * a duplicate from the admitted process is recognized by its join id.
+   * Returns whether {@code request} may change {@code view}. It must name the latest change at its
+   * address. A delayed request of an earlier process, or one that was meant for another side, fails
+   * that test, and a duplicate from the admitted process is recognized by its join id.
    */
   static boolean isAdmissible(View view, JoinRequest request) {
     if (request.address().isNone()
@@ -81,13 +81,10 @@ final class ChangeQueue {
       return false;
     }
     int slot = view.findLastSlot(request.address());
-    if (slot < 0) {
-      return request.seenViewNumber() > 0;
-    }
-    return view.isOccupied(slot)
-        ? request.seenViewNumber() >= view.getGeneration(slot)
-            && request.joinId() != view.getJoinId(slot)
-        : request.seenViewNumber() >= view.getRemovalViewNumber(slot);
+    int changeNumber =
+        slot < 0 ? 0 : Math.max(view.getLastGeneration(slot), view.getRemovalViewNumber(slot));
+    return request.seenChangeNumber() == changeNumber + 1
+        && !(view.isOccupied(slot) && request.joinId() == view.getJoinId(slot));
   }
 
   /** Drops the requests that {@code newView} has granted, and those that are not being repeated. */
@@ -114,9 +111,7 @@ final class ChangeQueue {
   /** Queues an admissible request. */
   void addJoin(long nowNanos, JoinRequest request, boolean hasClusterFormed) {
     PendingJoin previous = joins.get(request.address());
-    if (previous == null
-        ? joins.size() < View.MAX_SLOT_COUNT
-        : previous.request().seenViewNumber() <= request.seenViewNumber()) {
+    if (previous != null || joins.size() < View.MAX_SLOT_COUNT) {
       boolean isColderThanMembers = hasClusterFormed || view.findLastSlot(request.address()) >= 0;
       joins.put(
           request.address(),

@@ -9,8 +9,6 @@ import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.control.recovery.Bootstrap;
 import io.kinetra.core.control.recovery.ClusterMemory;
-import io.kinetra.core.control.recovery.ContractExchange;
-import io.kinetra.core.control.recovery.StateStore;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.Contract;
@@ -70,12 +68,8 @@ public final class ControlLoop implements Loop {
             identity.createRandom(RANDOM_STREAM_LABEL),
             events);
 
-    memory =
-        new ClusterMemory(
-            context.identity(),
-            new StateStore(context, hint, output),
-            new ContractExchange(context));
-    readiness = new Readiness(nowNanos, context, config, memory);
+    memory = new ClusterMemory(context, hint, output);
+    readiness = new Readiness(nowNanos, context, config);
     lifecycle = new Lifecycle(nowNanos, context, memory, readiness, output);
     bootstrap = new Bootstrap(nowNanos, context, memory, lifecycle);
     router = new InboundRouter(context, memory, readiness, lifecycle, bootstrap);

@@ -8,6 +8,7 @@ import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.Bootstrap;
 import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.control.recovery.Joiner;
 import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -180,7 +181,7 @@ final class InboundRouter {
     if (message instanceof ContractMessages.ContractRequest request) {
       memory.getContracts().handleRequest(source, request);
     } else if (message instanceof ContractMessages.ContractPage page) {
-      memory.getContracts().handlePage(nowNanos, memory.getClusterId(), source, page);
+      memory.getContracts().handlePage(nowNanos, source, page);
     } else if (lifecycle.getSession() != null) {
       lifecycle.getSession().handleAnonymousMessage(nowNanos, source, message);
     } else if (lifecycle.getJoiner() != null) {
@@ -206,7 +207,6 @@ final class InboundRouter {
   private void routeToJoiner(
       long nowNanos, NodeAddress source, ControlMessage message, Joiner joiner) {
     if (message instanceof ViewNotice notice) {
-      bootstrap.handleNotice(nowNanos, notice);
       joiner.handleNotice(nowNanos, source, notice);
     } else if (message instanceof Welcome welcome) {
       joiner.handleWelcome(nowNanos, source, welcome);

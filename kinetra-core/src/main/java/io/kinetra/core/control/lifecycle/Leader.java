@@ -2,7 +2,7 @@ package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.control.SplitPolicy;
+import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.core.control.consensus.Acceptor;
 import io.kinetra.core.control.consensus.Proposer;
 import io.kinetra.core.control.lease.LeaseManager;
@@ -41,7 +41,7 @@ final class Leader implements LeaseManager.ReportListener {
 
   private final ControlContext context;
   private final int selfSlot;
-  private final SplitPolicy policy;
+  private final OwnershipPolicy policy;
   private final LeaseManager leases;
   private final SilenceDetector detector;
   private final ChangeQueue changes;
@@ -52,6 +52,10 @@ final class Leader implements LeaseManager.ReportListener {
   private @Nullable Proposer proposer;
   private IntList absentSlots = new IntArrayList();
   private long stalledAcceptorNanos = Durations.NEVER;
+
+  /** Under {@code available}, until when an eviction that is due waits for a quorum. */
+  private long quorumDeadlineNanos = Durations.NEVER;
+
   private long backoffUntilNanos;
   private int preemptionCount;
 
@@ -72,7 +76,7 @@ final class Leader implements LeaseManager.ReportListener {
     this.acceptor = acceptor;
     this.leases = leases;
     this.detector = detector;
-    policy = context.config().getSplitPolicy();
+    policy = context.config().policy();
     changes = new ChangeQueue(view, selfSlot);
   }
 
@@ -82,6 +86,7 @@ final class Leader implements LeaseManager.ReportListener {
     acceptor = newAcceptor;
     canSettle = true;
     proposer = null;
+    absentSlots = IntList.of();
     stalledAcceptorNanos = Durations.NEVER;
     backoffUntilNanos = 0;
     preemptionCount = 0;
@@ -105,7 +110,9 @@ final class Leader implements LeaseManager.ReportListener {
   void handleJoinRequest(long nowNanos, JoinRequest request, boolean hasClusterFormed) {
     // In a crash loop, each view would otherwise contain a process that is too late to complete it.
     int lastSlot = view.findLastSlot(request.address());
+    // A process with a higher number has not crashed, but has been on another side since.
     if (lastSlot >= 0
+        && request.floorViewNumber() <= view.getNumber()
         && view.getLastGeneration(lastSlot) > leases.getLease().getSettledViewNumber()) {
       return;
     }
@@ -123,7 +130,11 @@ final class Leader implements LeaseManager.ReportListener {
   /** Advances the ballot, and returns its value once that is decided. */
   @Nullable ViewDelta poll(long nowNanos, int settledViewNumber) {
 
-    if (proposer != null && isObsolete(proposer)) {
+    quorumDeadlineNanos =
+        policy.hasOneHistory() || detector.listSilentSlots().isEmpty()
+            ? Durations.NEVER
+            : Math.min(quorumDeadlineNanos, nowNanos + context.config().getMaxRoundTripNanos());
+    if (proposer != null && isObsolete(nowNanos, proposer)) {
       preemptionCount += proposer.getState() == Proposer.State.PREEMPTED ? 1 : 0;
       abandonBallot(nowNanos);
     }
@@ -170,21 +181,30 @@ final class Leader implements LeaseManager.ReportListener {
   }
 
   /** A ballot of a side without a quorum must be replaced when that side changes. */
-  private boolean isObsolete(Proposer ballot) {
+  private boolean isObsolete(long nowNanos, Proposer ballot) {
     return switch (ballot.getState()) {
       case PREEMPTED -> true;
       case DECIDED -> false;
-      default -> !absentSlots.equals(listAbsentSlots());
+      default -> !absentSlots.equals(listAbsentSlots(nowNanos));
     };
   }
 
-  /** Returns the silent members if this side decides without them and without a quorum. */
-  private IntList listAbsentSlots() {
-    return policy.listAbsentSlots(view, detector.listSilentSlots());
+  /**
+   * Returns the silent members if a majority of the others decides without them. A side also does
+   * so if the others are a quorum only with members that answer late or rarely.
+   */
+  private IntList listAbsentSlots(long nowNanos) {
+    IntList silentSlots = detector.listSilentSlots();
+    boolean needsQuorum =
+        policy.hasOneHistory()
+            || (absentSlots.isEmpty()
+                && nowNanos < quorumDeadlineNanos
+                && !policy.isFork(view, silentSlots));
+    return needsQuorum ? IntList.of() : silentSlots;
   }
 
   private long getBallotDueNanos(long nowNanos, int settledViewNumber) {
-    if (!leases.hasQuorum(nowNanos) && listAbsentSlots().isEmpty()) {
+    if (!leases.hasQuorum(nowNanos) && listAbsentSlots(nowNanos).isEmpty()) {
       return Durations.NEVER;
     }
     long dueNanos = isEvictionNear() ? nowNanos : getChangeDueNanos(nowNanos, settledViewNumber);
@@ -195,7 +215,7 @@ final class Leader implements LeaseManager.ReportListener {
   /** A ballot's first phase then overlaps the last rounds, which matters if acceptors pause. */
   private boolean isEvictionNear() {
     IntList slots = detector.getLongMissingSlots();
-    return !slots.isEmpty() && policy.listAbsentSlots(view, slots).isEmpty();
+    return !slots.isEmpty() && !policy.isFork(view, slots);
   }
 
   private long getChangeDueNanos(long nowNanos, int settledViewNumber) {
@@ -219,7 +239,7 @@ final class Leader implements LeaseManager.ReportListener {
   }
 
   private void startBallot(long nowNanos) {
-    absentSlots = listAbsentSlots();
+    absentSlots = listAbsentSlots(nowNanos);
     leases.startBallot();
     proposer = new Proposer(nowNanos, context.messenger(), view, selfSlot, acceptor, absentSlots);
 
@@ -235,7 +255,9 @@ final class Leader implements LeaseManager.ReportListener {
 
   private void chooseValue(long nowNanos, Proposer ballot) {
     ViewDelta adopted = ballot.getValue();
-    if (adopted != null && !policy.mustAdopt(view, adopted, absentSlots)) {
+    // The sides of a split decide independently, so neither completes the other's proposal.
+    if (adopted != null
+        && (policy.isFork(view, absentSlots) || policy.isFork(view, adopted.evictedSlots()))) {
       ballot.discardValue();
     }
     deadlineNanos = Durations.NEVER;
@@ -253,7 +275,7 @@ final class Leader implements LeaseManager.ReportListener {
     }
     boolean isNeeded =
         (changes.isRequested(delta) || stalledAcceptorNanos != Durations.NEVER)
-            && !isObsolete(ballot);
+            && !isObsolete(nowNanos, ballot);
     if (ballot.getValue() != null || (isNeeded && delta.number() <= View.MAX_NUMBER)) {
       ballot.propose(nowNanos, delta);
     } else {

@@ -4,6 +4,7 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.control.recovery.Joiner;
 import io.kinetra.core.control.recovery.RecoveryHost;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
@@ -188,8 +189,8 @@ final class Lifecycle implements RecoveryHost {
     if (session != null && session.hasEnded()) {
       NodeAddress informer = session.getInformer();
       restartJoining(nowNanos);
-      if (joiner != null && !informer.isNone()) {
-        joiner.preferContact(nowNanos, informer);
+      if (joiner != null) {
+        joiner.suggestContact(informer);
       }
     }
   }
@@ -220,12 +221,12 @@ final class Lifecycle implements RecoveryHost {
 
   private void endSession(long nowNanos, MemberSession ended) {
     session = null;
-    readiness.leaveView(nowNanos);
+    readiness.leaveView();
     View view = ended.getView();
     // Under `available`, this node's own view numbers say nothing about the side that it rejoins.
     int lowerBound = Math.max(view.getNumber() + 1, ended.getRemovalViewNumber());
     memory.recordDeparture(
-        ended.getGeneration(), context.config().getSplitPolicy().hasOneHistory() ? lowerBound : 0);
+        ended.getGeneration(), context.config().policy().hasOneHistory() ? lowerBound : 0);
     ObjectSet<NodeAddress> leftAddresses = new ObjectOpenHashSet<>();
     if (ended.getIntent() == Intent.LEAVE) {
       leftAddresses.add(context.selfAddress());
@@ -238,7 +239,7 @@ final class Lifecycle implements RecoveryHost {
             view.withoutMember(view.findSlot(context.selfAddress())),
             -1,
             leftAddresses);
-    context.messenger().setIdentity(memory.getClusterId(), 0);
+    context.messenger().setGeneration(0);
     publisher.publishNonMember();
   }
 }

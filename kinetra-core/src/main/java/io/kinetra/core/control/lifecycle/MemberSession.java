@@ -3,8 +3,6 @@ package io.kinetra.core.control.lifecycle;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.OwnershipPolicy;
-import io.kinetra.core.control.SplitPolicy;
-import io.kinetra.core.control.SplitPolicy.Reaction;
 import io.kinetra.core.control.consensus.Acceptor;
 import io.kinetra.core.control.consensus.FanOutTree;
 import io.kinetra.core.control.consensus.Learner;
@@ -12,6 +10,7 @@ import io.kinetra.core.control.consensus.Proposer;
 import io.kinetra.core.control.lease.Lease;
 import io.kinetra.core.control.lease.LeaseManager;
 import io.kinetra.core.control.lease.SilenceDetector;
+import io.kinetra.core.control.readiness.EntryTest;
 import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.event.Impairment;
@@ -29,6 +28,7 @@ import io.kinetra.core.wire.ConsensusMessages.Prepare;
 import io.kinetra.core.wire.ConsensusMessages.Promise;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.JoinMessages.JoinRequest;
+import io.kinetra.core.wire.JoinMessages.NoticeRequest;
 import io.kinetra.core.wire.JoinMessages.SnapshotRequest;
 import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import io.kinetra.core.wire.Report;
@@ -55,7 +55,7 @@ final class MemberSession {
   private final int selfSlot;
   private final Lease lease;
   private final LeaseManager leases;
-  private final SplitPolicy policy;
+  private final OwnershipPolicy policy;
   private final Learner learner;
   private final NoticeSender notices;
   private final Readiness readiness;
@@ -65,7 +65,11 @@ final class MemberSession {
   private @Nullable Leader leader;
   private long lastRolePollNanos;
   private long leaderNanos;
-  private long longPauseEndNanos = Durations.DISTANT_PAST;
+  private long earliestForkNanos;
+
+  /** A side that does not work has until then to recover, before this member leaves it. */
+  private long mergeNanos;
+
   private ViewCompletion completion = Report.INITIAL.completion();
   private int requestedShardStep;
 
@@ -73,6 +77,7 @@ final class MemberSession {
   private long formationEndNanos;
 
   private Intent intent = Intent.STAY;
+  private boolean hasForked;
   private boolean hasEnded;
   private int removalViewNumber;
   private NodeAddress informer = NodeAddress.NONE;
@@ -93,13 +98,13 @@ final class MemberSession {
     formationEndNanos = nowNanos + FORMATION_NANOS;
     selfSlot = getView().findSlot(context.selfAddress());
     acceptor = new Acceptor(getView(), memory.getStore());
-    policy = context.config().getSplitPolicy();
+    policy = context.config().policy();
     leases = new LeaseManager(nowNanos, context, history, selfSlot);
     lease = leases.getLease();
     learner = new Learner(context, history);
-    notices = new NoticeSender(context, history, lease, memory);
+    notices = new NoticeSender(context, history, leases, readiness, memory);
     admissions = new AdmissionService(context, history, notices, selfSlot);
-    context.messenger().setIdentity(memory.getClusterId(), getView().getNumber());
+    context.messenger().setGeneration(getView().getNumber());
     announceView(nowNanos, new ObjectOpenHashSet<>());
   }
 
@@ -178,6 +183,8 @@ final class MemberSession {
       handleDecision(nowNanos, source, decision);
     } else if (message instanceof ViewNotice notice) {
       handleNotice(nowNanos, source, notice);
+    } else if (message instanceof NoticeRequest request) {
+      notices.answer(nowNanos, source, request);
     } else if (message instanceof JoinRequest request) {
       handleJoinRequest(nowNanos, source, request);
     } else if (message instanceof ViewRequest request && leader != null) {
@@ -191,7 +198,7 @@ final class MemberSession {
 
   private void handleDecision(long nowNanos, NodeAddress source, Decision decision) {
     ViewDelta delta = learner.learn(nowNanos, source, decision, acceptor.getAcceptedValue());
-    if (delta != null) {
+    if (delta != null && mayInstall(nowNanos, source, delta)) {
       long remainingNanos =
           Math.min(decision.fenceRemainingNanos(), 2 * context.config().leaseNanos());
       install(
@@ -205,33 +212,78 @@ final class MemberSession {
     }
   }
 
+  /** A member that connects two sides stays with the larger one, which would otherwise evict it. */
+  private boolean mayInstall(long nowNanos, NodeAddress source, ViewDelta delta) {
+    if (!policy.isFork(getView(), delta.evictedSlots())) {
+      return true;
+    }
+    int otherSideSize = leases.findLargestSideSize(nowNanos, delta.evictedSlots());
+    return otherSideSize == 0
+        ? mayFollow(nowNanos, source)
+        : otherSideSize <= getView().getMemberCount() - delta.evictedSlots().size();
+  }
+
   private void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
+    learner.noteNewerView(nowNanos, source, notice.view().number());
+    if (policy.hasOneHistory()) {
+      if (!notice.containsReceiver(getGeneration())
+          && notice.view().number() > getView().getNumber()) {
+        informer = source;
+        end(
+            nowNanos,
+            notice.subjectGeneration() == getGeneration() ? notice.removalViewNumber() : 0);
+      }
+    } else if (mustYield(nowNanos, source, notice)) {
+      boolean unused = readiness.getEntryTest().handleNotice(nowNanos, source, notice);
+    } else {
+      notices.answerIfHigher(nowNanos, source, notice);
+    }
+  }
+
+  /**
+   * Returns whether {@code notice} describes another side that works, and into which this member
+   * must merge: one that outranks its own, or any if its own does not work.
+   */
+  private boolean mustYield(long nowNanos, NodeAddress source, ViewNotice notice) {
+    boolean containsSender = getView().findSlot(source) >= 0;
+    // This side never counts fewer members than its own notices do, so at most one side yields.
+    int size = containsSender ? lease.getContactCount() : getView().getMemberCount();
+    boolean isOutranked = notices.isOutrankedBy(nowNanos, notice, size);
     if (notice.containsReceiver(getGeneration())) {
-      learner.noteNewerView(nowNanos, source, notice.view().number());
+      // That view lags, unless this side has forked from it.
+      return notice.hasQuorum() && hasForked && !containsSender && isOutranked;
     }
-    // A member that has slept through its eviction obeys it, unless it finds a quorum in time.
-    long awakeNanos = nowNanos - longPauseEndNanos;
-    boolean obeysRemoval =
-        !hasQuorum(nowNanos)
-            && awakeNanos > 2 * context.config().getRenewNanos()
-            && awakeNanos < context.config().leaseNanos()
-            && leases.getViewStartNanos() < longPauseEndNanos + context.config().getRenewNanos();
-    Reaction reaction =
-        (obeysRemoval ? SplitPolicy.of(OwnershipPolicy.EXCLUSIVE) : policy)
-            .judgeNotice(
-                nowNanos,
-                history,
-                selfSlot,
-                getView().findSlot(source),
-                lease.hasFreshQuorum(nowNanos),
-                notice);
-    if (reaction == Reaction.REJOIN) {
-      informer = source;
-      end(nowNanos, notice.subjectGeneration() == getGeneration() ? notice.removalViewNumber() : 0);
-    } else if (reaction != Reaction.IGNORE) {
-      notices.sendChallenge(
-          nowNanos, source, reaction == Reaction.CHALLENGE ? nowNanos : 0, notice.challengeNanos());
+    // A member of this view may merely lag behind this node's admission.
+    boolean isOtherSide =
+        !history.contains(notice.view())
+            && (!containsSender || notice.view().number() > getGeneration());
+    return notice.hasQuorum() && isOtherSide && (isOutranked || !isWorking(nowNanos));
+  }
+
+  private boolean isWorking(long nowNanos) {
+    return !lease.hasLostQuorum(nowNanos) && readiness.getImpairment() == Impairment.NONE;
+  }
+
+  /** A member keeps serving its own side until the other one would admit it. */
+  private void mergeIfAdmissible(long nowNanos) {
+    EntryTest test = readiness.getEntryTest();
+    ViewNotice notice = test.getAnswer();
+    if (notice == null
+        || !readiness.mayJoin(nowNanos)
+        || !mustYield(nowNanos, test.getContact(), notice)) {
+      mergeNanos = nowNanos + 3 * context.config().getRenewNanos();
+    } else if (isWorking(nowNanos) || nowNanos >= mergeNanos) {
+      informer = test.getContact();
+      end(nowNanos, 0);
     }
+  }
+
+  /**
+   * Returns whether this member takes part in a side's ballot or decision that comes from {@code
+   * source}. A node with few links would otherwise take its neighbours away from a working quorum.
+   */
+  private boolean mayFollow(long nowNanos, NodeAddress source) {
+    return policy.hasOneHistory() || source.equals(getLeaderAddress()) || !hasQuorum(nowNanos);
   }
 
   private void handleJoinRequest(long nowNanos, NodeAddress source, JoinRequest request) {
@@ -279,6 +331,8 @@ final class MemberSession {
                 || nowNanos >= lease.getExpiryNanos());
     if (needsNoView || (learner.hasFailed() && policy.hasOneHistory())) {
       end(nowNanos, 0);
+    } else {
+      mergeIfAdmissible(nowNanos);
     }
     if (!hasEnded) {
       publisher.publishChanges(nowNanos, history, selfSlot, lease);
@@ -295,11 +349,7 @@ final class MemberSession {
       long nowNanos, int slot, NodeAddress source, ViewMessage message) {
     Proposer proposer = leader == null ? null : leader.getProposer();
     if (message instanceof Prepare prepare) {
-      // Where ballots need no quorum, a nearly deaf member would take the few that it hears away
-      // from a working leader.
-      if (context.config().getSplitPolicy().hasOneHistory()
-          || slot == leases.getLeaderSlot()
-          || !lease.hasFreshQuorum(nowNanos)) {
+      if (mayFollow(nowNanos, source)) {
         context.send(source, acceptor.handlePrepare(nowNanos, prepare));
       }
     } else if (message instanceof Accept accept) {
@@ -348,8 +398,7 @@ final class MemberSession {
     if (nowNanos - lastRolePollNanos
         > evictionTimeoutNanos + 2 * context.config().getRenewNanos()) {
       leader = null;
-      longPauseEndNanos = nowNanos;
-      notices.withholdQuorumUntil(nowNanos + 2 * evictionTimeoutNanos);
+      earliestForkNanos = nowNanos + 2 * evictionTimeoutNanos;
     }
     lastRolePollNanos = nowNanos;
   }
@@ -363,7 +412,8 @@ final class MemberSession {
     updateReport();
     leases.poll(nowNanos);
     SilenceDetector detector = leases.getDetector();
-    if (detector != null) {
+    // A member that has slept through a split first looks for the side that kept running.
+    if (detector != null && (leases.hasQuorum(nowNanos) || nowNanos >= earliestForkNanos)) {
       leaderNanos = nowNanos;
       leader =
           leader == null
@@ -412,7 +462,8 @@ final class MemberSession {
     View previous = getView();
     View view = delta.applyTo(previous);
     if (view.getGeneration(selfSlot) != getGeneration()) {
-      if (policy.isRemovalBinding(previous, delta, selfSlot)) {
+      // A side without a quorum cannot evict the members of the other side.
+      if (delta.leftSlots().contains(selfSlot) || !policy.isFork(previous, delta.evictedSlots())) {
         memory.getStore().recordRemoval(previous.getRef(), delta);
         end(nowNanos, view.getNumber());
       }
@@ -426,6 +477,7 @@ final class MemberSession {
       formationEndNanos = nowNanos + FORMATION_NANOS;
     }
 
+    hasForked |= policy.isFork(previous, delta.evictedSlots());
     history.append(delta, new FencedView(view, fenceNanos));
     acceptor = new Acceptor(view, memory.getStore());
 
@@ -456,8 +508,9 @@ final class MemberSession {
   }
 
   private void end(long nowNanos, int viewNumber) {
-    // A member that was serving until now has not failed: it leaves, or merges into another side.
-    if (!hasQuorum(nowNanos) || readiness.getImpairment() != Impairment.NONE) {
+    // A member that leaves, or that merges into another side, has not failed.
+    if ((!hasQuorum(nowNanos) || readiness.getImpairment() != Impairment.NONE)
+        && !readiness.mayJoin(nowNanos)) {
       readiness.recordEviction(
           Math.min(nowNanos, Math.max(lease.getExpiryNanos(), leases.getViewStartNanos())));
     }

@@ -3,12 +3,17 @@ package io.kinetra.core.control.lifecycle;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.lease.Lease;
+import io.kinetra.core.control.lease.LeaseManager;
+import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.ClusterMemory;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
+import io.kinetra.core.wire.JoinMessages.NoticeRequest;
 import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import it.unimi.dsi.fastutil.objects.ObjectList;
+import java.util.List;
 
 /** Describes this member's view to nodes outside it, and keeps looking for lost ones. */
 final class NoticeSender {
@@ -23,34 +28,52 @@ final class NoticeSender {
 
   private final ControlContext context;
   private final ViewHistory history;
+  private final LeaseManager leases;
   private final Lease lease;
+  private final Readiness readiness;
   private final ClusterMemory memory;
   private long nextInvitationNanos;
   private long nextSweepNanos;
-  private long quorumWithheldUntilNanos;
   private int remainingSliceCount;
   private int lostCursor;
   private int seedCursor;
 
-  NoticeSender(ControlContext context, ViewHistory history, Lease lease, ClusterMemory memory) {
+  NoticeSender(
+      ControlContext context,
+      ViewHistory history,
+      LeaseManager leases,
+      Readiness readiness,
+      ClusterMemory memory) {
+    this.readiness = readiness;
     this.context = context;
     this.history = history;
-    this.lease = lease;
+    this.leases = leases;
+    lease = leases.getLease();
     this.memory = memory;
   }
 
   void send(long nowNanos, NodeAddress address) {
-    sendChallenge(nowNanos, address, 0, 0);
+    context.send(address, createNotice(nowNanos, address, lease.getContactCount(), 0));
   }
 
-  /** Sends a notice that challenges {@code address}, answers its challenge, or both. */
-  void sendChallenge(long nowNanos, NodeAddress address, long challengeNanos, long echoNanos) {
-    context.send(address, createNotice(nowNanos, address, challengeNanos, echoNanos));
+  void answer(long nowNanos, NodeAddress source, NoticeRequest request) {
+    context.send(
+        source, createNotice(nowNanos, source, lease.getContactCount(), request.sentNanos()));
   }
 
-  /** Claims no quorum in notices before {@code endNanos}, so no other side yields to this one. */
-  void withholdQuorumUntil(long endNanos) {
-    quorumWithheldUntilNanos = endNanos;
+  /**
+   * Returns whether {@code notice} outranks this member's side, if that has {@code size} members.
+   */
+  boolean isOutrankedBy(long nowNanos, ViewNotice notice, int size) {
+    return notice.outranks(createNotice(nowNanos, context.selfAddress(), size, 0));
+  }
+
+  /** Makes this side known to a lower one. */
+  void answerIfHigher(long nowNanos, NodeAddress source, ViewNotice notice) {
+    ViewNotice own = createNotice(nowNanos, source, lease.getContactCount(), 0);
+    if (notice.hasQuorum() && own.outranks(notice)) {
+      context.send(source, own);
+    }
   }
 
   /** Sends a notice to the next evicted address and the next absent seed, twice a second. */
@@ -96,22 +119,23 @@ final class NoticeSender {
     }
   }
 
-  private ViewNotice createNotice(
-      long nowNanos, NodeAddress address, long challengeNanos, long echoNanos) {
+  private ViewNotice createNotice(long nowNanos, NodeAddress address, int size, long echoNanos) {
     View view = history.getView();
     int slot = view.findLastSlot(address);
     int oldestSlot = view.getOldestSlot();
     return new ViewNotice(
         view.getRef(),
-        view.getMemberCount(),
+        size,
         view.getGeneration(oldestSlot),
         view.getAddress(oldestSlot),
-        nowNanos >= quorumWithheldUntilNanos && lease.hasFreshQuorum(nowNanos),
-        challengeNanos,
+        lease.hasFreshQuorum(nowNanos)
+            && readiness.getImpairment() == Impairment.NONE
+            && leases.reachesLeaderDirectly(),
         echoNanos,
         context.config().getFingerprint(),
         slot < 0 ? 0 : view.getLastGeneration(slot),
         slot < 0 ? 0 : view.getRemovalViewNumber(slot),
+        echoNanos == 0 ? List.of() : readiness.drawSample(),
         /* isPadded= */ echoNanos != 0);
   }
 }

@@ -5,6 +5,7 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.membership.MembershipConfig;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.PathMessages.PathProbe;
+import io.kinetra.core.wire.PathMessages.PathProbeAck;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 
@@ -70,8 +71,10 @@ final class Census {
     deadlineNanos = Durations.NEVER;
   }
 
-  void handleAck(NodeAddress peer) {
-    if (pingedPeers.contains(peer) && answeredPeers.add(peer)) {
+  void handleAck(NodeAddress peer, PathProbeAck ack) {
+    if (ack.number() == PathProbe.CENSUS_NUMBER
+        && pingedPeers.contains(peer)
+        && answeredPeers.add(peer)) {
       // A lead of two standard deviations is unlikely for a node that reaches less than half.
       int lead = 2 * answeredPeers.size() - pingedPeers.size();
       boolean isSampleGood =
@@ -114,7 +117,7 @@ final class Census {
       pingedPeers.add(peer);
       if (!answeredPeers.contains(peer)) {
         pingCount++;
-        peers.send(peer, new PathProbe(PathProbe.CENSUS_NUMBER, isPadded && !isLarge));
+        peers.send(peer, new PathProbe(PathProbe.CENSUS_NUMBER, nowNanos, isPadded && !isLarge));
       }
     }
   }

@@ -40,23 +40,27 @@ final class PathTest {
   private record Trial(long startNanos, int ackMask) {}
 
   private final PeerCycle peers;
+  private final boolean isMember;
   private final long checkPeriodNanos;
   private final long roundNanos;
   private final long tickNanos;
   private final long timeoutNanos;
   private final Int2ObjectLinkedOpenHashMap<Trial> trials = new Int2ObjectLinkedOpenHashMap<>(2);
-  private int passCredit = JOINER_CREDIT;
 
   /** There is no evidence against a new process, so its first pass suffices. */
   private FailureSum sum = new FailureSum(JOINER_LIMIT, 1);
 
-  private int trialNumber = PathProbe.CENSUS_NUMBER;
+  /** Odd for a member and even for a joiner, because a member that merges runs both tests. */
+  private int trialNumber;
+
   private long lastTrialNanos = Durations.DISTANT_PAST;
   private long lastPassNanos;
   private long deadlineNanos;
   private boolean isFullSizeLost;
 
-  PathTest(Config config, PeerCycle peers) {
+  PathTest(Config config, PeerCycle peers, boolean isMember) {
+    this.isMember = isMember;
+    trialNumber = isMember ? 1 : 0;
     this.peers = peers;
     checkPeriodNanos = config.get(MembershipConfig.PATH_CHECK_PERIOD);
     roundNanos = config.get(MembershipConfig.PROBE_PERIOD);
@@ -65,8 +69,7 @@ final class PathTest {
   }
 
   /** Starts over. A member passes until it is shown to fail, and a joiner the other way round. */
-  void start(long nowNanos, boolean isMember, SeededRandom random) {
-    passCredit = isMember ? MEMBER_CREDIT : JOINER_CREDIT;
+  void start(long nowNanos, SeededRandom random) {
     sum = isMember ? new FailureSum(MEMBER_LIMIT, 0) : new FailureSum(JOINER_LIMIT, JOINER_LIMIT);
     trials.clear();
     deadlineNanos = nowNanos + (isMember ? random.nextLong(checkPeriodNanos) : 0);
@@ -74,10 +77,6 @@ final class PathTest {
 
   boolean isFailing() {
     return sum.isFailing();
-  }
-
-  long getLastPassNanos() {
-    return lastPassNanos;
   }
 
   /** Returns whether the last answered trial lacks the answer to its full-size probe. */
@@ -90,9 +89,18 @@ final class PathTest {
     deadlineNanos = Math.min(deadlineNanos, lastTrialNanos + roundNanos);
   }
 
+  boolean isTimely(long nowNanos, PathProbeAck ack) {
+    return nowNanos - ack.echoNanos() <= timeoutNanos;
+  }
+
   void handleAck(long nowNanos, PathProbeAck ack) {
+    if (peers.countPeers() == 0
+        || ack.number() == PathProbe.CENSUS_NUMBER
+        || ack.number() % 2 != trialNumber % 2) {
+      return;
+    }
     Trial trial = trials.get(ack.number());
-    if (trial == null || nowNanos - trial.startNanos() > timeoutNanos) {
+    if (trial == null || !isTimely(nowNanos, ack)) {
       // A link repairs a loss within a round trip, but a delay holds up its whole stream.
       sum.add(ack.isPadded() ? 1 : 0);
     } else if (trial.ackMask() != BOTH_ACKS) {
@@ -100,7 +108,7 @@ final class PathTest {
       trials.put(ack.number(), new Trial(trial.startNanos(), ackMask));
       isFullSizeLost = ackMask == 1;
       lastPassNanos = ackMask == BOTH_ACKS ? nowNanos : lastPassNanos;
-      sum.add(ackMask == BOTH_ACKS ? -passCredit : 0);
+      sum.add(ackMask == BOTH_ACKS ? -(isMember ? MEMBER_CREDIT : JOINER_CREDIT) : 0);
     }
     scheduleTrials(nowNanos);
   }
@@ -115,10 +123,10 @@ final class PathTest {
         count--) {
       NodeAddress peer = peers.takePeer();
       sum.add(1);
-      trialNumber = Math.max(PathProbe.CENSUS_NUMBER + 1, trialNumber + 1);
+      trialNumber = trialNumber % (1 << 30) + 2;
       trials.put(trialNumber, new Trial(nowNanos, 0));
-      peers.send(peer, new PathProbe(trialNumber, /* isPadded= */ true));
-      peers.send(peer, new PathProbe(trialNumber, /* isPadded= */ false));
+      peers.send(peer, new PathProbe(trialNumber, nowNanos, /* isPadded= */ true));
+      peers.send(peer, new PathProbe(trialNumber, nowNanos, /* isPadded= */ false));
     }
     lastTrialNanos = nowNanos;
     scheduleTrials(nowNanos);

@@ -2,13 +2,13 @@ package io.kinetra.core.control.readiness;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.membership.SlotCycle;
-import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.ControlMessage;
 import it.unimi.dsi.fastutil.objects.ObjectSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -19,19 +19,20 @@ final class PeerCycle {
   private static final int MAX_SAMPLE_SIZE = 32;
 
   private final ControlContext context;
-  private final ClusterMemory memory;
   private final SlotCycle order;
 
   /** Under {@code available}, former members may still serve, and so count in a census. */
   private final boolean countsFormerMembers;
 
+  /** The slots that have answered since their last trial. Only these former members get one. */
+  private final BitSet answeredSlots = new BitSet();
+
   private View view = View.EMPTY;
   private List<NodeAddress> sample = List.of();
 
-  PeerCycle(ControlContext context, ClusterMemory memory) {
+  PeerCycle(ControlContext context) {
     this.context = context;
-    this.memory = memory;
-    countsFormerMembers = !context.config().getSplitPolicy().hasOneHistory();
+    countsFormerMembers = !context.config().policy().hasOneHistory();
     order = new SlotCycle(context.random());
   }
 
@@ -43,6 +44,12 @@ final class PeerCycle {
 
   void setSample(List<NodeAddress> members) {
     sample = members.stream().filter(member -> !member.equals(context.selfAddress())).toList();
+  }
+
+  void recordAnswer(NodeAddress peer) {
+    if (countsFormerMembers && view.findLastSlot(peer) >= 0) {
+      answeredSlots.set(view.findLastSlot(peer));
+    }
   }
 
   boolean isMember() {
@@ -79,11 +86,20 @@ final class PeerCycle {
   }
 
   private NodeAddress takePeer(boolean includesFormerMembers) {
-    while (isMember()) {
+    for (int drawCount = 0; isMember(); drawCount++) {
       int slot = order.takeSlot(view.getSlotCount());
       NodeAddress address =
-          includesFormerMembers ? view.getLastAddress(slot) : view.getAddress(slot);
-      if (!address.isNone() && !address.equals(context.selfAddress())) {
+          includesFormerMembers || answeredSlots.get(slot)
+              ? view.getLastAddress(slot)
+              : view.getAddress(slot);
+      answeredSlots.set(slot, includesFormerMembers && answeredSlots.get(slot));
+      // A side need not reach a majority of its view, so its trials skip dead members if they can.
+      boolean isSkipped =
+          countsFormerMembers
+              && !includesFormerMembers
+              && drawCount < view.getSlotCount()
+              && context.membership().getTable().getDeadSlots().contains(slot);
+      if (!isSkipped && !address.isNone() && !address.equals(context.selfAddress())) {
         return address;
       }
     }
@@ -100,6 +116,6 @@ final class PeerCycle {
   }
 
   void send(NodeAddress peer, ControlMessage message) {
-    context.messenger().sendToCluster(memory.getClusterId(), peer, message);
+    context.send(peer, message);
   }
 }

@@ -6,7 +6,6 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.membership.LocalHealth;
 import io.kinetra.core.control.membership.LocalHealth.Symptom;
-import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
@@ -36,17 +35,15 @@ public final class Readiness {
   /** A node that fails again within this time of its return has not recovered. */
   private static final long RELAPSE_NANOS = 30 * Durations.SECOND;
 
-  private static final long SAMPLE_INTERVAL_NANOS = 500 * Durations.MILLISECOND;
-
   private final ControlContext context;
   private final PeerCycle peers;
   private final PathTest paths;
   private final Census census;
+  private final EntryTest entryTest;
   private final FailureSum stall;
   private final long stallReportNanos;
   private Impairment impairment = Impairment.NONE;
   private long lastPollNanos;
-  private long lastSampleNanos = Durations.DISTANT_PAST;
 
   /** The running time that is left until the next report no longer counts as consecutive. */
   private long streakTimeoutNanos;
@@ -62,19 +59,18 @@ public final class Readiness {
   private boolean hasFailedBefore;
   private long relapseEndNanos = Durations.DISTANT_PAST;
 
-  /** When the entry test begins: at the end of the last membership, or of its probation. */
-  private long entryNanos;
+  private long probationEndNanos = Durations.DISTANT_PAST;
 
-  public Readiness(long nowNanos, ControlContext context, Config config, ClusterMemory memory) {
+  public Readiness(long nowNanos, ControlContext context, Config config) {
     this.context = context;
-    peers = new PeerCycle(context, memory);
-    paths = new PathTest(config, peers);
+    peers = new PeerCycle(context);
+    entryTest = new EntryTest(context, config);
+    paths = new PathTest(config, peers, /* isMember= */ true);
     census = new Census(config, peers);
     long stuckNanos = config.get(ControlConfig.STUCK_TIMEOUT);
     stall = new FailureSum(stuckNanos, 0);
     stallReportNanos =
         Math.max(stuckNanos / 2, stuckNanos - context.config().evictionTimeoutNanos());
-    entryNanos = nowNanos;
     lastPollNanos = nowNanos;
   }
 
@@ -85,22 +81,21 @@ public final class Readiness {
     return impairment;
   }
 
-  /** Returns for how long this joiner's paths have failed the entry test, or at most 0. */
-  public long getPathFailureNanos(long nowNanos) {
-    return paths.isFailing() || census.isFailing() ? nowNanos - entryNanos : 0;
+  public EntryTest getEntryTest() {
+    return entryTest;
   }
 
-  /** Returns whether this joiner has a good path to at least one member. */
-  public boolean hasPassedTrial() {
-    return paths.getLastPassNanos() > entryNanos;
+  /** Returns whether this node must not join any view yet, whatever its paths. */
+  public boolean isOnProbation(long nowNanos) {
+    return isStuck() || nowNanos < probationEndNanos;
   }
 
   public boolean isStuck() {
     return stall.isFailing();
   }
 
-  public boolean mayJoin() {
-    return !stall.isFailing() && !paths.isFailing() && !census.isFailing();
+  public boolean mayJoin(long nowNanos) {
+    return !isOnProbation(nowNanos) && entryTest.hasPassed();
   }
 
   /** Returns whether this joiner is new or was on probation, and so may not bear its full load. */
@@ -120,11 +115,14 @@ public final class Readiness {
   /** Follows this member into {@code view}. */
   public void enterView(long nowNanos, View view) {
     if (!peers.isMember()) {
+      entryTest.restart(nowNanos);
       needsSlowStart = false;
       relapseEndNanos = hasFailedBefore ? nowNanos + RELAPSE_NANOS : Durations.DISTANT_PAST;
     }
-    if (!peers.isMember() || view.getMemberCount() == 1) {
-      paths.start(nowNanos, /* isMember= */ true, context.random());
+    // A verdict on the paths says little once half of the peers are new.
+    int joinerCount = view.listSlots(slot -> view.getGeneration(slot) == view.getNumber()).size();
+    if (!peers.isMember() || 2 * joinerCount >= view.getMemberCount() - 1) {
+      paths.start(nowNanos, context.random());
       census.finish(/* hasFailed= */ false);
     }
     peers.setView(view);
@@ -139,31 +137,20 @@ public final class Readiness {
   public void recordEviction(long leaseEndNanos) {
     boolean wasStarved = lastStarvedNanos > leaseEndNanos - context.config().leaseNanos();
     if (wasStarved || leaseEndNanos < relapseEndNanos) {
-      entryNanos = leaseEndNanos + PROBATION_NANOS;
+      probationEndNanos = leaseEndNanos + PROBATION_NANOS;
       needsSlowStart = true;
     }
     hasFailedBefore = true;
   }
 
-  /** Ends the membership; the entry test begins with {@link #testViewOf}. */
-  public void leaveView(long nowNanos) {
-    entryNanos = Math.max(entryNanos, nowNanos);
-    lastSampleNanos = Durations.DISTANT_PAST;
+  public void leaveView() {
     peers.setView(View.EMPTY);
-    paths.start(nowNanos, /* isMember= */ false, context.random());
-    census.finish(/* hasFailed= */ true);
+    census.finish(/* hasFailed= */ false);
   }
 
-  /** Returns when a member last answered this joiner at full size. A deaf one only invites. */
-  public long getLastAnswerNanos() {
-    return lastSampleNanos;
-  }
-
-  /** Makes this joiner test its paths to the view of {@code member}, once its probation is over. */
-  public void testViewOf(long nowNanos, NodeAddress member) {
-    if (nowNanos - lastSampleNanos > SAMPLE_INTERVAL_NANOS) {
-      peers.send(member, new PathProbe(PathProbe.SAMPLE_NUMBER, /* isPadded= */ true));
-    }
+  /** Returns this member and some of its peers, for another node's entry test. */
+  public List<NodeAddress> drawSample() {
+    return peers.drawSample();
   }
 
   /**
@@ -171,18 +158,14 @@ public final class Readiness {
    */
   public boolean tryHandle(long nowNanos, NodeAddress source, ControlMessage message) {
     if (message instanceof PathProbe probe) {
-      List<NodeAddress> members =
-          probe.number() == PathProbe.SAMPLE_NUMBER ? peers.drawSample() : List.of();
-      peers.send(source, new PathProbeAck(probe.number(), members, probe.isPadded()));
-    } else if (!(message instanceof PathProbeAck ack)) {
-      return false;
-    } else if (ack.number() == PathProbe.CENSUS_NUMBER) {
-      census.handleAck(source);
-    } else if (ack.members().isEmpty()) {
+      peers.send(source, new PathProbeAck(probe.number(), probe.sentNanos(), probe.isPadded()));
+    } else if (message instanceof PathProbeAck ack) {
+      peers.recordAnswer(source);
+      census.handleAck(source, ack);
       paths.handleAck(nowNanos, ack);
+      entryTest.handleAck(nowNanos, source, ack);
     } else {
-      lastSampleNanos = nowNanos;
-      peers.setSample(nowNanos >= entryNanos ? ack.members() : List.of());
+      return false;
     }
     return true;
   }
@@ -203,18 +186,14 @@ public final class Readiness {
       streakTimeoutNanos += isPauseExcused ? 0 : 2 * PROGRESS_NANOS;
       isPauseExcused = true;
     }
-    if (!peers.isMember()
-        && peers.countPeers() > 0
-        && nowNanos - lastSampleNanos > context.config().evictionTimeoutNanos()) {
-      // The tested view has gone, and the result says nothing about the next one.
-      leaveView(nowNanos);
-    }
+    entryTest.poll(nowNanos, isOnProbation(nowNanos));
     boolean hasLoss = health.takeSymptom(Symptom.LOSS);
     if (hasLoss || wasPaused) {
       paths.requestCheck();
     }
-    if (peers.isMember() && !hasQuorum) {
-      census.finish(census.isFailing());
+    if (!hasQuorum) {
+      // Under `available` a side decides without a quorum, and so must not ask its members for one.
+      census.finish(census.isFailing() && context.config().policy().hasOneHistory());
     } else if (hasLoss || census.isFailing()) {
       census.start(nowNanos);
     }
@@ -252,12 +231,11 @@ public final class Readiness {
     if (stall.getValue() > stallReportNanos || isUnproven) {
       return Impairment.LATE_DATA_LOOP;
     }
-    if (!peers.isMember() || mayJoin()) {
+    if (peers.countPeers() == 0 || !(paths.isFailing() || census.isFailing())) {
       return Impairment.NONE;
     }
     // The older of two members is a quorum by itself, so a bad path counts against the other.
-    if (context.config().getSplitPolicy().hasOneHistory()
-        && peers.formsQuorumWith(ObjectSet.of())) {
+    if (context.config().policy().hasOneHistory() && peers.formsQuorumWith(ObjectSet.of())) {
       return Impairment.NONE;
     }
     return paths.isFailing() ? Impairment.PATHS : Impairment.REACH;

@@ -5,7 +5,6 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.ControlMessage;
-import io.kinetra.core.wire.JoinMessages.ViewNotice;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
@@ -27,7 +26,6 @@ public final class Bootstrap {
   private final CoordinatorElection election;
   private final Initializer initializer;
   private final RecoveryCoordinator coordinator;
-  private int noticedMemberCount = Integer.MAX_VALUE;
 
   public Bootstrap(long nowNanos, ControlContext context, ClusterMemory memory, RecoveryHost host) {
     this.context = context;
@@ -46,17 +44,6 @@ public final class Bootstrap {
 
   public void recover(long nowNanos, int floorViewNumber) {
     coordinator.recover(nowNanos, floorViewNumber);
-  }
-
-  /** Handles a notice of this process's cluster. */
-  public void handleNotice(long nowNanos, ViewNotice notice) {
-    noticedMemberCount = notice.memberCount();
-    JoinAttempt joiner = host.getJoiner();
-    if (notice.hasQuorum()
-        && joiner != null
-        && joiner.getSilenceNanos(nowNanos) < SIDE_TIMEOUT_NANOS / 2) {
-      election.recordServingMember(nowNanos);
-    }
   }
 
   public boolean isSealed(long nowNanos) {
@@ -102,40 +89,37 @@ public final class Bootstrap {
     return true;
   }
 
-  /** A member of an earlier view may know no member of this one, and would block a recovery. */
+  /** A process with an earlier view may know no member of this one. */
   private void notifyIfLagging(long nowNanos, NodeAddress source, PeerInfo peer) {
     ClusterState state = host.getState();
-    if (!state.isLeased(nowNanos)
-        && peer.clusterId() == state.clusterId()
-        && peer.viewNumber() < state.view().getNumber()) {
+    if (peer.clusterId() == state.clusterId() && peer.viewNumber() < state.view().getNumber()) {
       host.sendNotice(nowNanos, source);
     }
   }
 
   /**
-   * Under {@code available}, the processes that reach no member continue without the others. So do
-   * those that outnumber a view to which they have no good path; with one, they join it.
+   * Under {@code available}, a process that finds no view to join founds a side of one. The
+   * coordinator goes first, so that the others usually join its side and need no merge. A lone
+   * process that members answer keeps waiting, because its own paths are the likely fault.
    */
-  private boolean mayFoundSide(long nowNanos) {
-    JoinAttempt joiner = host.getJoiner();
-    if (joiner == null || !context.config().getSplitPolicy().mayLead(/* hasQuorum= */ false)) {
-      return false;
-    }
-    if (joiner.getPathFailureNanos(nowNanos) > SIDE_TIMEOUT_NANOS
-        && election.countPeers() + 1 >= noticedMemberCount
-        && !joiner.tryWaiveEntryTest()
-        && election.countPeers() >= noticedMemberCount) {
-      election.recordServingMember(Durations.DISTANT_PAST);
-      return true;
-    }
+  private boolean mayFoundSide(long nowNanos, Joiner joiner) {
     long timeoutNanos =
-        selector.hasHeardOtherCluster() ? ClusterSelector.SWITCH_TIMEOUT_NANOS : SIDE_TIMEOUT_NANOS;
-    return joiner.getSilenceNanos(nowNanos) > timeoutNanos;
+        (selector.hasHeardOtherCluster()
+                ? ClusterSelector.SWITCH_TIMEOUT_NANOS
+                : SIDE_TIMEOUT_NANOS)
+            + (election.isCoordinator() ? 0 : StateQuery.TIMEOUT_NANOS);
+    return !context.config().policy().hasOneHistory()
+        && (election.hasPeers() || !joiner.hasContact())
+        && joiner.getIsolationNanos(nowNanos) > timeoutNanos;
   }
 
   public void poll(long nowNanos) {
     initializer.poll(nowNanos);
-    coordinator.poll(nowNanos, mayFoundSide(nowNanos));
+    Joiner joiner = host.getJoiner();
+    if (joiner != null && mayFoundSide(nowNanos, joiner)) {
+      coordinator.foundSide(nowNanos, joiner);
+    }
+    coordinator.poll(nowNanos);
     selector.poll(nowNanos);
   }
 

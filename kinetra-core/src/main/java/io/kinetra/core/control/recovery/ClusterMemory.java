@@ -1,7 +1,7 @@
 package io.kinetra.core.control.recovery;
 
+import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.core.model.NodeIdentity;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectList;
@@ -9,7 +9,7 @@ import java.util.List;
 
 /** What a process knows about its cluster, across its generations. */
 public final class ClusterMemory {
-  private final NodeAddress selfAddress;
+  private final ControlContext context;
   private final StateStore store;
   private final ContractExchange contracts;
   private ObjectList<NodeAddress> seeds = new ObjectArrayList<>();
@@ -18,19 +18,20 @@ public final class ClusterMemory {
   private int previousGeneration;
   private int evictionViewNumber;
 
-  public ClusterMemory(NodeIdentity identity, StateStore store, ContractExchange contracts) {
-    this.contracts = contracts;
-    selfAddress = identity.address();
-    this.store = store;
-    clusterId = store.getClusterId();
-    setSeeds(identity.seeds());
+  /** Starts from {@code hint}, the last value passed to {@code writer} or an empty array. */
+  public ClusterMemory(ControlContext context, byte[] hint, HintWriter writer) {
+    this.context = context;
+    store = new StateStore(context, hint, writer);
+    contracts = new ContractExchange(context);
+    setClusterId(store.getClusterId());
+    setSeeds(context.identity().seeds());
   }
 
-  /** Returns the part that outlives the process. */
   public ContractExchange getContracts() {
     return contracts;
   }
 
+  /** Returns the part that outlives the process. */
   public StateStore getStore() {
     return store;
   }
@@ -38,7 +39,7 @@ public final class ClusterMemory {
   public void setSeeds(List<NodeAddress> addresses) {
     hasResolvedSeeds = !addresses.isEmpty();
     seeds = new ObjectArrayList<>(new ObjectLinkedOpenHashSet<>(addresses));
-    seeds.remove(selfAddress);
+    seeds.remove(context.selfAddress());
   }
 
   /** Returns the seeds other than this node. */
@@ -58,6 +59,7 @@ public final class ClusterMemory {
 
   void setClusterId(long newClusterId) {
     clusterId = newClusterId;
+    context.messenger().setClusterId(newClusterId);
   }
 
   public int getEvictionViewNumber() {

@@ -158,7 +158,7 @@ final class ClusterSelector {
       }
     }
     boolean hasStoredCluster = memory.getStore().getClusterId() != 0;
-    JoinAttempt joiner = host.getJoiner();
+    Joiner joiner = host.getJoiner();
     blocker = Blocker.NONE;
     if (seedsByCluster.size() > 1) {
       blocker =

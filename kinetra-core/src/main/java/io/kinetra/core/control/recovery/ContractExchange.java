@@ -72,7 +72,7 @@ public final class ContractExchange {
   }
 
   /** Compares a page and asks for the next. The next join request recovers from a loss. */
-  public void handlePage(long nowNanos, long clusterId, NodeAddress source, ContractPage page) {
+  public void handlePage(long nowNanos, NodeAddress source, ContractPage page) {
     if (!page.contracts().isEmpty() && page.firstIndex() != verifiedCounts.get(page.digest())) {
       return;
     }
@@ -89,7 +89,7 @@ public final class ContractExchange {
     }
     int verifiedCount = verifiedCounts.get(page.digest());
     if (verifiedCount < page.totalCount()) {
-      context.messenger().sendToCluster(clusterId, source, new ContractRequest(verifiedCount));
+      context.send(source, new ContractRequest(verifiedCount));
     } else if (!verifiedDigests.contains(page.digest())) {
       verifiedDigests.add(page.digest());
     }

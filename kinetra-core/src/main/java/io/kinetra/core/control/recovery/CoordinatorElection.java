@@ -52,8 +52,12 @@ final class CoordinatorElection {
     return memberIds;
   }
 
-  int countPeers() {
-    return peers.size();
+  boolean hasPeers() {
+    return !peers.isEmpty();
+  }
+
+  boolean isCoordinator() {
+    return coordinator.isNone();
   }
 
   Blocker getBlocker(long nowNanos) {
@@ -93,7 +97,7 @@ final class CoordinatorElection {
     }
     activeWireVersion = Math.max(activeWireVersion, reply.sender().wireVersion());
     if (reply.isLeased()) {
-      recordServingMember(nowNanos);
+      leaseHeardNanos = nowNanos;
       return;
     }
     handlePeer(nowNanos, source, reply.sender());
@@ -109,11 +113,6 @@ final class CoordinatorElection {
     }
   }
 
-  /** Records that a member has a quorum, so that nothing needs a recovery. */
-  void recordServingMember(long nowNanos) {
-    leaseHeardNanos = nowNanos;
-  }
-
   /** Forgets everything; the next {@link #poll} starts over. */
   void stop() {
     if (nextAnnouncementNanos != Durations.NEVER || !peers.isEmpty()) {
@@ -125,12 +124,8 @@ final class CoordinatorElection {
     }
   }
 
-  /**
-   * Returns whether this node is the coordinator, and a recovery may start.
-   *
-   * @param mayOmitMembers whether it may start although {@code condition} does not hold
-   */
-  boolean poll(long nowNanos, RecoveryCondition condition, boolean mayOmitMembers) {
+  /** Returns whether this node is the coordinator, and a recovery may start. */
+  boolean poll(long nowNanos, RecoveryCondition condition) {
     if (nextAnnouncementNanos == Durations.NEVER) {
       // Most processes obtain a lease before their first announcement.
       nextAnnouncementNanos = nowNanos + INTERVAL_NANOS + context.random().nextLong(INTERVAL_NANOS);
@@ -158,7 +153,7 @@ final class CoordinatorElection {
     }
     blocker = condition.findBlocker(listMemberIds());
     blocker.addresses().forEach(this::announce);
-    return mayOmitMembers || blocker.reason() == Blocker.Reason.NONE;
+    return blocker.reason() == Blocker.Reason.NONE;
   }
 
   long getNextDeadlineNanos() {

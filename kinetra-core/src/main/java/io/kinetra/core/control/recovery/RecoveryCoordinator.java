@@ -80,18 +80,30 @@ final class RecoveryCoordinator {
     }
   }
 
-  /**
-   * Advances the election and the current step.
-   *
-   * @param mayOmitMembers whether the policy lets the responders continue as a side of their own
-   */
-  void poll(long nowNanos, boolean mayOmitMembers) {
+  /** Continues as a side of one. With an empty disk, a member must show that the cluster exists. */
+  void foundSide(long nowNanos, Joiner joiner) {
+    StateStore store = memory.getStore();
+    boolean canFound =
+        (store.getClusterId() != 0 || joiner.hasContact())
+            && election.getBlocker(nowNanos).reason() != Blocker.Reason.WIRE_VERSION;
+    if (query == null && canFound) {
+      floorViewNumber = Math.max(floorViewNumber, joiner.getSeenViewNumber());
+      isCommanded = false;
+      isForced = true;
+      startStep(nowNanos, responder.createRequest(Purpose.INSPECT, 0, List.of()), List.of());
+    }
+  }
+
+  /** Advances the election and the current step. */
+  void poll(long nowNanos) {
     boolean isIdle = !host.isActive() || host.getState().isLeased(nowNanos);
+    boolean isElected = false;
     if (isIdle || memory.getClusterId() == 0) {
       election.stop();
+    } else if (election.poll(nowNanos, condition)) {
+      Joiner joiner = host.getJoiner();
+      isElected = joiner == null || !joiner.hasServingContact();
     }
-    boolean isElected =
-        !isIdle && memory.getClusterId() != 0 && election.poll(nowNanos, condition, mayOmitMembers);
     if (isIdle || responder.isPromisedToOther(nowNanos, context.selfAddress())) {
       query = null;
       previousQuery = null;
@@ -100,7 +112,7 @@ final class RecoveryCoordinator {
     }
     if (query == null && (isElected || nowNanos >= retryNanos)) {
       isCommanded = retryNanos != Durations.NEVER && nowNanos < commandEndNanos;
-      isForced = isCommanded || mayOmitMembers;
+      isForced = isCommanded;
       retryNanos = isCommanded ? nowNanos + RETRY_NANOS : Durations.NEVER;
       if (isElected || (isCommanded && memory.getClusterId() != 0)) {
         startStep(
@@ -150,7 +162,9 @@ final class RecoveryCoordinator {
     unusedSealNumber = isSeal && ended.isContended() ? 0 : unusedSealNumber;
     if (ended.isContended()
         || (isSeal ? !ended.isComplete() : isQuorumPossible(reports.values()))
-        || !(isForced ? knowsCluster(reports.values()) : includesEveryMember(reports))) {
+        || !(isForced
+            ? !isCommanded || knowsCluster(reports.values())
+            : includesEveryMember(reports))) {
       return;
     }
     if (previousQuery != null && hasSameMemberships(previousQuery.getReports(), reports)) {

@@ -16,7 +16,7 @@ public interface RecoveryHost {
   boolean isActive();
 
   /** Returns null unless this process is joining. */
-  @Nullable JoinAttempt getJoiner();
+  @Nullable Joiner getJoiner();
 
   /** Ends the present generation or join attempt for good, and begins a new attempt. */
   void restartJoining(long nowNanos);

@@ -76,7 +76,7 @@ final class StateResponder {
     }
     if (request.purpose() == Purpose.INSPECT) {
       // A joiner that is about to vote may restore the quorum, so the recovery waits.
-      JoinAttempt joiner = host.getJoiner();
+      Joiner joiner = host.getJoiner();
       boolean isAdmitted = joiner != null && joiner.isAdmitted(nowNanos);
       return createReport(
           nowNanos, request, isAdmitted || (isSealed(nowNanos) && !founder.equals(source)));
@@ -123,7 +123,7 @@ final class StateResponder {
       sealedJoinId = getJoinId();
     }
     promiseEndNanos = nowNanos + PROMISE_NANOS;
-    JoinAttempt joiner = host.getJoiner();
+    Joiner joiner = host.getJoiner();
     if (joiner != null && !source.equals(context.selfAddress())) {
       joiner.suggestContact(source);
     }
@@ -137,7 +137,7 @@ final class StateResponder {
   }
 
   private int getJoinId() {
-    JoinAttempt joiner = host.getJoiner();
+    Joiner joiner = host.getJoiner();
     return joiner == null ? 0 : joiner.getJoinId();
   }
 

@@ -1,2 +1,2 @@
-/** What a process stores about its cluster, and how it selects, founds or recovers one. */
+/** What a process stores about its cluster, and how it selects, joins, founds or recovers one. */
 package io.kinetra.core.control.recovery;

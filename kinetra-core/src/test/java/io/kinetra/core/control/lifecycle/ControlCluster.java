@@ -74,7 +74,7 @@ final class ControlCluster {
     this.seed = seed;
     this.config = config;
     random = new SeededRandom(seed);
-    monitor = new SafetyMonitor(seed, !ControlConfig.from(config).getSplitPolicy().hasOneHistory());
+    monitor = new SafetyMonitor(seed, !ControlConfig.from(config).policy().hasOneHistory());
     processes = new ControlProcess[nodeCount];
 
     seeds =

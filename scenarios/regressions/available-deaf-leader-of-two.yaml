@@ -1,4 +1,4 @@
-# S7: name=session-0 did not answer node=0 (unavailable); all 1208 calls since time_ns=22135534081 had failed although a quorum had been well connected, with no new fault since time_ns=22132184134
+# A nearly deaf leader must not evict its only peer, whose paths it has made bad.
 version: 1
 name: small
 seed: 8701504622

@@ -1,4 +1,4 @@
-# S2: node=23 generation=15 was evicted by view number=2243 although it had been healthy for 10 s
+# A side without a quorum must not evict a member for reaching no quorum.
 version: 1
 name: small
 seed: 8701502320

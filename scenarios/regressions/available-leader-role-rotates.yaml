@@ -1,4 +1,4 @@
-# S7: name=session-0 did not answer node=47 (unavailable); all 51 calls since time_ns=31504786587 had failed although a quorum had been well connected, with no new fault since time_ns=31491184134
+# A leader that had just taken the role gave it up for lack of witnesses, and so did every successor.
 version: 1
 name: small
 seed: 8701401641

@@ -1,4 +1,4 @@
-# S2: node=15 generation=6039 was evicted by view number=6040 although it had been healthy for 10 s
+# A joiner that reaches one member must not be admitted and then evicted for its paths.
 version: 1
 name: small
 seed: 8701604837

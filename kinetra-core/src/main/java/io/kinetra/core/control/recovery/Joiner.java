@@ -1,10 +1,8 @@
-package io.kinetra.core.control.lifecycle;
+package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.control.readiness.Readiness;
-import io.kinetra.core.control.recovery.ClusterMemory;
-import io.kinetra.core.control.recovery.JoinAttempt;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
@@ -28,9 +26,8 @@ import org.jspecify.annotations.Nullable;
  * repeats its request until a view admits it, and then pulls that view from the member that
  * welcomes it.
  */
-final class Joiner implements JoinAttempt {
+public final class Joiner {
   private static final long REQUEST_INTERVAL_NANOS = 400 * Durations.MILLISECOND;
-  private static final long PREFERENCE_NANOS = 2 * Durations.SECOND;
 
   /** The first requests after a contact repeat quickly, so that a loss does not miss the batch. */
   private static final long FAST_REQUEST_INTERVAL_NANOS = 90 * Durations.MILLISECOND;
@@ -52,20 +49,18 @@ final class Joiner implements JoinAttempt {
   private final ClusterMemory memory;
   private final Readiness readiness;
   private final int joinId;
-  private final long startNanos;
   private NodeAddress contact = NodeAddress.NONE;
   private boolean hasContactAnswered;
   private int requestCount;
   private int seenViewNumber;
-  private long firstNoticeNanos = Durations.NEVER;
+  private int seenChangeNumber;
+  private long reachableNanos;
   private long welcomeNanos = Durations.DISTANT_PAST;
-  private long preferenceEndNanos;
   private long nextPingResponseNanos;
   private int fastRequestCount;
   private long deadlineNanos;
   private long admissibleRequestNanos = Durations.DISTANT_PAST;
   private boolean isWithdrawn;
-  private boolean isTestWaived;
 
   /** Whether requests ask for admission, and not only for a notice or for an earlier result. */
   private boolean isAsking;
@@ -74,50 +69,53 @@ final class Joiner implements JoinAttempt {
   private @Nullable SnapshotAssembler assembler;
   private int pageRetryCount;
 
-  Joiner(long nowNanos, ControlContext context, ClusterMemory memory, Readiness readiness) {
+  public Joiner(long nowNanos, ControlContext context, ClusterMemory memory, Readiness readiness) {
     this.readiness = readiness;
     this.context = context;
     this.memory = memory;
     joinId = (int) context.random().nextLong() | 1;
-    startNanos = nowNanos;
+    reachableNanos = nowNanos;
     deadlineNanos = nowNanos;
   }
 
-  @Override
-  public long getSilenceNanos(long nowNanos) {
-    return nowNanos - Math.max(startNanos, Math.max(welcomeNanos, readiness.getLastAnswerNanos()));
+  /** Returns for how long this process has found no working view that it could join. */
+  long getIsolationNanos(long nowNanos) {
+    return nowNanos - Math.max(reachableNanos, welcomeNanos);
   }
 
-  @Override
-  public long getPathFailureNanos(long nowNanos) {
-    return Math.min(readiness.getPathFailureNanos(nowNanos), nowNanos - firstNoticeNanos);
+  int getSeenViewNumber() {
+    return seenViewNumber;
   }
 
-  @Override
-  public boolean tryWaiveEntryTest() {
-    isTestWaived = readiness.hasPassedTrial();
-    return isTestWaived;
+  boolean hasContact() {
+    return readiness.getEntryTest().getAnswer() != null;
   }
 
-  @Override
-  public boolean isAdmitted(long nowNanos) {
+  /** Returns whether a member with a quorum answers, so that nothing needs a recovery. */
+  boolean hasServingContact() {
+    ViewNotice answer = readiness.getEntryTest().getAnswer();
+    return answer != null && answer.hasQuorum();
+  }
+
+  /** Returns whether a member has lately welcomed this process, which is about to vote. */
+  boolean isAdmitted(long nowNanos) {
     return nowNanos - welcomeNanos < DOWNLOAD_TIMEOUT_NANOS;
   }
 
   /**
    * Returns whether a view may contain this process, or come to contain it, by an earlier request.
    */
-  boolean mayBeAdmitted(long nowNanos) {
+  public boolean mayBeAdmitted(long nowNanos) {
     return nowNanos - admissibleRequestNanos < ADMISSION_TIMEOUT_NANOS || isAdmitted(nowNanos);
   }
 
   /** Makes later requests ask only for the result of the earlier ones. */
-  void withdraw() {
+  public void withdraw() {
     isWithdrawn = true;
   }
 
   /** Returns the generation whose view this process is downloading, or 0. */
-  int getAdmittedGeneration(long nowNanos) {
+  public int getAdmittedGeneration(long nowNanos) {
     return welcome != null && isAdmitted(nowNanos) ? welcome.view().number() : 0;
   }
 
@@ -125,8 +123,8 @@ final class Joiner implements JoinAttempt {
    * Handles a member's ping of {@code generation} at this address. If that is new to this process,
    * the member has the admitting view and is reachable, so it replaces a contact that is silent.
    */
-  void handlePing(long nowNanos, NodeAddress source, int generation) {
-    if (seenViewNumber == 0 || nowNanos < nextPingResponseNanos || isConfinedToContact(nowNanos)) {
+  public void handlePing(long nowNanos, NodeAddress source, int generation) {
+    if (memory.getClusterId() == 0 || nowNanos < nextPingResponseNanos) {
       return;
     }
     if (generation == getAdmittedGeneration(nowNanos)) {
@@ -136,7 +134,7 @@ final class Joiner implements JoinAttempt {
         pageRetryCount = 1;
         requestPage(nowNanos, welcome.view());
       }
-    } else if (generation > seenViewNumber) {
+    } else if (generation >= seenChangeNumber || !hasContact()) {
       nextPingResponseNanos = nowNanos + PAGE_TIMEOUT_NANOS;
       sendRequest(nowNanos, source);
     }
@@ -146,17 +144,17 @@ final class Joiner implements JoinAttempt {
   private void sendMissedDecision(NodeAddress source, ViewNotice notice) {
     Decision decision = notice.hasQuorum() ? null : memory.getStore().findDecision(notice.view());
     if (decision != null) {
-      context.messenger().sendToCluster(memory.getClusterId(), source, decision);
+      context.send(source, decision);
     }
   }
 
-  @Override
-  public int getJoinId() {
+  /** Returns the random, nonzero id of this attempt. */
+  int getJoinId() {
     return joinId;
   }
 
-  @Override
-  public void switchCluster(long nowNanos, NodeAddress seed) {
+  /** Starts over with the cluster that {@code seed} belongs to. */
+  void switchCluster(long nowNanos, NodeAddress seed) {
     contact = seed;
     hasContactAnswered = false;
     seenViewNumber = 0;
@@ -165,47 +163,33 @@ final class Joiner implements JoinAttempt {
     deadlineNanos = nowNanos;
   }
 
-  @Override
   public void suggestContact(NodeAddress address) {
     contact = address;
   }
 
-  /**
-   * Asks only {@code informer}, which has reported this node's removal, for two seconds. Under
-   * {@code available}, the rest of the losing side would otherwise admit it again.
-   */
-  void preferContact(long nowNanos, NodeAddress informer) {
-    contact = informer;
-    preferenceEndNanos = nowNanos + PREFERENCE_NANOS;
-  }
-
-  void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
+  public void handleNotice(long nowNanos, NodeAddress source, ViewNotice notice) {
     sendMissedDecision(source, notice);
-    if (isConfinedToContact(nowNanos) && !source.equals(contact)) {
-      return;
-    }
     int viewNumber = notice.view().number();
-    boolean isRemoved = notice.removalViewNumber() != 0;
     // A member that is stranded in an earlier view answers, but can neither admit nor welcome.
     boolean isStranded = viewNumber < seenViewNumber && !notice.hasQuorum();
-    if (isStranded || (welcome != null && isDownloading())) {
+    if (isStranded
+        || (welcome != null && isDownloading())
+        || !readiness.getEntryTest().handleNotice(nowNanos, source, notice)) {
       return;
     }
-    firstNoticeNanos = Math.min(firstNoticeNanos, nowNanos);
-    readiness.testViewOf(nowNanos, source);
-    int requiredViewNumber =
-        Math.max(1, isRemoved ? notice.removalViewNumber() : notice.subjectGeneration());
-    boolean wasRefused = seenViewNumber < requiredViewNumber;
-    seenViewNumber = Math.max(seenViewNumber, viewNumber);
+    int changeNumber = Math.max(notice.removalViewNumber(), notice.subjectGeneration()) + 1;
+    boolean wasRefused = changeNumber != seenChangeNumber;
+    seenChangeNumber = changeNumber;
+    seenViewNumber = viewNumber;
+    contact = source;
+    hasContactAnswered = true;
     if (wasRefused && isAsking) {
       sendRequest(nowNanos, source);
       deadlineNanos = Math.min(deadlineNanos, nowNanos + FAST_REQUEST_INTERVAL_NANOS);
     }
-    contact = source;
-    hasContactAnswered = true;
   }
 
-  void handleWelcome(long nowNanos, NodeAddress source, Welcome received) {
+  public void handleWelcome(long nowNanos, NodeAddress source, Welcome received) {
     if (received.joinId() != joinId
         || received.view().number() <= memory.getStore().getHighestViewNumber()) {
       return;
@@ -227,7 +211,7 @@ final class Joiner implements JoinAttempt {
   /**
    * Stores a page, and returns the history that begins at the admitting view once that is complete.
    */
-  @Nullable ViewHistory handlePage(long nowNanos, SnapshotPage page) {
+  public @Nullable ViewHistory handlePage(long nowNanos, SnapshotPage page) {
     Welcome accepted = welcome;
     if (accepted == null || !page.view().equals(accepted.view())) {
       return null;
@@ -263,9 +247,12 @@ final class Joiner implements JoinAttempt {
         page.earlierSteps());
   }
 
-  void poll(long nowNanos) {
+  public void poll(long nowNanos) {
     boolean wasAsking = isAsking;
-    isAsking = !isWithdrawn && (isTestWaived || readiness.mayJoin());
+    isAsking = !isWithdrawn && readiness.mayJoin(nowNanos);
+    if (hasServingContact() && (isAsking || readiness.isOnProbation(nowNanos))) {
+      reachableNanos = nowNanos;
+    }
     if (isAsking && !wasAsking && welcome == null) {
       deadlineNanos = nowNanos;
       fastRequestCount = 0;
@@ -282,28 +269,19 @@ final class Joiner implements JoinAttempt {
       sendRequest(nowNanos, contact);
     }
     // A member may answer and yet be unable to help, so other nodes are always tried in between.
-    if ((!hasContactAnswered || requestCount % 4 == 0) && !isConfinedToContact(nowNanos)) {
+    if (!hasContactAnswered || requestCount % 4 == 0) {
       askOtherNodes(nowNanos);
     }
-    contact =
-        hasContactAnswered || requestCount % 8 != 0 || isConfinedToContact(nowNanos)
-            ? contact
-            : NodeAddress.NONE;
     hasContactAnswered = false;
     long intervalNanos = REQUEST_INTERVAL_NANOS;
-    if ((seenViewNumber > 0 || nowNanos < preferenceEndNanos)
-        && fastRequestCount++ < FAST_REQUEST_COUNT) {
+    if (!contact.isNone() && fastRequestCount++ < FAST_REQUEST_COUNT) {
       intervalNanos = FAST_REQUEST_INTERVAL_NANOS;
     }
     deadlineNanos = nowNanos + intervalNanos - context.random().nextLong(intervalNanos / 4);
   }
 
-  long getNextDeadlineNanos() {
+  public long getNextDeadlineNanos() {
     return memory.getClusterId() == 0 ? Durations.NEVER : deadlineNanos;
-  }
-
-  private boolean isConfinedToContact(long nowNanos) {
-    return nowNanos < preferenceEndNanos && !context.config().getSplitPolicy().hasOneHistory();
   }
 
   private boolean isDownloading() {
@@ -326,33 +304,30 @@ final class Joiner implements JoinAttempt {
 
   private void sendRequest(long nowNanos, NodeAddress destination) {
     NodeIdentity identity = context.identity();
-    int seenNumber = isAsking ? seenViewNumber : 0;
+    // Another node may belong to an untested side, and two sides must not both admit this process.
+    boolean isTested = destination.equals(contact) || context.config().policy().hasOneHistory();
+    int seenNumber = isAsking && isTested ? seenChangeNumber : 0;
     admissibleRequestNanos = seenNumber == 0 ? admissibleRequestNanos : nowNanos;
-    context
-        .messenger()
-        .sendToCluster(
-            memory.getClusterId(),
-            destination,
-            new JoinRequest(
-                identity.address(),
-                identity.clusterName(),
-                identity.machineId(),
-                memory.getStore().getMemberId(),
-                joinId,
-                memory.getStore().getEndedJoinId(),
-                context.config().getFingerprint(),
-                seenNumber,
-                memory.getStore().getHighestViewNumber(),
-                seenNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
-                readiness.needsSlowStart() && !identity.profile().kinds().isEmpty(),
-                memory.getContracts().getVerifiedDigests()));
+    context.send(
+        destination,
+        new JoinRequest(
+            identity.address(),
+            identity.clusterName(),
+            identity.machineId(),
+            memory.getStore().getMemberId(),
+            joinId,
+            memory.getStore().getEndedJoinId(),
+            context.config().getFingerprint(),
+            seenNumber,
+            memory.getStore().getHighestViewNumber(),
+            seenNumber == 0 ? MemberProfile.EMPTY : identity.profile(),
+            readiness.needsSlowStart() && !identity.profile().kinds().isEmpty(),
+            memory.getContracts().getVerifiedDigests()));
   }
 
   private void requestPage(long nowNanos, ViewRef view) {
     int firstSlot = assembler == null ? 0 : assembler.getNextSlot();
-    context
-        .messenger()
-        .sendToCluster(memory.getClusterId(), contact, new SnapshotRequest(view, firstSlot));
+    context.send(contact, new SnapshotRequest(view, firstSlot));
     deadlineNanos = nowNanos + PAGE_TIMEOUT_NANOS;
   }
 }
