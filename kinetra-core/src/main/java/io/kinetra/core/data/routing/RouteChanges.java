@@ -257,11 +257,7 @@ final class RouteChanges extends DataComponent {
     if (!routeChanges.remove(change.key, change)) {
       return; // Its generation has ended.
     }
-    boolean isSuggestionValid =
-        change.suggestedGeneration != 0
-            && cluster.getView().getGeneration(change.suggestedSlot) == change.suggestedGeneration;
-    int slot =
-        routes.reroute(change.key, isSuggestionValid ? change.suggestedSlot : -1, change.oldSlot);
+    int slot = routes.reroute(change.key, findSuggestedSlot(change), change.oldSlot);
     ArrayDeque<Held> queue = change.unsent;
     for (int index = change.bounced.size() - 1; index >= 0; index--) {
       queue.addFirst(change.bounced.get(index));
@@ -280,6 +276,16 @@ final class RouteChanges extends DataComponent {
         return;
       }
     }
+  }
+
+  /** A stale hint on the default route leads in a circle, which only the primary ends. */
+  private int findSuggestedSlot(RouteChange change) {
+    if (change.suggestedGeneration != 0
+        && cluster.getView().getGeneration(change.suggestedSlot) == change.suggestedGeneration) {
+      return change.suggestedSlot;
+    }
+    int primary = cluster.getPrimary(change.key);
+    return change.attempt == 0 || cluster.isUnresponsive(primary) ? -1 : primary;
   }
 
   /** Keeps holding the remaining messages of {@code change}, whose route is now {@code slot}. */

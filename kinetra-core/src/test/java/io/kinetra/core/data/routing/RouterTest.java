@@ -101,6 +101,20 @@ class RouterTest {
   }
 
   @Test
+  void asksABusyPrimaryWhenTheHintOfItsBackupIsStale() {
+    int backup = findBackup();
+    int formerHost = backup == HOST ? 3 : HOST;
+    router.getRoutes().reroute(KIND.getRef(fixture.findName(PRIMARY, 1)).key(), HOST, PRIMARY);
+    router.getRoutes().tryDivert(target.key(), PRIMARY);
+    tell(1);
+
+    bounce(backup, take(backup, Envelope.class).get(0), formerHost);
+    router.handleMessage(formerHost, new Bounce(-1, 0, take(formerHost, Envelope.class).get(0)));
+
+    assertThat(take(PRIMARY, Envelope.class)).hasSize(1);
+  }
+
+  @Test
   void flagsRequestsUntilAnAbandonedMemberHasAnswered() {
     fixture.unreachableSlots.set(PRIMARY);
     ask();
