@@ -1,5 +1,6 @@
 package io.kinetra.core.data.hosting;
 
+import io.kinetra.api.ActorRef;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.codec.ActorKey;
@@ -24,13 +25,27 @@ public final class ActorPrefetcher {
   /** Fewer misses than this do not repay a second pass. */
   public static final int MIN_BATCH_SIZE = 3;
 
+  private static final int TICKING_ACTOR_COUNT = 2_048;
+  private static final int MAX_TICK_TARGET_COUNT = 12;
+
   private final ClusterContext cluster;
   private final Router router;
   private final RegistrationMap<HostedActor> registrations;
   private final @Nullable Object[] candidates = new Object[BATCH_SIZE];
+  private final ActorKey[] keys = new ActorKey[BATCH_SIZE];
+  private int keyCount;
   private final int[] hashCodes = new int[BATCH_SIZE];
 
   private int count;
+
+  /** For each residue of name hashes, whom such an actor of a serial kind told at its last tick. */
+  private final @Nullable ActorRef<?, ?>[] @Nullable [] tickTargets =
+      new ActorRef<?, ?>[TICKING_ACTOR_COUNT][];
+
+  /** The running turn's index in {@link #tickTargets}, or -1 if it is no tick. */
+  private int tickIndex = -1;
+
+  private int tickTargetCount;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from removing the reads.
   private int checksum;
@@ -92,16 +107,62 @@ public final class ActorPrefetcher {
     int endIndex = cluster.isLeased() ? Math.min(outputs.size(), firstIndex + BATCH_SIZE) : 0;
     for (int index = firstIndex; index < endIndex; index++) {
       if (outputs.get(index) instanceof Output.Tell tell) {
-        addTarget(tell.target().key());
+        keys[keyCount++] = tell.target().key();
       } else if (outputs.get(index) instanceof Call<?> call && call.type == Call.Type.ASK) {
-        addTarget(call.getTarget().key());
+        keys[keyCount++] = call.getTarget().key();
       }
     }
+    prefetchRoutes();
+  }
+
+  /**
+   * Runs before a turn. The {@code tell} of a serial kind is routed at once, so its misses cannot
+   * overlap, but a tick mostly has the targets of the previous one.
+   */
+  void beginTurn(HostedActor actor, boolean isSerialTick) {
+    tickIndex = isSerialTick ? actor.getKey().hashCode() & (TICKING_ACTOR_COUNT - 1) : -1;
+    tickTargetCount = 0;
+    @Nullable ActorRef<?, ?>[] targets = isSerialTick ? tickTargets[tickIndex] : null;
+    if (targets != null && targets[MIN_BATCH_SIZE - 1] != null) {
+      for (ActorRef<?, ?> target : targets) {
+        if (target != null) {
+          keys[keyCount++] = target.key();
+        }
+      }
+      prefetchRoutes();
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An unchanged reference needs no store.
+  void observeTell(ActorRef<?, ?> target) {
+    if (tickIndex >= 0 && tickTargetCount < MAX_TICK_TARGET_COUNT) {
+      @Nullable ActorRef<?, ?>[] targets = tickTargets[tickIndex];
+      if (targets == null) {
+        targets = new ActorRef<?, ?>[MAX_TICK_TARGET_COUNT];
+        tickTargets[tickIndex] = targets;
+      }
+      if (targets[tickTargetCount++] != target) {
+        targets[tickTargetCount - 1] = target;
+      }
+    }
+  }
+
+  /** Loads the routes of {@link #keys} and the records of the local ones, and empties that. */
+  private void prefetchRoutes() {
+    int sum = 0;
+    for (int index = 0; index < keyCount; index++) {
+      sum += router.prefetchRoute(keys[index].getHash());
+    }
+    for (int index = 0; index < keyCount; index++) {
+      addTarget(keys[index]);
+    }
+    checksum += sum;
+    keyCount = 0;
     prefetchNames();
   }
 
   private void addTarget(ActorKey key) {
-    checksum += cluster.getPrimary(key);
+
     // A branch on the route would be mispredicted, and so wait for its miss.
     hashCodes[count] = key.hashCode();
     count +=

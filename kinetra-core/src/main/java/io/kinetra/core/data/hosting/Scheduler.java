@@ -232,6 +232,9 @@ public final class Scheduler extends DataComponent implements DirectPort {
     }
     if (inlineActor != null) {
       releaseOutputs(inlineActor, inlineTurn);
+      if (output instanceof Output.Tell tell) {
+        prefetcher.observeTell(tell.target());
+      }
     }
     boolean isAccepted = outputs.release((HostedActor) source, output);
     driver.endLoopAccess();
@@ -376,6 +379,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
       backlog.addWait(time.getNowNanos() - message.queuedNanos);
     }
     turn.setActivation(actor.activation);
+    prefetcher.beginTurn(actor, !queue.isParallel && turn.getInput(0) instanceof Input.Expiry);
     inlineActor = actor;
     driver.runInline(queue.isParallel ? inlineExecutor : serialExecutor, turn, time.getNowNanos());
     inlineActor = null;

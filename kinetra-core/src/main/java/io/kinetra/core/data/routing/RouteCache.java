@@ -61,6 +61,10 @@ final class RouteCache extends DataComponent {
     return slot;
   }
 
+  int prefetchRoute(long keyHash) {
+    return recent.prefetchEntry(keyHash);
+  }
+
   void put(ActorKey key, int slot, long nextId) {
     putRoute(key, (long) cluster.getView().getGeneration(slot) << SLOT_BITS | slot, nextId);
     older.removeLong(key); // The half with the previous route may just have become the older one.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteMap {
   private static final int MIN_CAPACITY = 16;
+  private static final ActorKey ABSENT_KEY = ActorKey.of("absent", "absent");
 
   /** Marks an entry whose key came from a sender, and not from a decoded bounce. */
   private static final long HAS_SENDERS_KEY = Long.MIN_VALUE;
@@ -38,6 +39,11 @@ final class RouteMap {
       entries[2 * index + 1] = route | HAS_SENDERS_KEY;
     }
     return route & ~HAS_SENDERS_KEY;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The comparison only forces the load.
+  int prefetchEntry(long hash) {
+    return (int) entries[2 * getHome(hash) + 1] + (keys[getHome(hash)] == ABSENT_KEY ? 1 : 0);
   }
 
   /** Sets the route of {@code key}; {@code route} must be positive. */

@@ -158,6 +158,13 @@ final class RouteTable extends DataComponent {
     return !isRoutedTo(key, slot);
   }
 
+  int prefetchRoute(long keyHash) {
+    int shard = ShardTable.getShard(keyHash);
+    return cluster.getShards().getPrimary(shard)
+        + shardTargets[shard]
+        + cache.prefetchRoute(keyHash);
+  }
+
   /** Returns the member to which messages for {@code key} may be in flight, or -1. */
   int findLastSlot(ActorKey key) {
     int cached = cache.findSlot(key, nextId);

@@ -177,6 +177,11 @@ public final class Router extends DataComponent {
     return routes;
   }
 
+  /** Loads the route of the name with {@code keyHash} into the cache; returns a checksum. */
+  public int prefetchRoute(long keyHash) {
+    return routes.prefetchRoute(keyHash);
+  }
+
   /** Loads request {@code id}, if it is pending, into the cache; returns a checksum. */
   public int prefetchRequest(long id) {
     Call<?> request = requests.find(id);
