@@ -14,6 +14,7 @@ final class Trial {
   static final int PEAK_RATE = 40_000;
   static final double STEP_SECONDS = 3;
   private static final double SATURATED_SECONDS = 10;
+  private static final double COMPILATION_SECONDS = 15;
   private static final int PEKKO_WINDOW = 10_000;
   private static final int KINETRA_WINDOW = 2_000;
 
@@ -73,6 +74,9 @@ final class Trial {
   }
 
   Measurement runSaturated(Names names) throws IOException {
+    // Rare branches discard compiled code for about this long, in bursts that a 2 s step can miss.
+    cluster.run(
+        Load.createClosed(names, NAME_COUNT, getWindow(), capacity == 0 ? COMPILATION_SECONDS : 1));
     runUntilCompiled(8, () -> cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), 2)));
     Measurement result =
         cluster.run(Load.createClosed(names, NAME_COUNT, getWindow(), SATURATED_SECONDS));
