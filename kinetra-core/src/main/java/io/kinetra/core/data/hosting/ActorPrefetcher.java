@@ -80,7 +80,10 @@ public final class ActorPrefetcher {
     }
     for (int index = 0; index < count; index++) {
       if (candidates[index] instanceof HostedActor actor) {
-        sum += actor.getKey().prefetchFields() + actor.phase + (actor.mailbox == null ? 0 : 1);
+        sum +=
+            actor.getKey().prefetchFields()
+                + actor.phase
+                + (actor.activation.isSuspended() ? 0 : 1);
       }
       candidates[index] = null;
     }

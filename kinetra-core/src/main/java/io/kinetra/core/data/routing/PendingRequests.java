@@ -54,7 +54,7 @@ final class PendingRequests extends DataComponent {
   }
 
   void add(Call<?> request, long id) {
-    if (++count > ring.length / 2 && ring.length < MAX_RING_LENGTH) {
+    if (++count > ring.length / 4 && ring.length < MAX_RING_LENGTH) {
       List<Call<?>> all = findAll(any -> true);
       ring = new Call<?>[ring.length * 4];
       displaced.clear();

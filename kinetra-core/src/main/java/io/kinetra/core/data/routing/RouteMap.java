@@ -41,9 +41,9 @@ final class RouteMap {
     return route & ~HAS_SENDERS_KEY;
   }
 
-  @SuppressWarnings("ReferenceEquality") // The comparison only forces the load.
   int prefetchEntry(long hash) {
-    return (int) entries[2 * getHome(hash) + 1] + (keys[getHome(hash)] == ABSENT_KEY ? 1 : 0);
+    ActorKey key = keys[getHome(hash)];
+    return (int) entries[2 * getHome(hash) + 1] + (key == null ? ABSENT_KEY : key).prefetchFields();
   }
 
   /** Sets the route of {@code key}; {@code route} must be positive. */
