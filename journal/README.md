@@ -41,6 +41,7 @@ present.
 | [rolling-restart](rolling-restart.md) | A former primary hands over its taken names, and a new process warms up | Yes |
 | [message-order](message-order.md) | The caller keeps the order across a route change | Yes |
 | [endings](endings.md) | Moves and stops are one mechanism, which waits for one actor's output | Yes |
+| [held-messages](held-messages.md) | A sender keeps accepted one-way messages through failovers and stalls | Partly: a stall of over 10 s still drops a few |
 | [forwarding](forwarding.md) | A primary forwards requests to the host | No: removed, with no measured gain in CPU time |
 | [moves](moves.md) | Each actor moves by itself, to any node | Yes; [endings](endings.md) replaced its wait for the whole node's output |
 | [placement](placement.md) | Sampled traffic and a cost model decide moves | Yes |
