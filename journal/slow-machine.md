@@ -60,3 +60,14 @@ Cold processes refuse more while they warm up. With `cold-start-at-full-load.yam
 With a tolerated wait of 20 ms, `matches-faults` on 40 machines refused a hot name for 15 s, and shed 1.5% of the calls between bystanders after a heal. A loop there
 waits longer than that for its next time slice. With 100 ms, and with moves to a shedding peer allowed, the run passed and shed 0.5%. One run of the benchmark then gave 108%,
 164% and 127% with shared memory, and failovers of 5.4 and 4.7 s. The cold start was not measured again.
+
+That tolerance applied only to the median wait, which lags. So the signal was 0 while the queue built up, and then rose four times as fast as the queue. The share swung between 0.01 and 1 every 2 s,
+and the independent check once measured 67% of the capacity. The tolerance now applies to the drain time too. At three times the capacity, in the simulator:
+
+| Signal | Share | Least capacity answered, of five loads |
+|---|---|---|
+| min(drain, 4 x (median - 100 ms)) | 0.05 to 1 | 86% |
+| That, and no fast rise while any request waits | 0.04 to 0.62 | 87% |
+| min(drain, median - 100 ms) | 0.02 to 1 | 75% |
+| min(drain, 2 x median) - 100 ms | 0.22 to 0.42 | 92% |
+| min(drain, 3 x median) - 150 ms (chosen) | 0.32 to 0.35 | 95% |

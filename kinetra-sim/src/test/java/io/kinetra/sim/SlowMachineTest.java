@@ -93,6 +93,20 @@ class SlowMachineTest {
     assertThat(load.measure(Duration.ofSeconds(1)).answeredShare()).isGreaterThan(0.999);
   }
 
+  @Test
+  void holdsItsShareSteadyIfHandlersAreTheLoad() {
+    handlerWork = () -> cluster.getProcess(12).spendCpu(200_000);
+    startCluster(false);
+    new SlowMachineLoad(cluster, 8, 12).setRate(15_000);
+    cluster.runFor(Duration.ofSeconds(4));
+
+    for (int sample = 0; sample < 20; sample++) {
+      cluster.runFor(Duration.ofMillis(100));
+      assertThat(cluster.getProcess(12).getDataLoop().getStatus().links().admitShare)
+          .isBetween(0.25, 0.45);
+    }
+  }
+
   /** Node 0 sends an eighth of the calls, which alone is twice its capacity. */
   @Test
   void appliesItsShareToItsOwnCalls() {

@@ -15,9 +15,9 @@ final class HandlerBacklog {
   private static final int HANDLER_TIME_RATIO = 4;
 
   /** On a crowded machine, a request waits this long for the loop's next time slices. */
-  private static final long TOLERATED_WAIT_NANOS = 100_000_000;
+  private static final long TOLERATED_WAIT_NANOS = 150_000_000;
 
-  private static final int MAX_WAIT_RATIO = 4;
+  private static final int MAX_WAIT_RATIO = 3;
   private static final long MIN_STEP_NANOS = 1_000_000;
   private static final double SMOOTHING_NANOS = 500_000_000;
 
@@ -58,8 +58,9 @@ final class HandlerBacklog {
   }
 
   /**
-   * Returns the time in which {@code queuedBytes} drain, which reacts to a new admit share sooner
-   * than any wait does. The median wait bounds it, since most requests may overtake those bytes.
+   * Returns the excess of the time in which {@code queuedBytes} drain, which reacts to a new admit
+   * share sooner than any wait does. The median wait bounds it, since most requests may overtake
+   * those bytes.
    */
   long finishPoll(long spentNanos, int runnableCount, long queuedBytes) {
     handlerNanos = spentNanos;
@@ -69,7 +70,7 @@ final class HandlerBacklog {
       return 0;
     }
     long drainNanos = (long) (queuedBytes * busyNanos / (1 + drainedBytes));
-    long boundNanos = MAX_WAIT_RATIO * Math.max(0, medianWaitNanos - TOLERATED_WAIT_NANOS);
-    return Math.min(drainNanos, Math.min(boundNanos, MAX_DELAY_NANOS));
+    long waitNanos = Math.min(drainNanos, MAX_WAIT_RATIO * medianWaitNanos);
+    return Math.max(0, Math.min(waitNanos - TOLERATED_WAIT_NANOS, MAX_DELAY_NANOS));
   }
 }
