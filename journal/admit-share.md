@@ -81,7 +81,7 @@ registry traffic. A silent peer reports no share, so a pause refuses none.
 ## A reserve, a floor and local calls
 
 - One of ten machines lost 3.5 of its 8 cores to its host's other tenants. It refused 4% of its calls at 8,500 requests/s, although it still had idle time: each late time slice looked
-  like a growing queue. A short queue now saves up 16 levels, which a real overload spends within one or two intervals. That was not measured alone, since the theft cannot be repeated.
+  like a growing queue. A short queue now saves up 16 levels. At first they absorbed any step, and the later cut made `slow-machine.yaml` fail S9 on 16 of 16 seeds. A step of over six levels now bypasses them, and none of 20 fails. That was not measured alone, since the theft cannot be repeated.
 - One-way messages alone can saturate a very slow host, and hold its share at 1/1024. With a floor of two requests a second, one schedule still failed S7 on 1 of 60 seeds, because few
-  of its nodes called that host. With eight, it fails on none of 150.
+  of its nodes called that host. With eight, it failed on none of 150, but `slow-machine.yaml` on 3 of 16. The floor is four. This is a threshold where a mechanism is missing: one-way messages should share the limit.
 - A node's calls to its own actors bypassed its share. Two local callers then took the whole node, and every remote call was refused for 17 s.

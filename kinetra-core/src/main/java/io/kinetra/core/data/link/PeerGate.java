@@ -29,7 +29,7 @@ final class PeerGate {
    * At any share, all senders together admit one small request in this time. The peer then either
    * keeps answering, or finds that it cannot serve.
    */
-  private static final long MAX_REQUEST_INTERVAL_NANOS = 125_000_000;
+  private static final long MAX_REQUEST_INTERVAL_NANOS = 250_000_000;
 
   /** The peer's own share. */
   final AdmitShare share = new AdmitShare();

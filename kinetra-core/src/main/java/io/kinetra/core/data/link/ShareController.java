@@ -32,6 +32,9 @@ final class ShareController {
   /** The levels that a short queue saves up, so that a few late time slices refuse nothing. */
   private static final int MAX_RESERVE = AdmitShare.LEVELS_PER_HALVING;
 
+  /** A queue that grows faster must be cut at once, or its first burst times out. */
+  private static final int MAX_ABSORBED_STEP = 6;
+
   final AdmitShare share = new AdmitShare();
 
   private double reserve = MAX_RESERVE;
@@ -54,8 +57,9 @@ final class ShareController {
   void addDelay(long nowNanos, long delayNanos) {
     minDelayNanos = Math.min(minDelayNanos, delayNanos);
     if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
+      double step = computeStep(nowNanos - intervalStartNanos);
       double level =
-          share.getExactLevel(nowNanos) - reserve + computeStep(nowNanos - intervalStartNanos);
+          share.getExactLevel(nowNanos) + step - (step > MAX_ABSORBED_STEP ? 0 : reserve);
       reserve = Math.max(0, Math.min(-level, MAX_RESERVE));
       share.setLevel(nowNanos, level);
       // A queue that has appeared at once, as after a pause, shows no trend yet.

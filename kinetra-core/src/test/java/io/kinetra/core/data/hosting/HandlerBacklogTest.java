@@ -14,7 +14,7 @@ class HandlerBacklogTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "the drain time,                    50, 200,   200,   200",
+    "the excess of the drain time,      50, 200,   200,   50",
     "nothing for one hot actor,         1,  200,   200,   0",
     "nothing if most requests overtake, 50, 200,   15,    0",
     "at most one second,                50, 9000,  9000,  1000"

@@ -46,7 +46,7 @@ class PeerGateTest {
   }
 
   @Test
-  void admitsItsPartOfEightRequestsPerSecondAtTheLowestShareBesideOneWayMessages() {
+  void admitsItsPartOfFourRequestsPerSecondAtTheLowestShareBesideOneWayMessages() {
     long admittedCount =
         IntStream.range(0, 1_000)
             .filter(i -> gate.tryAdmitOneWay(i * SECOND / 10, AdmitShare.MAX_LEVEL, 100, 1 << 20))
@@ -56,7 +56,7 @@ class PeerGateTest {
                         i * SECOND / 10, AdmitShare.MAX_LEVEL, SENDER_COUNT, 100, i, false))
             .count();
 
-    assertThat(admittedCount).isBetween(79L, 81L);
+    assertThat(admittedCount).isBetween(39L, 41L);
   }
 
   @Test
