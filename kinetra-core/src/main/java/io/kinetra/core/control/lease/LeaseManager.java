@@ -355,9 +355,12 @@ public final class LeaseManager {
     detector = null;
     long stalenessNanos = Math.min(renewer.getMinStalenessNanos(nowNanos), ownNanos);
 
+    // A new proposer must assume that leases began until its view did, so it waits out a series of
+    // evictions.
+    boolean defersToLeader = isYielding || history.getFenceNanos() > nowNanos - config.leaseNanos();
     // Every leader looks stale to a starved loop, and the vouches for it would delay its own fence.
     if (report.impairment() == Impairment.CONTROL_LOOP
-        || !election.isCandidate(leaderSlot, stalenessNanos, isYielding)) {
+        || !election.isCandidate(leaderSlot, stalenessNanos, defersToLeader)) {
       election.endCandidacy();
       return;
     }

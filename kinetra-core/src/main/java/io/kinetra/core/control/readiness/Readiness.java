@@ -186,6 +186,10 @@ public final class Readiness {
       streakTimeoutNanos += isPauseExcused ? 0 : 2 * PROGRESS_NANOS;
       isPauseExcused = true;
     }
+    if (hasFailedBefore && firstLatePollNanos < nowNanos) {
+      // A loop that is behind under the entry test alone would hold up the next views.
+      entryTest.restart(nowNanos);
+    }
     entryTest.poll(nowNanos, isOnProbation(nowNanos));
     boolean hasLoss = health.takeSymptom(Symptom.LOSS);
     if (hasLoss || wasPaused) {
