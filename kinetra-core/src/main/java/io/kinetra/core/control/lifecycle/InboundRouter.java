@@ -4,7 +4,7 @@ import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Reassembler;
-import io.kinetra.core.control.membership.Membership;
+import io.kinetra.core.control.membership.MessageHandler;
 import io.kinetra.core.control.readiness.Readiness;
 import io.kinetra.core.control.recovery.Bootstrap;
 import io.kinetra.core.control.recovery.ClusterMemory;
@@ -34,6 +34,7 @@ final class InboundRouter {
 
   private final ControlContext context;
   private final ClusterMemory memory;
+  private final MessageHandler detector;
   private final Readiness readiness;
   private final Lifecycle lifecycle;
   private final Bootstrap bootstrap;
@@ -53,6 +54,7 @@ final class InboundRouter {
     this.memory = memory;
     this.lifecycle = lifecycle;
     this.bootstrap = bootstrap;
+    detector = context.membership().getHandler();
   }
 
   long getRejectedCount() {
@@ -106,10 +108,10 @@ final class InboundRouter {
       session.handleNonMemberDatagram(nowNanos, source, header.getGeneration());
       return RejectReason.NOT_A_MEMBER;
     }
-    Membership membership = context.membership();
+
     if (type.isMembership()) {
-      membership.handleMessage(nowNanos, slot, header.getRefutation(), type.readBody(reader));
-    } else if (!membership.noteContact(nowNanos, slot, header.getRefutation())) {
+      detector.handleMessage(nowNanos, slot, header.getRefutation(), type.readBody(reader));
+    } else if (!detector.noteContact(nowNanos, slot, header.getRefutation())) {
       rejectedCount++;
     } else if (readMessage(source, type) instanceof ViewMessage message) {
       session.handleViewMessage(nowNanos, slot, message);
@@ -129,20 +131,16 @@ final class InboundRouter {
       return null;
     }
     if (joiner != null && message instanceof Ping ping) {
-      context
-          .membership()
-          .answerPingAsJoiner(
-              memory.getClusterId(), source, joiner.getAdmittedGeneration(nowNanos), ping);
+      detector.answerPingAsJoiner(
+          memory.getClusterId(), source, joiner.getAdmittedGeneration(nowNanos), ping);
       if (header.getGeneration() != 0) {
         joiner.handlePing(nowNanos, source, ping.target().generation());
       }
       return RejectReason.WRONG_GENERATION;
     }
     boolean isAccepted =
-        context
-            .membership()
-            .handleNonMemberMessage(
-                nowNanos, source, header.getGeneration(), header.getRefutation(), message);
+        detector.handleNonMemberMessage(
+            nowNanos, source, header.getGeneration(), header.getRefutation(), message);
     return isAccepted ? null : RejectReason.WRONG_GENERATION;
   }
 

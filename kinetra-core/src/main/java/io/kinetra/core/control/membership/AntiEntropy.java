@@ -42,11 +42,7 @@ final class AntiEntropy {
       return;
     }
     nextRequestNanos = nowNanos + intervalNanos;
-    IntList digests = new IntArrayList();
-    for (int bucket = 0; bucket < table.getBucketCount(); bucket++) {
-      digests.add(table.getBucketDigest(bucket));
-    }
-    sender.send(peerSlot, new SyncRequest(digests));
+    sender.send(peerSlot, new SyncRequest(table.getBucketDigests()));
   }
 
   void handleRequest(long nowNanos, int peerSlot, SyncRequest request) {
@@ -65,10 +61,11 @@ final class AntiEntropy {
   }
 
   private IntList findDifferingBuckets(List<Integer> peerDigests) {
+    IntList digests = table.getBucketDigests();
     IntList buckets = new IntArrayList();
-    for (int bucket = 0; bucket < table.getBucketCount(); bucket++) {
+    for (int bucket = 0; bucket < digests.size(); bucket++) {
       int peerDigest = bucket < peerDigests.size() ? peerDigests.get(bucket) : 0;
-      if (peerDigest != table.getBucketDigest(bucket)) {
+      if (peerDigest != digests.getInt(bucket)) {
         buckets.add(bucket);
       }
     }

@@ -223,12 +223,8 @@ public final class MemberTable {
     return digest;
   }
 
-  int getBucketCount() {
-    return bucketDigests.length;
-  }
-
-  int getBucketDigest(int bucket) {
-    return bucketDigests[bucket];
+  IntList getBucketDigests() {
+    return IntList.of(bucketDigests);
   }
 
   /** Returns whether {@code slot} differs from what a view alone implies: alive at refutation 0. */

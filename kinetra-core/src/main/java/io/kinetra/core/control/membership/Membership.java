@@ -10,9 +10,6 @@ import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Transport;
-import io.kinetra.core.wire.ControlMessage;
-import io.kinetra.core.wire.MembershipMessages.Ack;
-import io.kinetra.core.wire.MembershipMessages.Ping;
 import io.kinetra.core.wire.MembershipMessages.StallReport;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.ObjectSet;
@@ -116,60 +113,6 @@ public final class Membership {
   }
 
   /**
-   * Handles a message whose cluster id, source address and generation the caller has matched to
-   * {@code senderSlot}.
-   */
-  public void handleMessage(
-      long nowNanos, int senderSlot, int senderRefutation, ControlMessage message) {
-    if (table.hasSelf() && table.isPeer(senderSlot)) {
-      health.recordReceive(nowNanos);
-      handler.handle(nowNanos, senderSlot, senderRefutation, message);
-    }
-  }
-
-  /**
-   * Handles a message of this cluster of which either the sender or this node is not a member.
-   *
-   * @return false if the caller must reject the datagram
-   */
-  public boolean handleNonMemberMessage(
-      long nowNanos,
-      NodeAddress source,
-      int senderGeneration,
-      int senderRefutation,
-      ControlMessage message) {
-    return handler.handleAcrossViews(nowNanos, source, senderGeneration, senderRefutation, message);
-  }
-
-  /**
-   * Answers a ping of {@code admittedGeneration}, whose view this node has yet to install, so that
-   * the download does not count as silence.
-   *
-   * @param admittedGeneration 0 if this node knows of no admission
-   */
-  public void answerPingAsJoiner(
-      long clusterId, NodeAddress source, int admittedGeneration, Ping ping) {
-    if (admittedGeneration != 0 && ping.target().generation() == admittedGeneration) {
-      sender.sendAs(
-          clusterId, admittedGeneration, source, new Ack(ping.nonce(), ping.originSlot()));
-    }
-  }
-
-  /**
-   * Records another control datagram from {@code slot}. It ends no probe, since a member that can
-   * send may still receive nothing.
-   *
-   * @return false if the incarnation is dead; the rejection is reported and the sender is told
-   */
-  public boolean noteContact(long nowNanos, int slot, int refutation) {
-    if (!table.hasSelf() || !table.isPeer(slot)) {
-      return true;
-    }
-    health.recordReceive(nowNanos);
-    return handler.admit(nowNanos, slot, refutation, false);
-  }
-
-  /**
    * Probes {@code slot} because a link to it has stalled, and has both ends check their paths. A
    * node accepts one such call per round, and in a large cluster only a sample of them, so that a
    * paused peer is not flooded by all its callers.
@@ -235,6 +178,10 @@ public final class Membership {
   /** Returns whether this node has lately run late or failed as leader, and so should not lead. */
   public boolean isDegraded(long nowNanos) {
     return nowNanos - deadlineNanos > latenessThresholdNanos || nowNanos < degradedEndNanos;
+  }
+
+  public MessageHandler getHandler() {
+    return handler;
   }
 
   public MemberTable getTable() {

@@ -18,8 +18,8 @@ import io.kinetra.core.wire.MembershipMessages.StallReport;
 import io.kinetra.core.wire.MembershipMessages.SyncReply;
 import io.kinetra.core.wire.MembershipMessages.SyncRequest;
 
-/** Handles the messages of members of the view. */
-final class MessageHandler {
+/** Handles the failure detector's messages. */
+public final class MessageHandler {
   /** 50 notices per second, in bursts of up to 50. */
   private static final long NOTICE_INTERVAL_NANOS = 20_000_000;
 
@@ -56,7 +56,11 @@ final class MessageHandler {
     this.events = events;
   }
 
-  void handle(long nowNanos, int slot, int refutation, ControlMessage message) {
+  /** The caller has matched the cluster id, source address and generation to {@code slot}. */
+  public void handleMessage(long nowNanos, int slot, int refutation, ControlMessage message) {
+    if (!table.hasSelf() || !table.isPeer(slot)) {
+      return;
+    }
     if (message instanceof DeathNotice notice) {
       handleNotice(nowNanos, slot, refutation, notice.isReply(), notice.target());
     } else if (message instanceof Ack ack) {
@@ -66,8 +70,32 @@ final class MessageHandler {
     }
   }
 
+  /**
+   * Records another control datagram from the peer in {@code slot}. It ends no probe, since a
+   * member that can send may still receive nothing.
+   *
+   * @return false if the incarnation is dead; the rejection is reported and the sender is told
+   */
+  public boolean noteContact(long nowNanos, int slot, int refutation) {
+    return admit(nowNanos, slot, refutation, /* isNotice= */ false);
+  }
+
+  /**
+   * Answers a ping of {@code admittedGeneration}, whose view this node has yet to install, so that
+   * the download does not count as silence.
+   *
+   * @param admittedGeneration 0 if this node knows of no admission
+   */
+  public void answerPingAsJoiner(
+      long clusterId, NodeAddress source, int admittedGeneration, Ping ping) {
+    if (admittedGeneration != 0 && ping.target().generation() == admittedGeneration) {
+      sender.sendAs(
+          clusterId, admittedGeneration, source, new Ack(ping.nonce(), ping.originSlot()));
+    }
+  }
+
   /** Handles a ping or ack of which one end is not a member; returns false to reject it. */
-  boolean handleAcrossViews(
+  public boolean handleNonMemberMessage(
       long nowNanos, NodeAddress source, int generation, int refutation, ControlMessage message) {
     View view = table.getView();
     // The slot is not compared: it can differ in a view of another history.
@@ -115,7 +143,8 @@ final class MessageHandler {
   }
 
   /** Returns whether a datagram of the given incarnation may be used, and learns its refutation. */
-  boolean admit(long nowNanos, int slot, int refutation, boolean isNotice) {
+  private boolean admit(long nowNanos, int slot, int refutation, boolean isNotice) {
+    health.recordReceive(nowNanos);
     if (refutation > MemberEntry.MAX_REFUTATION) {
       reject(nowNanos, slot, RejectReason.MALFORMED);
       return false;

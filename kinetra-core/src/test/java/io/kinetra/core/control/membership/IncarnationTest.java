@@ -74,8 +74,8 @@ class IncarnationTest {
 
     node.applyView(nowNanos, TestNode.createView(1, 1, 1));
 
-    assertThat(membership.noteContact(nowNanos, 2, 0)).isFalse();
-    assertThat(membership.noteContact(nowNanos, 2, 1)).isTrue();
+    assertThat(membership.getHandler().noteContact(nowNanos, 2, 0)).isFalse();
+    assertThat(membership.getHandler().noteContact(nowNanos, 2, 1)).isTrue();
     answerProbe(2, 1);
     assertThat(membership.getTable().getStatus(2)).isEqualTo(ALIVE);
   }
@@ -105,12 +105,12 @@ class IncarnationTest {
   void delayedAliveDoesNotUndoLaterDeath() {
     node.applyView(nowNanos, TestNode.createView(1, 1, 1));
     for (int refutation : new int[] {1, 10}) {
-      membership.noteContact(nowNanos, 2, refutation);
+      membership.getHandler().noteContact(nowNanos, 2, refutation);
       answerProbe(2, refutation);
       runFor(8 * SECOND);
     }
 
-    assertThat(membership.noteContact(nowNanos, 2, 2)).isFalse();
+    assertThat(membership.getHandler().noteContact(nowNanos, 2, 2)).isFalse();
 
     assertThat(membership.getTable().getStatus(2)).isEqualTo(DEAD);
     assertThat(membership.getTable().getRefutation(2)).isEqualTo(10);
@@ -121,7 +121,7 @@ class IncarnationTest {
     node.applyView(nowNanos, TestNode.createView(1, 1));
     runFor(6 * SECOND);
 
-    membership.noteContact(nowNanos, 1, 1);
+    membership.getHandler().noteContact(nowNanos, 1, 1);
     runFor(8 * SECOND);
 
     assertThat(node.changes).extracting(TestNode.Change::status).doesNotContain(ALIVE);
@@ -133,7 +133,7 @@ class IncarnationTest {
 
     for (int i = 0; i < 30; i++) {
       runFor(100 * MILLISECOND);
-      membership.handleMessage(nowNanos, 1, 0, new Ack(Prober.NO_NONCE, -1));
+      membership.getHandler().handleMessage(nowNanos, 1, 0, new Ack(Prober.NO_NONCE, -1));
     }
 
     assertThat(membership.getTable().getStatus(1)).isNotEqualTo(ALIVE);
@@ -144,7 +144,9 @@ class IncarnationTest {
     runFor(125 * MILLISECOND);
     for (Ping ping : transport.findMessages(Ping.class)) {
       if (ping.target().slot() == slot) {
-        membership.handleMessage(nowNanos, slot, refutation, new Ack(ping.nonce(), -1));
+        membership
+            .getHandler()
+            .handleMessage(nowNanos, slot, refutation, new Ack(ping.nonce(), -1));
       }
     }
   }
@@ -159,6 +161,8 @@ class IncarnationTest {
   }
 
   private void receivePing(int senderSlot, int senderRefutation, MemberEntry target) {
-    membership.handleMessage(nowNanos, senderSlot, senderRefutation, new Ping(1, -1, target));
+    membership
+        .getHandler()
+        .handleMessage(nowNanos, senderSlot, senderRefutation, new Ping(1, -1, target));
   }
 }

@@ -119,14 +119,17 @@ class MembershipPropertyTest {
     int refutation = (int) drawNumber(random) & Integer.MAX_VALUE;
     try {
       ControlMessage message = ControlMessage.read(new WireReader().wrap(body.toByteArray()));
-      node.membership.handleMessage(
-          nowNanos, random.nextInt(MEMBER_COUNT + 1), refutation, message);
-      node.membership.handleNonMemberMessage(
-          nowNanos,
-          NodeAddress.ofIpv4(0, random.nextInt(MEMBER_COUNT + 2)),
-          random.nextInt(2),
-          refutation,
-          message);
+      node.membership
+          .getHandler()
+          .handleMessage(nowNanos, random.nextInt(MEMBER_COUNT + 1), refutation, message);
+      node.membership
+          .getHandler()
+          .handleNonMemberMessage(
+              nowNanos,
+              NodeAddress.ofIpv4(0, random.nextInt(MEMBER_COUNT + 2)),
+              random.nextInt(2),
+              refutation,
+              message);
 
       return true;
     } catch (MalformedMessageException e) {

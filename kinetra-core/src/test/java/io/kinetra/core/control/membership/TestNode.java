@@ -74,20 +74,22 @@ final class TestNode implements EventSink {
     }
     ControlMessage message = ControlMessage.read(reader);
     if (header.getGeneration() == 0 || !view.isOccupied(slot)) {
-      membership.handleNonMemberMessage(
-          nowNanos,
-          NodeAddress.ofIpv4(0, senderSlot + 1),
-          header.getGeneration(),
-          header.getRefutation(),
-          message);
+      membership
+          .getHandler()
+          .handleNonMemberMessage(
+              nowNanos,
+              NodeAddress.ofIpv4(0, senderSlot + 1),
+              header.getGeneration(),
+              header.getRefutation(),
+              message);
     } else if (header.getGeneration() == view.getGeneration(senderSlot)) {
-      membership.handleMessage(nowNanos, senderSlot, header.getRefutation(), message);
+      membership.getHandler().handleMessage(nowNanos, senderSlot, header.getRefutation(), message);
     }
   }
 
   /** Delivers {@code entries} as gossip from refutation 0 of {@code senderSlot}. */
   void receiveGossip(long nowNanos, int senderSlot, List<MemberEntry> entries) {
-    membership.handleMessage(nowNanos, senderSlot, 0, new Gossip(entries));
+    membership.getHandler().handleMessage(nowNanos, senderSlot, 0, new Gossip(entries));
   }
 
   @Override
