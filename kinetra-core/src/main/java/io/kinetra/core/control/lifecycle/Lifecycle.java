@@ -196,7 +196,7 @@ final class Lifecycle implements RecoveryHost {
   }
 
   void poll(long nowNanos) {
-    readiness.poll(nowNanos, session != null && session.hasQuorum(nowNanos));
+    readiness.poll(nowNanos, session != null && !session.hasLostQuorum(nowNanos));
     if (isStopping && getPhase() == NodePhase.STUCK) {
       deactivate(nowNanos);
     }

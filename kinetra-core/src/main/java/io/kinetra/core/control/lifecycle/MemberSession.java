@@ -124,6 +124,10 @@ final class MemberSession {
     return lease.hasFreshQuorum(nowNanos);
   }
 
+  boolean hasLostQuorum(long nowNanos) {
+    return lease.hasLostQuorum(nowNanos);
+  }
+
   Intent getIntent() {
     return intent;
   }
