@@ -161,7 +161,9 @@ public final class Readiness {
       peers.send(source, new PathProbeAck(probe.number(), probe.sentNanos(), probe.isPadded()));
     } else if (message instanceof PathProbeAck ack) {
       peers.recordAnswer(source);
-      census.handleAck(source, ack);
+      if (paths.isTimely(nowNanos, ack)) {
+        census.handleAck(source, ack);
+      }
       paths.handleAck(nowNanos, ack);
       entryTest.handleAck(nowNanos, source, ack);
     } else {
