@@ -105,6 +105,7 @@ present.
 | [simulator-design](simulator-design.md) | Event order and random streams do not depend on threads | Yes |
 | [simulator-speed](simulator-speed.md) | An idle thread runs any partition that is behind | Yes |
 | [simulator-prefetching](simulator-prefetching.md) | Prefetching, and an adaptive thread count | Partly: its prefetchers showed no gain and were removed |
+| [light-load](light-load.md) | One hot actor turns on neither routers nor surveys; the recorder writes large blocks | Yes |
 | [workload](workload.md) | Faults and churn follow from the seed before the run | Yes |
 | [socket-harness](socket-harness.md) | The receiver applies network faults on real processes | Yes |
 | [search](search.md) | Generated faults aim at the protocol's roles | Yes |

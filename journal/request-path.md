@@ -47,7 +47,7 @@ An inbound batch that spans datagrams and senders gave 0.87 to 1.05 of the build
 `hot` and `busy` are within the range of 5c0f94f in five pairs, except that p99 beside a 50 µs handler is 3.5 ms instead of 3.2. `busy` gives 164,000 replies/s against 167,000.
 Recording a kind costs 23% (18 to 30%) with its recorder prefetched; the writer thread is a third of that. The default recording is 0.5% of the saturated profile and 2.2% of the match workload's.
 
-**Unexplained:** `sparse` with 16 requests in flight gives 15,000 to 22,000 replies per CPU-second, against 39,000 for 9bdd085. Single runs with two
+**[Explained later](light-load.md):** `sparse` with 16 requests in flight gives 15,000 to 22,000 replies per CPU-second, against 39,000 for 9bdd085. Single runs with two
 actor threads, and with the compiler at normal priority, gave the same.
 
 ## Where the time goes
