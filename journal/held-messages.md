@@ -30,7 +30,7 @@ The first guess was the wait of 4 s before a caller overtakes. With 10 s, and on
 name's request also made the late bounces of other names look overtaken. `RouterTest` shows that, but the run was not
 reproduced with diagnostics, so this cause is inferred.
 
-That did not end the drops. Thirteen later runs, which also had the optimizing compiler again and were more overloaded, used this load with bursts of 8 s:
+That did not end the drops. Fifteen later runs, which also had the optimizing compiler again and were more overloaded, used this load for 70 to 100 s, with bursts of 8 s:
 
 ```sh
 ./kinetra run scenarios/matches.yaml --transport sockets --set cluster.nodes=60 --set workload.actors=150000 --set duration=80s --set workload.ramp=10s
@@ -38,12 +38,12 @@ That did not end the drops. Thirteen later runs, which also had the optimizing c
 
 | Result | Runs | Cause |
 |---|---|---|
-| 1 to 33 counted drops among 20 to 97 million messages | 6 | A stream between two live nodes stalled for over 10 s while a request waited behind the message |
+| 1 to 33 counted drops among 20 to 97 million messages | 7 | A stream between two live nodes stalled for over 10 s while a request waited behind the message |
 | 5 messages without an end | 1 | Sent 11 to 13 s before the end, while moves took up to 15 s |
 | 9 messages without an end | 1 | Probably in the mailboxes of a node that was evicted later |
 | 66 messages without an end | 1 | **Not established**, because the trace was not kept. Most went to one session, and 2 untraced ones came just before |
 
-All thirteen failed, most also for moves of over 10 s (S6) or late timeouts (S3). A routed stream's recovery advances by at most one tick per poll, and eight times slower on a slow path, which is the first thing to examine.
+All fifteen failed, most also for moves of over 10 s (S6) or late timeouts (S3). A routed stream's recovery advances by at most one tick per poll, and eight times slower on a slow path, which is the first thing to examine.
 
 The 66 fit a session that waited, during its move, for two messages that kept bouncing. One such circle existed: while a primary sheds load, the default route is its backup, whose stale hint leads to a node
 that sends the caller back to the default route. A second bounce without a suggestion now goes to the primary. A log of old held messages showed up to 31 attempts, but some of those did pass through the primary.
