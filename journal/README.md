@@ -19,6 +19,7 @@ present.
 | [view-consensus](view-consensus.md) | One single-decree Paxos for each view | Yes; [membership-rule](membership-rule.md) replaced its evidence for evictions, and [automatic-recovery](automatic-recovery.md) its recovery |
 | [membership-rule](membership-rule.md) | Rounds that a quorum echoes decide evictions | Yes; [readiness](readiness.md) replaced its tests of a node's health |
 | [readiness](readiness.md) | One verdict and one probation, held by the node | Yes |
+| [marginal-members](marginal-members.md) | A late control loop is an impairment, and relays probe the members that the leader finds silent | Yes |
 | [leader-hand-over](leader-hand-over.md) | Standbys continue the leader's count, and a degraded leader yields | Yes |
 | [mass-failure-traffic](mass-failure-traffic.md) | A node with a lease leaves a failure to the view | Yes |
 | [leases](leases.md) | Leases pass through one issuer | Yes; the next two entries replaced its votes at several ranks |

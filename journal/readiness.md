@@ -45,7 +45,7 @@ Failures of `search FILE --own-faults`, before and after the changes of each row
 ## What is left
 
 - If a third or more of the nodes are over 1,000 times slower, they fail one after another, and each delays a view. A name can then wait for over
-  15 s: three such schedules fail on about a tenth of their seeds.
+  15 s: [later changes](marginal-members.md) made that about five times rarer.
 - Under `available`, a member that bridges two sides can follow the smaller one while the larger elects its leader, and is then evicted although
   healthy: 1 of 30 seeds of `available-census-cascade`.
 - Under `available`, sides merge too slowly for S7 if the round-trip time is 0.7 s or more, or if a filter drops datagrams by size: 6 of about

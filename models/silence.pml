@@ -11,6 +11,8 @@
  * In any connected round a standby may copy the leader's count, and it may take the role at any later
  * time. It does not learn of the subject's contacts meanwhile. Its rounds begin at other instants, so
  * it may misjudge the age of its copy by one round.
+ *
+ * A member that reports an impairment is not modelled. It may be evicted after fewer rounds.
  */
 #define REQUIRED_ROUNDS 13
 #define MAX_GAP_ROUNDS 5

@@ -5,9 +5,12 @@ Each schedule here fails with `./kinetra run FILE`. Its first line is the violat
 | Seeds | Promise | What is known |
 |---|---|---|
 | 13110703378 | S6 | Requests of 19 KB meet an MTU of 1,280 and 75 ms of jitter on new links, and time out. 16 of 16 seeds fail. Without any drain, 80 requests still end as unknown, and with an MTU of 1,500 only 11 |
-| 8701401641, 8701703054, 8701502320, 8701604837, 8701402411 | S7, S2, P2 | All under `available`. They were not examined; [readiness](../readiness.md) lists that policy's known causes |
-| 8700005351, 8701504622 | S7 | Not examined |
-| 8800000421 | P2 | A detection took 15.6 s. Not examined |
+| 11130216058 | S7 | Three of seven members are 2.7 s away from the others, and pass their trials among themselves. They probably run no census, because they see no recent quorum. 20 of 20 seeds fail |
+| 11130201882 | S7 | Two sets of one-way delays leave every one of six members unimpaired. 11 of 20 seeds fail |
+| 11130207743 | S7 | One of three members reaches only one other, and loses 45% of what it sends in bursts. 6 of 20 seeds fail. Not examined |
+| 11130205498 | S7 | Members with bad paths compete for the leader's role for 10 s. 3 of 20 seeds fail |
+| 11130234751 | S2 | A member that reaches exactly half of the others, at a round trip of 240 ms, fails its trials and is evicted. 1 of 20 seeds fails |
+| 11100204523, 11100204989 | S7 | A host that is over 1,000 times slower reports progress just often enough to stay, while one of its names does not answer. 1 and 2 of 20 seeds fail |
 
 On a machine whose data loops are starved for seconds, a message between two live nodes can take over 10 s. Moves then exceed their bound (S6), and a few one-way messages are dropped as
 `unavailable` or have not ended when the run does (S10). [Held messages](../held-messages.md#the-saturated-machine) has the command and the figures.
