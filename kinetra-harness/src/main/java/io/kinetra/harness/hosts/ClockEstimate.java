@@ -7,7 +7,12 @@ package io.kinetra.harness.hosts;
 final class ClockEstimate {
   static final int SAMPLE_COUNT = 40;
 
+  /** About ten seconds, in which even a busy machine has one short round trip. */
+  static final int WINDOW_SAMPLE_COUNT = 100;
+
   private int sampleCount;
+  private int windowSampleCount;
+  private long windowErrorNanos = Long.MAX_VALUE;
   private long originNanos;
   private long roundTripNanos = Long.MAX_VALUE;
   private long sourceErrorNanos;
@@ -20,14 +25,25 @@ final class ClockEstimate {
     sourceErrorNanos = Math.max(sourceErrorNanos, errorNanos);
     if (isFixed()) {
       // Only the part of the difference that this sample's own uncertainty cannot explain counts.
-      driftNanos =
-          Math.max(driftNanos, Math.abs(sampleOriginNanos - originNanos) - elapsedNanos / 2);
+      long differenceNanos = Math.abs(sampleOriginNanos - originNanos);
+      driftNanos = Math.max(driftNanos, differenceNanos - elapsedNanos / 2);
+      addUpperBound(differenceNanos + elapsedNanos / 2);
     } else {
       sampleCount++;
       if (elapsedNanos < roundTripNanos) {
         roundTripNanos = elapsedNanos;
         originNanos = sampleOriginNanos;
       }
+    }
+  }
+
+  /** Under load all round trips are long, so the drift that they prove understates the error. */
+  private void addUpperBound(long errorNanos) {
+    windowErrorNanos = Math.min(windowErrorNanos, errorNanos);
+    if (++windowSampleCount == WINDOW_SAMPLE_COUNT) {
+      driftNanos = Math.max(driftNanos, windowErrorNanos);
+      windowSampleCount = 0;
+      windowErrorNanos = Long.MAX_VALUE;
     }
   }
 

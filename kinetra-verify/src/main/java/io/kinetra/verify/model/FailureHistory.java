@@ -49,6 +49,7 @@ public final class FailureHistory {
   private final Map<Integer, Failure> openGapsByNode = new TreeMap<>();
   private final Map<Long, FirstInstallation> installationsByViewId = new TreeMap<>();
   private final Map<Integer, Long> pauseStartNanosByNode = new TreeMap<>();
+  private final Map<Integer, Failure> lastExitsByNode = new TreeMap<>();
   private final BitSet startedNodes = new BitSet();
   private final List<Stall> stalls = new ArrayList<>();
   private int activeStallCount;
@@ -58,6 +59,11 @@ public final class FailureHistory {
     boolean mayBeOtherSide = !isExclusive;
     for (int i = 0; i < view.added().size(); i += 2) {
       mayBeOtherSide &= view.added().getInt(i) != installer;
+    }
+    // A machine that checks only itself never sees the view that removes all its nodes.
+    Failure exit = lastExitsByNode.get(installer);
+    if (isExclusive && view.isFirst() && exit != null) {
+      exit.endNanos = Math.min(exit.endNanos, nowNanos);
     }
     installationsByViewId.putIfAbsent(view.id(), new FirstInstallation(view.number(), nowNanos));
     for (int i = 0; i < view.removed().size(); i += 2) {
@@ -89,6 +95,7 @@ public final class FailureHistory {
   public void onExit(long nowNanos, int node, int generation, boolean isCrash) {
     Failure failure =
         generation == 0 ? addFailure(node, 0, nowNanos) : getFailure(nowNanos, node, generation);
+    lastExitsByNode.put(node, failure);
     failure.hasCrashed |= isCrash;
     failure.hasLeft |= generation == 0;
     if (generation == 0 || failure.endNanos != Limits.NEVER) {
