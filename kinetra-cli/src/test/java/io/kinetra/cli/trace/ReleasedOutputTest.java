@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kinetra.api.Outcome;
 import io.kinetra.cli.trace.Commands.Result;
+import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeConfig;
+import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.storage.FileTrees;
 import io.kinetra.replay.actor.ActorReplay;
 import io.kinetra.replay.actor.ActorReport;
 import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.store.JdbcCheckpointStore;
 import io.kinetra.trace.Period;
 import io.kinetra.verify.check.RunChecker;
 import io.kinetra.verify.report.Verdict;
@@ -36,9 +41,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens the output of simulated runs and socket runs that release 0.1.0 (wire version 1) and build
- * 5c0f94f (wire version 2, with {@link ShopApplication}) wrote. The archives are never regenerated,
- * and the expected values are those builds' own.
+ * Opens the output of simulated runs and socket runs that release 0.1.0 (wire version 1), build
+ * 5c0f94f (2) and release 0.2.0 (4) wrote, the last two with {@link ShopApplication}. The archives
+ * are never regenerated, and the expected values are those builds' own.
  */
 class ReleasedOutputTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -69,7 +74,9 @@ class ReleasedOutputTest {
     "simulated, d4405d9931a4b91a8b9c17c93d9a91c2808a5e75c4bc62c4aba6522f95734c2c",
     "sockets, 249f22e5db1edbe73437e674dae2496942b823c70ef52eb455aef3cc13891407",
     "wire-2-simulated, 964064ff6421d365f70a18ef82aa6986b41a28f09eac9989112bf5fce5a87ba8",
-    "wire-2-sockets, 2d54c9d3633f98aae5a920d3d7aeab741eb297b69bfebebcd16c16a08a6b2107"
+    "wire-2-sockets, 2d54c9d3633f98aae5a920d3d7aeab741eb297b69bfebebcd16c16a08a6b2107",
+    "wire-4-simulated, d1e57b5ce6e46c7ba9d8fab18dae03a2e0785fcb4a2370c0c57b727690bab2b0",
+    "wire-4-sockets, f992dbb52f2af3fae4a383ba01774a188b4651cb4fccf3dcb114072cddc7d398"
   })
   void exportsWhatTheReleaseExported(String name, String expectedSha256) throws Exception {
     String lines =
@@ -84,7 +91,9 @@ class ReleasedOutputTest {
     "simulated, 634eeae541260f9bdc7245b02ae604c24ab09128545fcb852f8287b0ba274ce0, 293, 0, 3",
     "sockets, ff9d9909913ee00843f82fa0526b775ac3f7e229c099828b3d95f5d8e01e6908, 595, 16, 4",
     "wire-2-simulated, 32e15469fbd4c94982aa47c440a00995c2bf6082ba1434bf152435b9bff32340, 223, 0, 2",
-    "wire-2-sockets, ae4f584f27d694b36af528a9bf39a512cbee11af9fefa90b3442c278aba5745f, 515, 0, 4"
+    "wire-2-sockets, ae4f584f27d694b36af528a9bf39a512cbee11af9fefa90b3442c278aba5745f, 515, 0, 4",
+    "wire-4-simulated, 7289cc6614405c282ee7ab41515bc45657ff4f53c4cdbb5dd6698121847f1a31, 225, 0, 2",
+    "wire-4-sockets, c5411e592c13a32bc7b09f232f8e297b962621b4271f0930fd14411094890f3f, 516, 0, 4"
   })
   void reportsWhatTheReleaseReported(
       String name, String digest, int replyCount, int overlapCount, int evictionCount)
@@ -99,7 +108,12 @@ class ReleasedOutputTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"simulated, run.yaml", "sockets, scenario.yaml", "wire-2-sockets, scenario.yaml"})
+  @CsvSource({
+    "simulated, run.yaml",
+    "sockets, scenario.yaml",
+    "wire-2-sockets, scenario.yaml",
+    "wire-4-sockets, scenario.yaml"
+  })
   void explainsAndServesTheRunAndReadsItsScenario(String name, String scenarioName)
       throws IOException {
     Path run = extractRun(name);
@@ -131,16 +145,18 @@ class ReleasedOutputTest {
     }
   }
 
-  @Test
-  void readsEveryFieldOfAStoredReport() throws IOException {
-    Path run = extractRun("wire-2-sockets");
+  @ParameterizedTest
+  @CsvSource({"wire-2-sockets", "wire-4-sockets"})
+  void readsEveryFieldOfAStoredReport(String name) throws IOException {
+    Path run = extractRun(name);
     ObjectNode stored =
         (ObjectNode) MAPPER.readTree(run.resolve("report.json").toFile()).get("report");
 
     JsonNode merged = MAPPER.readTree(execute("check", "--reports", run, "--json").out());
 
     // A merge derives its digest from those of the reports, and does not print the raw counters.
-    assertContainsFields(merged, stored.without(List.of("trace_digest", "load")), "");
+    assertContainsFields(
+        merged, stored.without(List.of("trace_digest", "load", "ledger", "owner_sample")), "");
   }
 
   @Test
@@ -175,13 +191,41 @@ class ReleasedOutputTest {
   }
 
   @Test
-  void reExecutesRecordedActors() throws IOException {
+  void describesEveryRecordedDatagramOfWireVersion4() throws IOException {
+    Path output = directory.resolve("replay");
+    Result replay =
+        execute("replay", extractRun("wire-4-sockets").resolve("recordings"), "--output", output);
+
+    assertThat(replay.status()).as("%s", replay).isZero();
+    assertThat(execute("trace", "export", output, "--types", "datagram").out())
+        .hasLineCount(11556)
+        .doesNotContain("malformed");
+  }
+
+  @Test
+  void opensTheDataDirectoryAndTheStoreOfWireVersion4() throws Exception {
+    Path nodes = extractRun("wire-4-sockets").resolve("nodes");
+
+    assertThat(DataDirectory.readState(nodes.resolve("node-0000")).members()).hasSize(4);
+    try (JdbcCheckpointStore store =
+            JdbcCheckpointStore.openEmbedded(nodes.resolve("shared/workload.db"));
+        EmbeddedCluster cluster = new EmbeddedCluster(1, new ShopApplication())) {
+      KinetraNode node = cluster.startAll(builder -> builder.addApplication(store)).get(0);
+
+      assertThat(node.ask(ShopApplication.WALLET.getRef("ada"), 0L).join())
+          .isInstanceOfSatisfying(Outcome.Ok.class, ok -> assertThat(ok.value()).isEqualTo(136L));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wire-2-sockets, 938", "wire-4-sockets, 941"})
+  void reExecutesRecordedActors(String name, long inputCount) throws IOException {
     ActorReport report =
         new ActorReplay(List.of(new ShopApplication()), null)
-            .run(List.of(extractRun("wire-2-sockets").resolve("recordings")), Period.WHOLE);
+            .run(List.of(extractRun(name).resolve("recordings")), Period.WHOLE);
 
     assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.PASS);
-    assertThat(report.countReplayedInputs()).isEqualTo(938);
+    assertThat(report.countReplayedInputs()).isEqualTo(inputCount);
   }
 
   private static void assertContainsFields(JsonNode actual, JsonNode expected, String path) {

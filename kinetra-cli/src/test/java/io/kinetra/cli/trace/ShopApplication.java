@@ -15,13 +15,15 @@ import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.time.Instant;
 
-/** The application that ran in the stored runs of wire version 2. Its behaviour must not change. */
+/**
+ * The application that ran in the stored runs since wire version 2. Its behaviour must not change.
+ */
 public final class ShopApplication implements Application {
   record Balance(long coins, int reminderCount) {}
 
   private static final ActorKind<Long, Long> SALES =
       ActorKind.of("sales", Codecs.LONG, Codecs.LONG, Sales::new).withActivationOnDemand();
-  private static final ActorKind<Long, Long> WALLET = defineWallet("wallet").toKind();
+  static final ActorKind<Long, Long> WALLET = defineWallet("wallet").toKind();
   private static final ActorKind<Long, Long> GUILD =
       defineWallet("guild").withRestartAfterHostLoss().toKind();
 
