@@ -45,6 +45,7 @@ The router is found by its forwarded-frames metric. It was not always the machin
 | A state may be lost if its source is killed within 250 ms after it stopped (844ea09) | Kept. Only the source has the state then |
 | A stream may have a gap if the source of a move froze within 250 ms, and no node dropped a message of the gap | Added, and read by a second reader. See below |
 | A state may be lost if any node fails within 250 ms of the actor's stop for a move | Added, and read by a second reader. Twice, a node failed within 1 ms of a stop. The docs allow that loss for the target, which the actors' logs cannot name |
+| `names-answer` also finds a lost majority whose survivors answered until its JVMs ran | Added, and read by a second reader. An answer 25 ms after the respawn hid the outage. The deadline is unchanged |
 
 The unexplained gaps of `moves` came from a source that froze 15 ms after it had sent the state. Its mailbox moved along, so the messages on both sides of a gap
 were handled at the target, and the check did not count the source as an endpoint. Senders without the redirect lost 300 messages there until the eviction, and one
@@ -58,11 +59,20 @@ The nodes ran with only the first compiler and two processors. They now have the
 Before their fixes, the new checks found one-way messages dropped in a stall of 1.2 s, 15 confirmed saves lost to a node with another database,
 and an overloaded node that answered 31% of its capacity.
 
-## Open failures
+Behind PgBouncer a crash of the store lasts 30 s. One or two nodes then reconnected 5 s after the others, and dropped 28 and 10 messages later
+than the check's 5 s allow. The cause was the pool's backoff; with a shorter one, both schedules were clean.
 
-- `routers` with the default compilers saturates 8 cores, and 37 of 11,997 and 60 of 15,230 calls were refused without an evicting fault. With
-  only the first compiler, on an earlier build, none was.
-- Behind PgBouncer a crash of the store lasts 30 s. One or two nodes then reconnected 5 s after the others, and dropped 28 and 10 messages later
-  than the check's 5 s allow. Two earlier runs were clean. The cause was the pool's backoff; with a shorter one, both schedules were clean.
-- In one of four runs of `moves`, ten streams had a gap when a frozen host was evicted, of two messages in those examined. The record does not show whether they were counted.
-- One run of `routers` also refused one of 32,326 calls between bystanders as `unavailable`.
+## What `overload` found
+
+- A node's calls to its own actors bypassed its admit share. Two local callers held the share at its minimum for 17 s, and 29% of the capacity was answered.
+- The share swung between 0.04 and 1 every 2 s, and two runs on an otherwise idle machine answered 61% and 67%. The mailboxes reported no delay below their tolerated
+  wait, so the share kept doubling while the queue grew. [Slow-machine](slow-machine.md) has the fix. These alternatives had eight periods each, on four machines:
+
+| Variant | Share of the capacity | The admit share |
+|---|---|---|
+| Unchanged | 71% to 90% | Swings |
+| Half the rate of rise | 77% to 90% | Swings |
+| No tolerated wait for 2 s after a backlog | 74% to 91% | Steady at 0.30 |
+| Both | 72% to 91% | Steady at 0.30 |
+
+The lowest figure of each is a first period, on cold JVMs. [Open failures](open-failures/README.md) has what is left.
