@@ -26,6 +26,7 @@ present.
 | [leader-election](leader-election.md) | The view alone ranks the candidates | Yes; [leader-hand-over](leader-hand-over.md) extends it |
 | [overlapped-fence](overlapped-fence.md) | The fence runs from the evicted member's last lease | Yes |
 | [available-policy](available-policy.md) | Both policies share one protocol | Yes |
+| [merging-sides](merging-sides.md) | A member tests its paths to another side before it leaves its own | Yes |
 | [heal-pacing](heal-pacing.md) | The traffic of a split and its heal is paced | Yes, except for the pacing of join requests |
 | [automatic-recovery](automatic-recovery.md) | Member ids on disk let a cluster recover by itself | Yes |
 | [restart-without-lease-wait](restart-without-lease-wait.md) | A file lock proves that a predecessor has ended | Yes |

@@ -46,10 +46,7 @@ Failures of `search FILE --own-faults`, before and after the changes of each row
 
 - If a third or more of the nodes are over 1,000 times slower, they fail one after another, and each delays a view. A name can then wait for over
   15 s: [later changes](marginal-members.md) made that about five times rarer.
-- Under `available`, a member that bridges two sides can follow the smaller one while the larger elects its leader, and is then evicted although
-  healthy: 1 of 30 seeds of `available-census-cascade`.
-- Under `available`, sides merge too slowly for S7 if the round-trip time is 0.7 s or more, or if a filter drops datagrams by size: 6 of about
-  19,000 `available` seeds. A delayed join request that cites another side's view number once replaced a healthy member. No schedule reproduces that.
+- [Merging sides](merging-sides.md) lists what is left under `available`.
 - A host with a round-trip time between 1.0 and 1.125 s stays a member, although calls to it can time out.
 - An exact quorum whose members pause constantly can need more than 15 s for a view.
 - The code is not smaller. The deleted backoff, catch-up timer and queues are outweighed by the hand-over of evidence, slow start and contracts.
