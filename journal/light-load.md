@@ -70,3 +70,21 @@ Less inlining ended it about 8 s of wall time earlier, and excluding 14 methods 
 Before the identity hash was removed, a recorded kind added 25% to the profile: 6 for inputs, 5 for outputs, 4 for the writer and 4 for loading each actor's recorder.
 The writer takes up to three times as long in some periods, probably while the page cache grows into memory that the virtual machine has not touched.
 The benchmark repeats one payload, so compression would have shown a gain that users do not get.
+
+## Result
+
+Medians and ranges of five alternating runs. Every goal in this table was missed.
+
+| Figure | 9bdd085 | 70b7ec6e |
+|---|---|---|
+| The hour's first 240 s on 32 cores, s | 9.0 (8.1 to 9.5) | 16.6 (15.9 to 18.4) |
+| `latency --cores 6`: p99, ms | 1.27 (0.89 to 2.08) | 1.63 (1.32 to 2.50) |
+| `sparse --large-nodes 15` on eight cores: p99, ms | 5.22 (5.06 to 6.24) | 5.60 (5.31 to 5.66) |
+| The same: replies per CPU-second | 7,170 (6,290 to 8,570) | 5,030 (4,360 to 6,140) |
+| The same with 16 requests in flight | 69,100 (60,900 to 75,900) | 23,700 (17,500 to 30,700) |
+| Idle afterwards, % of a core | 1.13 (1.05 to 1.23) | 1.24 (1.08 to 1.39) |
+| Cost of recording a kind; the goal was 15% | | 20% (18 to 26) |
+
+The default recording was 1.8% of one profile of the match workload on 12 nodes.
+
+The gain with 16 requests in flight did not hold in these runs, although two earlier ones gave 63,800 and 69,900.
