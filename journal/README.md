@@ -75,6 +75,7 @@ present.
 | [sparse-traffic](sparse-traffic.md) | A loop with sparse traffic wakes once per interval | Yes |
 | [saturated-throughput](saturated-throughput.md) | A batch's cache misses overlap | Yes, with one prefetcher |
 | [request-path](request-path.md) | One prefetcher, and where a request spends its time | Yes; the speed target was missed |
+| [request-path-redesign](request-path-redesign.md) | A batch in place of mailboxes, and one object per call | Yes; the speed target was missed again |
 | [node-footprint](node-footprint.md) | Small JVM options, and a warm-up before joining | Yes; [cold-start](cold-start.md) added a class archive |
 | [fleet-cpu-time](fleet-cpu-time.md) | Cheaper compilation and lower priorities on crowded machines | Yes |
 | [fleet-compilers](fleet-compilers.md) | Crowded machines keep both compilers | Yes |
