@@ -15,7 +15,7 @@ garbage per request, and that many small steps add up. **The first assumption wa
 The ratio depends on the host: other series of nearly this code gave 0.65 to 0.89 with Zipf names. Against the commit before this work, three paired rounds gave 3, 14 and 11% more
 with Zipf names, and 6, 11 and 10% with uniform ones. With the first compiler alone, two copies gave 14% more and 8% less.
 
-In five pairs with 5c0f94f, on a host with much steal time, no median p99 of `hot` was higher by more than 1%, and `busy` gave 106,000 replies/s against 84,000.
+In five pairs with 5c0f94f, on a host with much steal time, no median p99 of `hot` was higher by more than 5%, and `busy` gave 106,000 replies/s against 84,000.
 
 `./kinetra run scenarios/matches.yaml --transport sockets --trace-datagrams none --set cluster.nodes=120 --set workload.actors=300000 --set workload.ramp=55s --set duration=80s`, on 32 cores, in order:
 
