@@ -81,6 +81,7 @@ present.
 | [fleet-compilers](fleet-compilers.md) | Crowded machines keep both compilers | Yes |
 | [shard-transitions](shard-transitions.md) | A joiner's actors and their callers' routes move together | Yes |
 | [fleet-faults](fleet-faults.md) | What the busy fleet showed, and every run | Yes |
+| [external-faults](external-faults.md) | Faults from outside on the busy fleet, and an upper bound on clock errors | Yes |
 | [open-failures](open-failures/README.md) | The schedules that still fail | No decision |
 | [cold-start](cold-start.md) | An automatic class archive, and compilers at a lower priority | Yes |
 | [baseline](baseline.md), [fleet](fleet.md), [fleet-prediction](fleet-prediction.md) | Measurements of earlier builds | No decision |

@@ -18,4 +18,10 @@ Each schedule here fails with `./kinetra run FILE`. Its first line is the violat
 On a machine whose data loops are starved for seconds, a message between two live nodes can take over 10 s. Moves then exceed their bound (S6), and a few one-way messages are dropped as
 `unavailable` or have not ended when the run does (S10). [Held messages](../held-messages.md#the-saturated-machine) has the command and the figures.
 
-The independent check has an open result: `routers` refuses 0.2% to 1.5% of its calls on 8 cores, nearly all while its JVMs are cold.
+A [deploy on 40 busy machines](../external-faults.md#what-the-pass-hides) ends requests as `unknown` (S6).
+
+All 15 schedules of the independent check held on 70b7ec6e. These results of slightly earlier builds have no fix, and can recur:
+
+- `calls-succeed` failed in four of six runs of `routers`, and once in `moves`, with up to 2.8% of the calls. Nearly all were in the first 15 s, when cold JVMs and the streams saturate the machine.
+- `bystanders-serve` failed in four runs, with one to six calls. In one, a caller kept its route to a move's source although the target had answered, and the source then froze. In another, callers
+  had just changed to a new primary, which paused. Two were single refusals as `overloaded`.
