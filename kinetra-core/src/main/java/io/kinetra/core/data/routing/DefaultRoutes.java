@@ -20,6 +20,9 @@ final class DefaultRoutes extends DataComponent {
   /** Otherwise each call to a name that runs elsewhere pays for this many needless detours. */
   private static final int DETOURS_PER_REMOTE_NAME = 8;
 
+  /** While no name is known to run elsewhere, a refused call tries the backup this often. */
+  private static final long PROBE_INTERVAL_NANOS = 10_000_000;
+
   /** How long a member counts as behind after this node has refused a message for it. */
   private static final long REFUSAL_HOLD_NANOS = 1_000_000_000;
 
@@ -37,6 +40,7 @@ final class DefaultRoutes extends DataComponent {
   private int[] detourBudgets = new int[0];
   private long[] refusalExpiryNanos = new long[0];
   private long lastRefusalExpiryNanos;
+  private long nextProbeNanos;
 
   /** The view of the first message. Earlier transitions are probably those of empty shards. */
   private int firstViewNumber = Integer.MAX_VALUE;
@@ -89,11 +93,17 @@ final class DefaultRoutes extends DataComponent {
     }
   }
 
-  void noteRefusal(int slot) {
+  void noteRefusal(int slot, boolean canProbe) {
     lastRefusalExpiryNanos = time.getNowNanos() + REFUSAL_HOLD_NANOS;
     refusalExpiryNanos[slot] = lastRefusalExpiryNanos;
     // A detour is free if its call would have been refused anyway.
-    addToBudget(slot, Integer.signum(detourBudgets[slot]));
+    if (detourBudgets[slot] > 0) {
+      addToBudget(slot, 1);
+    } else if (canProbe && nextProbeNanos <= time.getNowNanos()) {
+      nextProbeNanos =
+          Math.max(nextProbeNanos, time.getNowNanos() - REFUSAL_HOLD_NANOS) + PROBE_INTERVAL_NANOS;
+      addToBudget(slot, 1);
+    }
   }
 
   int selectSlot(int shard) {

@@ -340,7 +340,7 @@ final class RouteChanges extends DataComponent {
       return false;
     }
     if (!routes.trySend(slot, retry)) {
-      if (routes.tryDivert(retry.key(), slot) && isAlone) {
+      if (routes.tryDivert(retry.key(), slot, /* isNewRequest= */ false) && isAlone) {
         return tryResendRequest(request, routes.reroute(retry.key(), -1, slot), retry, isAlone);
       }
       requests.refuse(

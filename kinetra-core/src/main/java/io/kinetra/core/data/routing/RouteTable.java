@@ -40,6 +40,9 @@ final class RouteTable extends DataComponent {
 
   private long nextId = 1;
 
+  /** Whether the last selected slot is a default route on which its shard has nothing in flight. */
+  private boolean isShardTargetUnused;
+
   RouteTable(DataContext context, PendingRequests requests) {
     super(context);
     cache = new RouteCache(context);
@@ -117,6 +120,7 @@ final class RouteTable extends DataComponent {
    * Returns the slot for the next message, or {@code ~slot} of a node that must be flushed first.
    */
   int selectSlot(ActorKey key, long id) {
+    isShardTargetUnused = false;
     int cached = cache.findSlot(key, id);
     if (cached >= 0) {
       return isLeaving(cached) ? ~cached : cached;
@@ -136,6 +140,7 @@ final class RouteTable extends DataComponent {
       }
       abandoned.add(previous, shard, null, nextId);
     }
+    isShardTargetUnused = shardTargets[shard] == 0;
     shardTargets[shard] = (short) (target + 1);
     lastDefaultIds[target] = id;
     return target;
@@ -153,8 +158,13 @@ final class RouteTable extends DataComponent {
   }
 
   /** Notes that {@code slot} did not admit a message; returns whether that has another route. */
-  boolean tryDivert(ActorKey key, int slot) {
-    defaults.noteRefusal(slot);
+  boolean tryDivert(ActorKey key, int slot, boolean isNewRequest) {
+    // A probe that needed a flush would only lengthen the queue of that member.
+    boolean canProbe = isNewRequest && isShardTargetUnused;
+    if (canProbe) {
+      shardTargets[ShardTable.getShard(key)] = 0;
+    }
+    defaults.noteRefusal(slot, canProbe);
     return !isRoutedTo(key, slot);
   }
 

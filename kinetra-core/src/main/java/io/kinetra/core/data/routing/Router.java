@@ -264,7 +264,8 @@ public final class Router extends DataComponent {
       refusal = isAdmitted ? localReceiver.apply(envelope) : Refusal.OVERLOADED;
     } else {
       refusal = transmit(slot, envelope);
-      if (refusal != null && routes.tryDivert(key, slot)) {
+      if (refusal != null && routes.tryDivert(key, slot, /* isNewRequest= */ request != null)) {
+
         return submit(type, target, payload, source, request);
       }
     }

@@ -105,7 +105,7 @@ class RouterTest {
     int backup = findBackup();
     int formerHost = backup == HOST ? 3 : HOST;
     router.getRoutes().reroute(KIND.getRef(fixture.findName(PRIMARY, 1)).key(), HOST, PRIMARY);
-    router.getRoutes().tryDivert(target.key(), PRIMARY);
+    router.getRoutes().tryDivert(target.key(), PRIMARY, /* isNewRequest= */ false);
     tell(1);
 
     bounce(backup, take(backup, Envelope.class).get(0), formerHost);
