@@ -33,8 +33,6 @@ So each figure is the data loops' CPU time relative to the same machine's in a s
 
 No variant saved more than about a third of the optimizing compiler's 70 to 100 core-seconds for each machine.
 
-The evictions of seed 103 did not return with both compilers. The fixes in between were the wake-ups of the control loop, the relief of routers and
-[shard transitions](shard-transitions.md); I do not know which one ended them. A returning machine still has no idle time for 50 to 80 s, but its
-compilers take only what the loops leave.
+The evictions stayed away in twelve shorter runs, but [returned in two of three full ones](fleet-faults.md). A returning machine has no idle time for 50 to 80 s.
 
 `PerMethodTrapLimit=0` seems to turn off some intrinsics too: a derived codec then allocates each record through a native call.

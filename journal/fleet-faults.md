@@ -44,3 +44,19 @@ row, except that the last four rows share the core of bf85b276. `faults` is `fau
 - **Matches recover slowly.** Players start at their primaries and only then move to their match, so the remote ticks and the moves saturate every machine. A player that
   started on its match's node would need neither. The failovers of 24.9 and 27.2 s end with that of the next crash, so the meter probably joins the two.
 - **The first compiler alone loses the peak rates.** `steady` was not run with it, and 12,000 requests/s were never offered to 40 machines. With both compilers, the routers shed first at 8,500/s.
+
+## With both compilers and shard transitions
+
+These runs supersede the section above. Seeds 201 to 212 had shortened scenarios and changing builds; 301 to 305 ran on 70b7ec6e.
+
+| Seeds | Machines | Scenario | Result |
+|---|---|---|---|
+| 201, 203 | 10 | `faults` | Pass |
+| 202, 204, 209 to 212 | 10 | `matches-faults` | Pass; a third fails over in 11 to 18 s. A higher move rate and a longer preparation timeout gained nothing |
+| 205, 206 | 10 | `steady` at 8,500/s; `matches` | Inconclusive: 99.1% answered; 99.99% handled, 102 ms late at p99 |
+| 207 | 40 | `faults` | Pass, bystanders 99.94% |
+| 208 | 40 | `steady`, 12,000/s for 20 s | Inconclusive: 14.1 million replies/s |
+| 301, 302 | 40 | `faults` | Fail, pass. A restarted node's data loop made no progress for seconds, on a machine without idle time |
+| 303 | 40 | `steady`, 8,500/s | Inconclusive: 99.6% answered |
+| 305 | 40 | `matches-faults` | Fail (S2, S3, S7, P5). Five healthy nodes were evicted in the ramp |
+| 304, 306, 307 | 40 | `steady` at 12,000/s, `matches-faults`, `matches` | No result was collected |

@@ -11,6 +11,7 @@ Each schedule here fails with `./kinetra run FILE`. Its first line is the violat
 | 11130205498 | S7 | Members with bad paths compete for the leader's role for 10 s. 3 of 20 seeds fail |
 | 11130234751 | S2 | A member that reaches exactly half of the others, at a round trip of 240 ms, fails its trials and is evicted. 1 of 20 seeds fails |
 | 11100204523, 11100204989 | S7 | A host that is over 1,000 times slower reports progress just often enough to stay, while one of its names does not answer. 1 and 2 of 20 seeds fail |
+| The 14 that begin with 513 | P2, P5, S7, S9, S10 | Found on 70b7ec6e; not examined or rerun since. Begin with the S10 failures, 51319404961 and 51319604610 |
 | `dense-711800`, `dense-620811-3` | S7 | Under `available`, a small view has a delayed member, and its joiners wait or are admitted too late. [Merging sides](../merging-sides.md) describes the `dense` schedules |
 | `dense-448291-12` | S2 | Under `available`, a member that reaches a majority only with nodes outside its view is evicted. 3 of 20 seeds fail |
 | `dense-722656`, `dense-723132`, `dense-731889` | S7 | Under `available`. Not examined |
