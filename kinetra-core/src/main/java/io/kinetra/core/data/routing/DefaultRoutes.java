@@ -23,6 +23,9 @@ final class DefaultRoutes extends DataComponent {
   /** While no name is known to run elsewhere, a refused call tries the backup this often. */
   private static final long PROBE_INTERVAL_NANOS = 10_000_000;
 
+  /** The time for which unused probes accumulate. */
+  private static final long PROBE_BURST_NANOS = 1_000_000_000;
+
   /** How long a member counts as behind after this node has refused a message for it. */
   private static final long REFUSAL_HOLD_NANOS = 1_000_000_000;
 
@@ -101,17 +104,17 @@ final class DefaultRoutes extends DataComponent {
       addToBudget(slot, 1);
     } else if (canProbe && nextProbeNanos <= time.getNowNanos()) {
       nextProbeNanos =
-          Math.max(nextProbeNanos, time.getNowNanos() - REFUSAL_HOLD_NANOS) + PROBE_INTERVAL_NANOS;
+          Math.max(nextProbeNanos, time.getNowNanos() - PROBE_BURST_NANOS) + PROBE_INTERVAL_NANOS;
       addToBudget(slot, 1);
     }
   }
 
   int selectSlot(int shard) {
     int host = getDefaultHost(shard);
-    int primary = cluster.getShards().getPrimary(shard);
     if (!isBehind(host) || !(cluster.isUnresponsive(host) || isDetourUseful(host))) {
       return host;
     }
+    int primary = cluster.getShards().getPrimary(shard);
     return isBehind(primary) ? selectBackup(shard, primary) : primary;
   }
 
@@ -132,10 +135,12 @@ final class DefaultRoutes extends DataComponent {
   }
 
   private int selectBackup(int shard, int primary) {
-    for (int rank = 0; rank < ShardTable.BACKUP_COUNT && isDetourUseful(primary); rank++) {
-      int backup = cluster.getShards().findBackup(shard, rank);
-      if (backup >= 0 && !isBehind(backup)) {
-        return backup;
+    if (isDetourUseful(primary)) {
+      for (int rank = 0; rank < ShardTable.BACKUP_COUNT; rank++) {
+        int backup = cluster.getShards().findBackup(shard, rank);
+        if (backup >= 0 && !isBehind(backup)) {
+          return backup;
+        }
       }
     }
     int backup = cluster.isUnresponsive(primary) ? cluster.getShards().findBackup(shard) : -1;
