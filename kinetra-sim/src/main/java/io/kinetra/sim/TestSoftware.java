@@ -6,6 +6,9 @@ import io.kinetra.core.event.EventSink;
 import io.kinetra.sim.fabric.NodeSoftware;
 import io.kinetra.sim.fabric.SimulatedNode;
 import io.kinetra.sim.fabric.SimulatedProcess;
+import io.kinetra.store.InMemoryCheckpointStore;
+import io.kinetra.store.JdbcCheckpointStore;
+import io.kinetra.store.SimulatedStoreScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -24,6 +27,11 @@ final class TestSoftware implements NodeSoftware {
   private final List<IntFunction<EventSink>> sinks;
   private final @Nullable ClusterListener listener;
   private final List<Invariant> invariants = new ArrayList<>();
+
+  /** A test's own implementation of a store is a fake, so it stays. */
+  private final SimulatedStoreScope storeScope =
+      new SimulatedStoreScope(new InMemoryCheckpointStore(), JdbcCheckpointStore.class::isInstance);
+
   private int inspectedFailureCount;
 
   TestSoftware(long seed, ClusterBuilder builder, EventLog events) {
@@ -36,6 +44,11 @@ final class TestSoftware implements NodeSoftware {
 
   void addInvariant(String description, BooleanSupplier condition) {
     invariants.add(new Invariant(description, condition));
+  }
+
+  @Override
+  public SimulatedStoreScope getStoreScope() {
+    return storeScope;
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.kinetra.sim.fabric.SimulatedNode;
 import io.kinetra.sim.fabric.SimulatedProcess;
 import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.InMemoryCheckpointStore;
+import io.kinetra.store.SimulatedStoreScope;
 import io.kinetra.trace.NameSample;
 import io.kinetra.workload.Instruments;
 import io.kinetra.workload.SlotSampler;
@@ -43,6 +44,11 @@ final class WorkloadDriver implements NodeSoftware {
   private final List<Fault> storeStalls;
   private final CheckpointStore store = new InMemoryCheckpointStore();
 
+  /** The applications are production code, so their own implementations of a store are live too. */
+  private final SimulatedStoreScope storeScope =
+      new SimulatedStoreScope(
+          store, configured -> !(configured instanceof InMemoryCheckpointStore));
+
   /** The workload of each node's latest process; only that node's thread writes an element. */
   private final @Nullable Workload[] workloads;
 
@@ -65,6 +71,11 @@ final class WorkloadDriver implements NodeSoftware {
             .filter(fault -> fault.effect() instanceof FaultEffect.StoreStall)
             .toList();
     workloads = new Workload[scenario.cluster().nodeCount()];
+  }
+
+  @Override
+  public SimulatedStoreScope getStoreScope() {
+    return storeScope;
   }
 
   @Override

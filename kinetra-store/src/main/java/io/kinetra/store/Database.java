@@ -52,6 +52,10 @@ final class Database implements Service, AutoCloseable {
   }
 
   <T> T execute(Operation<T> operation) throws SQLException {
+    if (SimulatedStoreScope.isActive()) {
+      throw new SQLException(
+          "a simulated node cannot use a JdbcCheckpointStore; use an InMemoryCheckpointStore");
+    }
     long startNanos = System.nanoTime();
     try (Connection connection = getConnection()) {
       T result = executeOn(connection, operation);

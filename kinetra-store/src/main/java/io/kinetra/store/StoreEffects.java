@@ -47,7 +47,8 @@ final class StoreEffects {
 
   private StoreEffects() {}
 
-  static void addEffects(CheckpointStore store, ApplicationBuilder builder) {
+  static void addEffects(CheckpointStore configured, ApplicationBuilder builder) {
+    CheckpointStore store = SimulatedStoreScope.selectStore(configured);
     builder
         .addBatchEffect(CheckpointStore.LOAD, store::loadAll)
         .addBatchEffect(CheckpointStore.SAVE, store::saveAll)

@@ -62,7 +62,11 @@ final class EffectExecutor {
           node.getNowNanos() + stallNanos, () -> startEffect(effectId, effectName, input));
       return;
     }
-    catalog.executeEffect(effectName, input, result -> returnResult(effectId, result));
+    software
+        .getStoreScope()
+        .runTask(
+            () ->
+                catalog.executeEffect(effectName, input, result -> returnResult(effectId, result)));
     node.afterApplicationCode();
   }
 

@@ -4,6 +4,7 @@ import io.kinetra.api.Application;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
+import io.kinetra.store.SimulatedStoreScope;
 import java.util.List;
 
 /**
@@ -12,6 +13,9 @@ import java.util.List;
 public interface NodeSoftware {
   /** Returns the applications of {@code process}, whose loops do not exist yet. */
   List<Application> createApplications(SimulatedProcess process);
+
+  /** Returns the scope in which applications are configured and their effect handlers run. */
+  SimulatedStoreScope getStoreScope();
 
   /** Returns the roles that a new process of {@code node} advertises. */
   default List<String> getRoles(int node) {

@@ -114,13 +114,14 @@ public final class SimulatedProcess {
       NodeIdentity bareIdentity, long lockId, Config config, byte[] hint, NodeSoftware software) {
     long localNanos = clock.read(node.getNowNanos());
     List<Application> applications = software.createApplications(this);
-    ApplicationCatalog catalog = ApplicationCatalog.of(applications);
+    ApplicationCatalog catalog =
+        software.getStoreScope().callTask(() -> ApplicationCatalog.of(applications));
     NodeIdentity identity =
         bareIdentity.withDeployment(
             catalog.createProfile(software.getRoles(node.getIndex())),
             "",
             lockId,
-            catalog.createContracts());
+            software.getStoreScope().callTask(catalog::createContracts));
     EffectExecutor executor =
         new EffectExecutor(
             node,
