@@ -1,6 +1,6 @@
 import { addJsonForm } from "./fence.js";
 
-/** @import { GatewaysMessage, Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
+/** @import { ClosingMessage, GatewaysMessage, Outcome, Refused, ResultMessage, Socket, WatchMessage } from "./types.js" */
 
 /**
  * @typedef {object} ConnectionListener
@@ -8,13 +8,17 @@ import { addJsonForm } from "./fence.js";
  * @property {(message: WatchMessage) => void} onWatchMessage
  * @property {(otherUrls: string[]) => void} onGateways
  * @property {(refusal: Refused) => void} onRefused A refusal that belongs to no pending request.
- * @property {() => void} onClose Runs once, last.
+ * @property {() => void} onClose Runs once, after the outcomes of all requests.
  */
 
 const CHECKS_PER_SILENCE_TIMEOUT = 4;
 
 /** Before it closes with this code, a gateway answers every request that it has accepted. */
 const UNAVAILABLE_CLOSE_CODE = 4503;
+
+/** The flags in the first byte of a binary message, which is one part of a long JSON message. */
+const LAST_PART_FLAG = 1;
+const UPDATE_STREAM_FLAG = 2;
 
 /** One WebSocket: it matches results to requests, and closes itself when the gateway is silent. */
 export class Connection {
@@ -23,7 +27,11 @@ export class Connection {
   #heartbeat;
   /** @type {Map<number, (outcome: Outcome<unknown>) => void>} */
   #resolversById = new Map();
+  #resultParts = { decoder: new TextDecoder(), text: "" };
+  #updateParts = { decoder: new TextDecoder(), text: "" };
   #nextId = 1;
+  #tellCount = 0;
+  #readTellCount = Infinity;
   #silentCheckCount = 0;
   #isOpen = false;
   #isClosed = false;
@@ -46,7 +54,12 @@ export class Connection {
       this.#silentCheckCount = 0;
       listener.onOpen();
     });
-    socket.addEventListener("message", (event) => this.#handleMessage(String(event.data)));
+    socket.binaryType = "arraybuffer";
+    socket.addEventListener("message", ({ data }) =>
+      typeof data === "string"
+        ? this.#handleMessage(data)
+        : this.#handlePart(new Uint8Array(/** @type {ArrayBuffer} */ (data))),
+    );
     socket.addEventListener("close", (event) =>
       this.close(`close code ${event.code}`, event.code === UNAVAILABLE_CLOSE_CODE),
     );
@@ -58,7 +71,13 @@ export class Connection {
    *
    * @param {object} message
    */
-  send(message) {
+  sendTell(message) {
+    this.#send(message);
+    this.#tellCount++;
+  }
+
+  /** @param {object} message */
+  #send(message) {
     this.#socket.send(JSON.stringify(message));
   }
 
@@ -71,7 +90,7 @@ export class Connection {
    */
   sendRequest(message, timeoutMillis, callback) {
     const id = this.#nextId++;
-    this.send({ id, ...message });
+    this.#send({ id, ...message });
     /** @param {Outcome<unknown>} outcome */
     const resolve = (outcome) => {
       clearTimeout(timer);
@@ -120,6 +139,10 @@ export class Connection {
       );
     }
     this.#listener.onClose();
+    for (let index = this.#readTellCount; index < this.#tellCount; index++) {
+      const message = "the gateway closed before it read this one-way message";
+      this.#listener.onRefused({ outcome: "refused", reason: "unavailable", message });
+    }
   }
 
   /** Counts checks instead of time, so that a paused page does not blame the gateway. */
@@ -128,7 +151,20 @@ export class Connection {
     if (this.#silentCheckCount > CHECKS_PER_SILENCE_TIMEOUT) {
       this.close("the gateway is silent");
     } else if (this.#silentCheckCount === 2 && this.#isOpen) {
-      this.send({ op: "ping", id: 0 });
+      this.#send({ op: "ping", id: 0 });
+    }
+  }
+
+  /** @param {Uint8Array} part */
+  #handlePart(part) {
+    const [flags = 0] = part;
+    const isLast = (flags & LAST_PART_FLAG) !== 0;
+    const parts = flags & UPDATE_STREAM_FLAG ? this.#updateParts : this.#resultParts;
+    const text = parts.text + parts.decoder.decode(part.subarray(1), { stream: !isLast });
+    parts.text = isLast ? "" : text;
+    this.#silentCheckCount = 0;
+    if (isLast) {
+      this.#handleMessage(text);
     }
   }
 
@@ -138,12 +174,14 @@ export class Connection {
       return;
     }
     this.#silentCheckCount = 0;
-    /** @type {ResultMessage | WatchMessage | GatewaysMessage} */
+    /** @type {ResultMessage | WatchMessage | GatewaysMessage | ClosingMessage} */
     const message = JSON.parse(text);
     if (message.op === "update" || message.op === "detached" || message.op === "ended") {
       this.#listener.onWatchMessage(message);
     } else if (message.op === "gateways") {
       this.#listener.onGateways(message.other_gateways);
+    } else if (message.op === "closing") {
+      this.#readTellCount = message.tell_count;
     } else if (message.op === "result") {
       const outcome = toOutcome(message);
       if (message.id !== undefined) {

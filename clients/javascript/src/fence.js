@@ -13,26 +13,44 @@ export function addJsonForm(object) {
   });
 }
 
-/** Remembers the highest fencing token of the actors that were heard from most recently. */
+/** Remembers the current fencing token of the actors that were heard from most recently. */
 export class Fence {
-  /** @type {Map<string, bigint>} */
-  #tokensByActor = new Map();
+  /** @type {Map<string, { fencingToken: bigint, version: number }>} */
+  #entriesByActor = new Map();
+
+  /** Increases with each change of a token. */
+  version = 0;
 
   /**
-   * Records a token. Returns false if a later activation of the actor has already been seen.
-   *
    * @param {string} actor
    * @param {bigint} fencingToken
    */
-  tryAccept(actor, fencingToken) {
-    if (fencingToken < (this.#tokensByActor.get(actor) ?? 0n)) {
+  isBelowCurrent(actor, fencingToken) {
+    return fencingToken < (this.#entriesByActor.get(actor)?.fencingToken ?? 0n);
+  }
+
+  /**
+   * Records a token. Returns false if a later activation of the actor has already been seen.
+   * A lower token is later if it answers a request that was sent after the higher one was seen, as
+   * when a split has healed under the policy `available`: a replaced activation gets no request.
+   *
+   * @param {string} actor
+   * @param {bigint} fencingToken
+   * @param {number} [requestVersion] For a reply, `version` at the time of its request.
+   */
+  tryAccept(actor, fencingToken, requestVersion = 0) {
+    const entry = this.#entriesByActor.get(actor);
+    if (this.isBelowCurrent(actor, fencingToken) && requestVersion < (entry?.version ?? 0)) {
       return false;
     }
-    this.#tokensByActor.delete(actor);
-    this.#tokensByActor.set(actor, fencingToken);
-    if (this.#tokensByActor.size > MAX_ACTOR_COUNT) {
-      const [oldestActor = ""] = this.#tokensByActor.keys();
-      this.#tokensByActor.delete(oldestActor);
+    this.#entriesByActor.delete(actor);
+    this.#entriesByActor.set(
+      actor,
+      entry?.fencingToken === fencingToken ? entry : { fencingToken, version: ++this.version },
+    );
+    if (this.#entriesByActor.size > MAX_ACTOR_COUNT) {
+      const [oldestActor = ""] = this.#entriesByActor.keys();
+      this.#entriesByActor.delete(oldestActor);
     }
     return true;
   }
@@ -47,6 +65,10 @@ export class UpdateFilter {
   #fencingToken = 0n;
   #sequence = -1;
   #isDetached = false;
+
+  /** @type {import("./types.js").Update<T> | undefined} The latest update, if it was fenced. */
+  fencedUpdate;
+  isLookupPending = false;
 
   /** @param {import("./types.js").WatchListener<T>} listener */
   constructor(listener) {
@@ -69,6 +91,12 @@ export class UpdateFilter {
       this.#isDetached = false;
       this.listener.onUpdate(update);
     }
+  }
+
+  /** Starts over, because the actor's owner now has a lower token than an earlier one had. */
+  resetOrder() {
+    this.#fencingToken = 0n;
+    this.detach();
   }
 
   detach() {

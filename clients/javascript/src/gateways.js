@@ -1,6 +1,9 @@
 /** Bounds how many gateways that are no longer named stay in the list. */
 const MAX_FORMER_URL_COUNT = 16;
 
+/** Each failed attempt interrupts the client, so it does not prefer that gateway for this long. */
+const FAILURE_EXPIRY_MILLIS = 15_000;
+
 /**
  * The gateways that a client tries in turn: the configured ones, those that its gateway names, and
  * last those that were named earlier, which may have returned since.
@@ -13,8 +16,8 @@ export class GatewayList {
   #preferredUrl;
   /** @type {string | undefined} The URL that the current gateway advertises for itself. */
   #advertisedUrl;
-  /** @type {Set<string>} The preferred gateways that have not accepted this client. */
-  #failedUrls = new Set();
+  /** @type {Map<string, number>} When each preferred gateway was tried, until it accepts. */
+  #attemptTimesByUrl = new Map();
 
   /** @param {string[]} urls */
   constructor(urls) {
@@ -38,7 +41,7 @@ export class GatewayList {
       this.#index = (this.#index + 1) % this.#urls.length;
     } else {
       this.#setUrls([...this.#urls, this.#preferredUrl], this.#preferredUrl);
-      this.#failedUrls.add(this.#preferredUrl);
+      this.#attemptTimesByUrl.set(this.#preferredUrl, Date.now());
       this.#preferredUrl = undefined;
     }
   }
@@ -49,7 +52,7 @@ export class GatewayList {
    * @param {string | undefined} advertisedUrl
    */
   handleHello(advertisedUrl) {
-    this.#failedUrls.delete(this.currentUrl);
+    this.#attemptTimesByUrl.delete(this.currentUrl);
     this.#advertisedUrl = advertisedUrl && toWebSocketUrl(advertisedUrl);
   }
 
@@ -77,7 +80,8 @@ export class GatewayList {
   tryPrefer(gatewayUrl) {
     const url = toWebSocketUrl(gatewayUrl);
     const isCurrent = url === this.#advertisedUrl || url === this.currentUrl;
-    if (isCurrent || this.#failedUrls.has(url) || !this.#isAsSecure(url)) {
+    const attemptAgeMillis = Date.now() - (this.#attemptTimesByUrl.get(url) ?? -Infinity);
+    if (isCurrent || attemptAgeMillis < FAILURE_EXPIRY_MILLIS || !this.#isAsSecure(url)) {
       return false;
     }
     this.#preferredUrl = url;

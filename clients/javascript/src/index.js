@@ -86,7 +86,7 @@ export class KinetraClient {
    * @param {unknown} [body]
    */
   tell(actor, method, body) {
-    this.#readyConnection?.send({ op: "tell", actor, method, body });
+    this.#readyConnection?.sendTell({ op: "tell", actor, method, body });
     return this.isConnected;
   }
 
@@ -122,6 +122,8 @@ export class KinetraClient {
       return false;
     }
     this.#leaveConnection();
+    // Its result shows that the gateway has read all earlier one-way messages.
+    connection.sendRequest({ op: "ping" }, this.#options.requestTimeoutMillis, () => {});
     connection.closeWhenIdle();
     return true;
   }
@@ -177,8 +179,9 @@ export class KinetraClient {
             message: "no gateway is connected",
           });
         } else {
+          const { version } = this.#fence;
           this.#readyConnection.sendRequest(request, timeoutMillis, (outcome) =>
-            resolve(this.#applyFence(message.actor, outcome)),
+            resolve(this.#applyFence(message.actor, outcome, version)),
           );
         }
       };
@@ -215,12 +218,28 @@ export class KinetraClient {
   /**
    * @param {string} actor
    * @param {Outcome<unknown>} outcome
+   * @param {number} requestVersion
    * @returns {Outcome<unknown>}
    */
-  #applyFence(actor, outcome) {
-    return outcome.outcome !== "ok" || this.#fence.tryAccept(actor, outcome.fencingToken)
-      ? outcome
-      : { outcome: "unknown", message: "the reply came from an activation that has been replaced" };
+  #applyFence(actor, outcome, requestVersion) {
+    if (outcome.outcome !== "ok") {
+      return outcome;
+    }
+    const isLower = this.#fence.isBelowCurrent(actor, outcome.fencingToken);
+    if (!this.#fence.tryAccept(actor, outcome.fencingToken, requestVersion)) {
+      return {
+        outcome: "unknown",
+        message: "the reply came from an activation that has been replaced",
+      };
+    }
+    const filter = this.#filtersByActor.get(actor);
+    if (isLower && filter !== undefined) {
+      filter.resetOrder();
+      if (filter.fencedUpdate?.fencingToken === outcome.fencingToken) {
+        this.#handleUpdate(actor, filter.fencedUpdate);
+      }
+    }
+    return outcome;
   }
 
   /**
@@ -277,6 +296,8 @@ export class KinetraClient {
       const hello = {
         op: "hello",
         player,
+        accept_parts: true,
+        count_tells: true,
         watch_gateways: this.#options.discoversGateways,
         token: typeof token === "function" ? await token() : token,
       };
@@ -333,7 +354,10 @@ export class KinetraClient {
   #handleWatchMessage(message) {
     const filter = this.#filtersByActor.get(message.actor);
     if (message.op === "detached") {
-      filter?.detach();
+      if (filter !== undefined) {
+        filter.fencedUpdate = undefined;
+        filter.detach();
+      }
       return;
     }
     if (message.op === "ended") {
@@ -342,11 +366,43 @@ export class KinetraClient {
       return;
     }
     const fencingToken = BigInt(message.fencing_token);
-    if (this.#fence.tryAccept(message.actor, fencingToken)) {
-      filter?.offerUpdate(
-        addJsonForm({ value: message.value, fencingToken, sequence: message.sequence }),
-      );
+    const { actor, value, sequence } = message;
+    this.#handleUpdate(actor, addJsonForm({ value, fencingToken, sequence }));
+  }
+
+  /**
+   * @param {string} actor
+   * @param {Update<unknown>} update
+   */
+  #handleUpdate(actor, update) {
+    const isAccepted = this.#fence.tryAccept(actor, update.fencingToken);
+    const filter = this.#filtersByActor.get(actor);
+    if (filter !== undefined) {
+      filter.fencedUpdate = isAccepted ? undefined : update;
+      if (isAccepted) {
+        filter.offerUpdate(update);
+      } else if (!filter.isLookupPending) {
+        void this.#verifyFencedUpdate(actor, filter);
+      }
     }
+  }
+
+  /**
+   * Looks up the owner, whose token releases the fenced update if that came from the owner.
+   *
+   * @param {string} actor
+   * @param {UpdateFilter<unknown>} filter
+   */
+  async #verifyFencedUpdate(actor, filter) {
+    filter.isLookupPending = true;
+    while (filter.fencedUpdate !== undefined && this.#filtersByActor.get(actor) === filter) {
+      const update = filter.fencedUpdate;
+      if ((await this.lookup(actor)).outcome === "ok" && filter.fencedUpdate === update) {
+        filter.fencedUpdate = undefined;
+      }
+      await new Promise((resolve) => setTimeout(resolve, WATCH_RETRY_DELAY_MILLIS));
+    }
+    filter.isLookupPending = false;
   }
 
   #handleClose() {

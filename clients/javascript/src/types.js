@@ -50,6 +50,7 @@
  * @typedef {object} Socket
  * @property {(data: string) => void} send
  * @property {() => void} close
+ * @property {string} [binaryType]
  * @property {() => void} [terminate] Closes without a handshake; the `ws` package has it.
  * @property {(type: "open" | "message" | "close" | "error",
  *   listener: (event: { type: string, data?: unknown, code?: number }) => void) => void
@@ -79,6 +80,7 @@
  * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
  *   | { op: "detached", actor: string } | { op: "ended", actor: string } & Refused} WatchMessage
  * @typedef {{ op: "gateways", other_gateways: string[] }} GatewaysMessage
+ * @typedef {{ op: "closing", tell_count: number }} ClosingMessage
  * @typedef {{ caller: string, gateway?: string, other_gateways?: string[] }} Hello
  */
 

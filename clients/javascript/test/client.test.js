@@ -289,3 +289,77 @@ test("names a malformed gateway URL", () => {
     assert.throws(() => new KinetraClient({ urls: [url], WebSocket }), /must be a URL such as/);
   }
 });
+
+test("accepts a lower token that answers a later request", async (context) => {
+  const { first, client } = await startFixture(context);
+  for (const token of [TOKEN + 1n, TOKEN]) {
+    const call = client.call("match/a", "move");
+    first.sendResult(await first.takeRequest(), { outcome: "ok", fencing_token: String(token) });
+    assert.equal((await call).outcome, "ok");
+  }
+});
+
+test("delivers an update with a lower token once a lookup names its sender", async (context) => {
+  const { first, client } = await startFixture(context);
+  const events = recordWatch(client);
+  first.sendResult(await first.takeRequest(), { outcome: "ok" });
+  first.sendUpdate(TOKEN + 1n, 5, "loser");
+  first.sendUpdate(TOKEN - 1n, 9, "replaced");
+  first.sendResult(await first.takeRequest(), { outcome: "ok", fencing_token: String(TOKEN + 1n) });
+  first.sendUpdate(TOKEN, 1, "winner");
+  first.sendResult(await first.takeRequest(), { outcome: "ok", fencing_token: String(TOKEN) });
+
+  await waitUntil(() => events.includes("winner"));
+  assert.deepEqual(events, ["loser", "detached", "winner"]);
+});
+
+test("stays connected and gets results while a long update arrives in parts", async (context) => {
+  const { first, client } = await startFixture(context, { silenceTimeoutMillis: 1_000 });
+  const events = recordWatch(client);
+  first.sendResult(await first.takeRequest(), { outcome: "ok" });
+  const call = client.call("match/b", "move").then(({ outcome }) => events.push(outcome));
+  const request = await first.takeRequest();
+  first.isSilent = true;
+  const update = { op: "update", actor: "match/a", fencing_token: "1", sequence: 1, value: "é" };
+  const bytes = Buffer.from(JSON.stringify(update));
+  for (const [index, byte] of bytes.entries()) {
+    const flags = index === bytes.length - 1 ? 3 : 2;
+    first.server.clients.forEach((socket) => socket.send(Buffer.of(flags, byte)));
+    if (index === 10) {
+      first.sendResult(request, { outcome: "ok" });
+    }
+    await sleep(25);
+  }
+
+  await call;
+  await waitUntil(() => events.length >= 2);
+  assert.deepEqual(events, ["ok", "é"]);
+});
+
+test("reports each one-way message that a closing gateway has not read", async (context) => {
+  /** @type {string[]} */
+  const reasons = [];
+  const { first, client } = await startFixture(context, {
+    onRefused: (refusal) => reasons.push(refusal.reason),
+  });
+  await waitUntil(() => client.isConnected);
+  [1, 2, 3].forEach((body) => client.tell("match/a", "move", body));
+  const call = client.call("match/a", "move");
+  first.send({ op: "closing", tell_count: 1 });
+  first.server.clients.forEach((socket) => socket.close(4503));
+
+  await call;
+  assert.deepEqual(reasons, ["unavailable", "unavailable"]);
+});
+
+test("prefers a gateway again some time after it failed", (context) => {
+  context.mock.timers.enable({ apis: ["Date"] });
+  const gateways = new GatewayList(["http://a.test"]);
+  gateways.tryPrefer("http://b.test");
+  gateways.selectNext();
+  gateways.selectNext();
+
+  assert.equal(gateways.tryPrefer("http://b.test"), false);
+  context.mock.timers.tick(15_000);
+  assert.equal(gateways.tryPrefer("http://b.test"), true);
+});

@@ -8,7 +8,7 @@ export type ConnectionListener = {
      */
     onRefused: (refusal: Refused) => void;
     /**
-     * Runs once, last.
+     * Runs once, after the outcomes of all requests.
      */
     onClose: () => void;
 };
@@ -26,7 +26,7 @@ export declare class Connection {
      *
      * @param {object} message
      */
-    send(message: object): void;
+    sendTell(message: object): void;
     /**
      * Sends a request. `callback` runs once, in the order of the gateway's messages.
      *

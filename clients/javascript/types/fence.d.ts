@@ -8,16 +8,26 @@
 export declare function addJsonForm<T extends {
     fencingToken: bigint;
 }>(object: T): T;
-/** Remembers the highest fencing token of the actors that were heard from most recently. */
+/** Remembers the current fencing token of the actors that were heard from most recently. */
 export declare class Fence {
     #private;
+    /** Increases with each change of a token. */
+    version: number;
     /**
-     * Records a token. Returns false if a later activation of the actor has already been seen.
-     *
      * @param {string} actor
      * @param {bigint} fencingToken
      */
-    tryAccept(actor: string, fencingToken: bigint): boolean;
+    isBelowCurrent(actor: string, fencingToken: bigint): boolean;
+    /**
+     * Records a token. Returns false if a later activation of the actor has already been seen.
+     * A lower token is later if it answers a request that was sent after the higher one was seen, as
+     * when a split has healed under the policy `available`: a replaced activation gets no request.
+     *
+     * @param {string} actor
+     * @param {bigint} fencingToken
+     * @param {number} [requestVersion] For a reply, `version` at the time of its request.
+     */
+    tryAccept(actor: string, fencingToken: bigint, requestVersion?: number): boolean;
 }
 /**
  * Passes one listener the updates that are newer than its last one.
@@ -27,6 +37,9 @@ export declare class Fence {
 export declare class UpdateFilter<T> {
     #private;
     listener: import("./types.js").WatchListener<T>;
+    /** @type {import("./types.js").Update<T> | undefined} The latest update, if it was fenced. */
+    fencedUpdate: import("./types.js").Update<T> | undefined;
+    isLookupPending: boolean;
     /** @param {import("./types.js").WatchListener<T>} listener */
     constructor(listener: import("./types.js").WatchListener<T>);
     /**
@@ -35,5 +48,7 @@ export declare class UpdateFilter<T> {
      * @param {import("./types.js").Update<T>} update
      */
     offerUpdate(update: import("./types.js").Update<T>): void;
+    /** Starts over, because the actor's owner now has a lower token than an earlier one had. */
+    resetOrder(): void;
     detach(): void;
 }

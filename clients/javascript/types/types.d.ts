@@ -40,6 +40,7 @@ export type WatchListener<T> = {
 export type Socket = {
     send: (data: string) => void;
     close: () => void;
+    binaryType?: string;
     /**
      * Closes without a handshake; the `ws` package has it.
      */
@@ -113,6 +114,10 @@ export type GatewaysMessage = {
     op: "gateways";
     other_gateways: string[];
 };
+export type ClosingMessage = {
+    op: "closing";
+    tell_count: number;
+};
 export type Hello = {
     caller: string;
     gateway?: string;
@@ -157,6 +162,7 @@ export type Hello = {
  * @typedef {object} Socket
  * @property {(data: string) => void} send
  * @property {() => void} close
+ * @property {string} [binaryType]
  * @property {() => void} [terminate] Closes without a handshake; the `ws` package has it.
  * @property {(type: "open" | "message" | "close" | "error",
  *   listener: (event: { type: string, data?: unknown, code?: number }) => void) => void
@@ -184,6 +190,7 @@ export type Hello = {
  * @typedef {{ op: "update", actor: string, fencing_token: string, sequence: number, value: unknown }
  *   | { op: "detached", actor: string } | { op: "ended", actor: string } & Refused} WatchMessage
  * @typedef {{ op: "gateways", other_gateways: string[] }} GatewaysMessage
+ * @typedef {{ op: "closing", tell_count: number }} ClosingMessage
  * @typedef {{ caller: string, gateway?: string, other_gateways?: string[] }} Hello
  */
 export {};

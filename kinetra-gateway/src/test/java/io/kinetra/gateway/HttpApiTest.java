@@ -84,6 +84,10 @@ class HttpApiTest {
         "DELETE /v1/actors/room/a        | {}                                  | 400 | expected POST",
         "POST /v1/actors/broken/a/fail   | {}                                  | 500 | internal_error",
         "POST /v1/actors/broken/a/name   | {}                                  | 504 | unknown",
+        "POST /v1/actors/broken/a/error  | {}                                  | 500 | internal_error",
+        "POST /v1/actors/broken/error/name | {}                                | 504 | unknown",
+        "GET /v1.2                       | {}                                  | 404 | no such file",
+        "GET /v1.2%2F..%2F..%2FTestGateway.class | {}                          | 404 | no such file",
         "GET /v1/admin/drain             | {}                                  | 404 | expected GET /metrics",
         "GET /v1/websocket               | {}                                  | 400 | WebSocket",
         "GET /../TestApplication.class   | {}                                  | 404 | no such file",
@@ -213,5 +217,24 @@ class HttpApiTest {
         .hasSizeGreaterThan(30)
         .allSatisfy(
             line -> assertThat(metrics).containsPattern("# HELP " + line.split(" ")[2] + " \\w"));
+  }
+
+  @Test
+  void answersAHandledCallBeforeItRefusesAnOversizedOne() throws Exception {
+    assertThat(
+            gateway.sendRaw(
+                "POST /v1/actors/room/a/delay HTTP/1.1\r\n\r\n"
+                    + "POST /v1/actors/room/a/say HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\n\"b\""
+                    + "POST /v1/actors/room/a/say HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 9999999\r\n\r\n"))
+        .startsWith("HTTP/1.1 200")
+        .containsSubsequence("delayed", "HTTP/1.1 100", "\":b\"", "HTTP/1.1 413");
+  }
+
+  @Test
+  void decodesEveryCharacterOfANameOrAFilePath() throws Exception {
+    gateway.createRoom("a b#c\uFFFD");
+    assertThat(gateway.sendRaw("POST /v1/actors/room/a%20b#c%EF%BF%BD/name HTTP/1.0\r\n\r\n"))
+        .contains("a b#c\uFFFD");
+    assertThat(gateway.send("GET /v1.2/%5Bc++%5D%20logo@2x~a.txt", "").body()).isEqualTo("logo\n");
   }
 }

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 
 /** Rooms that store one text and publish it whenever it is set. */
 final class TestApplication implements GatewayApplication {
+  static final int LARGE_REPLY_LENGTH = 4 << 20;
   static final ActorKind<String, String> ROOM = createKind("room", Room::new);
   private static final ActorKind<String, String> HIDDEN = createKind("hidden", Room::new);
   private static final ActorKind<String, String> BROKEN =
@@ -90,7 +91,18 @@ final class TestApplication implements GatewayApplication {
             caller -> {
               throw new IllegalStateException("secret detail");
             })
-        .renderWith(reply -> new Object());
+        .addMethod(
+            "error",
+            caller -> {
+              throw new AssertionError("secret detail");
+            })
+        .renderWith(
+            name ->
+                switch (name) {
+                  case "error" -> throw new AssertionError("secret detail");
+                  case "large" -> "x".repeat(LARGE_REPLY_LENGTH);
+                  default -> new Object();
+                });
   }
 
   private static final class Room implements Actor<String, String> {
@@ -107,6 +119,10 @@ final class TestApplication implements GatewayApplication {
         case "delay" -> {
           context.publish("delaying");
           context.schedule(1_000_000_000, () -> reply.send("delayed"));
+        }
+        case ":finish" -> {
+          context.publish("result");
+          context.stop();
         }
         case "name" -> reply.send(context.getSelf().getName());
         case "refresh" -> context.publish(text);

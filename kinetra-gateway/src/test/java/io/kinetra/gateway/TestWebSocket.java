@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -15,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A client that reads from its socket only when asked. A close appears as the op {@code close}. */
 final class TestWebSocket implements WebSocket.Listener {
+  private static final int LAST_UPDATE_PART = 3;
+
   private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
   private final Queue<JsonNode> skippedMessages = new ArrayDeque<>();
   private final StringBuilder partialText = new StringBuilder();
   private final WebSocket socket;
+  private final StringBuilder partialUpdate = new StringBuilder();
+  private int partFlags = -1;
   private int nextId;
 
   TestWebSocket(HttpClient client, URI uri) {
@@ -44,11 +50,15 @@ final class TestWebSocket implements WebSocket.Listener {
   /** Returns the next message with {@code operation}, or the close. */
   JsonNode takeMessage(String operation) throws IOException, InterruptedException {
     while (true) {
-      JsonNode message = skippedMessages.isEmpty() ? readMessage() : skippedMessages.remove();
+      JsonNode message = takeMessage();
       if (message.path("op").asText().equals(operation) || message.has("code")) {
         return message;
       }
     }
+  }
+
+  JsonNode takeMessage() throws IOException, InterruptedException {
+    return skippedMessages.isEmpty() ? readMessage() : skippedMessages.remove();
   }
 
   private JsonNode readMessage() throws IOException, InterruptedException {
@@ -73,6 +83,22 @@ final class TestWebSocket implements WebSocket.Listener {
     } else {
       webSocket.request(1);
     }
+    return null;
+  }
+
+  /** Joins the parts of an update, which must be ASCII. */
+  @Override
+  public @Nullable CompletionStage<?> onBinary(
+      WebSocket webSocket, ByteBuffer data, boolean isLast) {
+    partFlags = partFlags < 0 && data.hasRemaining() ? data.get() : partFlags;
+    partialUpdate.append(StandardCharsets.US_ASCII.decode(data));
+    if (isLast && partFlags == LAST_UPDATE_PART) {
+      received.add(partialUpdate.toString());
+      partialUpdate.setLength(0);
+    } else {
+      webSocket.request(1);
+    }
+    partFlags = isLast ? -1 : partFlags;
     return null;
   }
 

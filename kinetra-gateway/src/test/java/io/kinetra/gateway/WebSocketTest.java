@@ -199,4 +199,29 @@ class WebSocketTest {
     assertThat(getReason(client.request("'op':'lookup','actor':'room/a'"))).isEqualTo("overloaded");
     waitUntil(() -> getReason(client.request("'op':'ping'")).equals("rate_limited"));
   }
+
+  @Test
+  void deliversAnUpdateThatIsPublishedJustBeforeAStop() throws Exception {
+    TestWebSocket client = gateway.openWebSocket("'player':'ann'");
+    for (int i = 0; i < 20; i++) {
+      host.createRoom("match" + i);
+      client.request("'op':'watch','actor':'room/match" + i + "'");
+      client.takeMessage("update");
+      client.send("{'op':'tell','actor':'room/match" + i + "','method':'say','body':'finish'}");
+
+      assertThat(client.takeMessage().path("value").asText()).isEqualTo("result");
+      assertThat(client.takeMessage().path("op").asText()).isEqualTo("detached");
+    }
+  }
+
+  @Test
+  void endsAWatchOfAClientThatIsAboveItsRate() throws Exception {
+    Config config = Config.DEFAULT.with(GatewayConfig.PLAYER_REQUEST_RATE, "2");
+    TestGateway limited = new TestGateway(nodes.get(2), Gateway.builder().config(config));
+    TestWebSocket client = limited.openWebSocket("'player':'ann'");
+    waitUntil(() -> getReason(client.request(WATCH)).isEmpty());
+    waitUntil(() -> getReason(client.request("'op':'ping'")).equals("rate_limited"));
+
+    assertThat(getReason(client.request("'op':'unwatch','actor':'room/a'"))).isEmpty();
+  }
 }

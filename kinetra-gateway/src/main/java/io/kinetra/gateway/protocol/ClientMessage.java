@@ -13,7 +13,17 @@ public final class ClientMessage {
   public static final long NO_ID = -1;
 
   private static final List<String> FIELD_NAMES =
-      List.of("id", "op", "actor", "method", "body", "token", "player", "watch_gateways");
+      List.of(
+          "id",
+          "op",
+          "actor",
+          "method",
+          "body",
+          "token",
+          "player",
+          "watch_gateways",
+          "accept_parts",
+          "count_tells");
 
   private int seenFields;
   private long id = NO_ID;
@@ -23,6 +33,8 @@ public final class ClientMessage {
   private String token = "";
   private String player = "";
   private boolean watchesGateways;
+  private boolean acceptsParts;
+  private boolean countsTells;
   private Payload body = Payload.EMPTY;
 
   /** Reads {@code json}. After a {@link RefusedException}, the fields before the error are set. */
@@ -64,6 +76,8 @@ public final class ClientMessage {
       case "token" -> token = readText(parser);
       case "player" -> player = readText(parser);
       case "watch_gateways" -> watchesGateways = readBoolean(parser);
+      case "accept_parts" -> acceptsParts = readBoolean(parser);
+      case "count_tells" -> countsTells = readBoolean(parser);
       case "body" -> {
         int start = (int) parser.currentTokenLocation().getByteOffset();
         parser.skipChildren().finishToken();
@@ -120,6 +134,14 @@ public final class ClientMessage {
 
   public boolean watchesGateways() {
     return watchesGateways;
+  }
+
+  public boolean acceptsParts() {
+    return acceptsParts;
+  }
+
+  public boolean countsTells() {
+    return countsTells;
   }
 
   public Payload getBody() {

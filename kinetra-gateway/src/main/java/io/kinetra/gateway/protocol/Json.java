@@ -34,7 +34,11 @@ public final class Json {
                   .build())
           .annotationIntrospector(
               AnnotationIntrospector.pair(new ForeignJackson(), new OptionalFields()))
-          .addModules(new Jdk8Module(), new JavaTimeModule(), StrictNumbers.createModule())
+          .addModules(
+              new Jdk8Module(),
+              new JavaTimeModule(),
+              StrictNumbers.createModule(),
+              StrictConversions.createModule())
           .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
           .withCoercionConfig(
               LogicalType.Textual,
@@ -47,6 +51,7 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
           .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
           .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)

@@ -91,6 +91,15 @@ public final class MessageWriter {
         });
   }
 
+  /** Returns the last message, with the number of messages without an id that were read. */
+  public static byte[] writeClosing(long tellCount) {
+    return writeObject(
+        generator -> {
+          generator.writeStringField("op", "closing");
+          generator.writeNumberField("tell_count", tellCount);
+        });
+  }
+
   private static void writeResultFields(JsonGenerator generator, Result result) throws IOException {
     if (result instanceof Result.Ok ok) {
       generator.writeFieldName(OUTCOME);

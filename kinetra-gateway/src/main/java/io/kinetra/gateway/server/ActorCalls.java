@@ -115,7 +115,7 @@ final class ActorCalls {
       try {
         M message = toMessage.apply(caller);
         ioThread.submitToNode(system -> system.tell(target.ref(), message));
-      } catch (RuntimeException e) {
+      } catch (Throwable e) {
         failures.logFailure("A connect or disconnect message cannot be built", e);
       }
     }
@@ -190,11 +190,15 @@ final class ActorCalls {
                   return ok.value();
                 }
                 // Whatever became of the question, the client's own request has not been sent.
-                throw new RefusedException(
+                Reason reason =
                     outcome instanceof Outcome.Refused<R> refused
                         ? Reason.of(refused.reason())
-                        : Reason.UNAVAILABLE,
-                    "the actor that authorizes this request gave no answer");
+                        : Reason.UNAVAILABLE;
+                // A reason such as not_found would be false of the client's own target.
+                throw new RefusedException(
+                    reason.isTransient() ? reason : Reason.UNAVAILABLE,
+                    "the actor that authorizes this request gave no answer: "
+                        + reason.getWireName());
               },
               ioThread);
     }
@@ -237,7 +241,7 @@ final class ActorCalls {
     if (outcome instanceof Outcome.Ok<T> ok) {
       try {
         return new Result.Ok(renderer.apply(ok.value()), ok.fencingToken());
-      } catch (RuntimeException e) {
+      } catch (Throwable e) {
         return failures.reportUnwritableReply(e);
       }
     }

@@ -8,7 +8,6 @@ import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -21,6 +20,9 @@ final class ClientSession {
     void sendResult(long id, Result result);
 
     void sendText(byte[] message);
+
+    /** Sends a watch's message, which later results may pass. */
+    void sendUpdate(byte[] message);
 
     /** Runs when the last pending request has its result. */
     void handleIdle();
@@ -50,8 +52,8 @@ final class ClientSession {
     caller = identity.withConnectionId(UUID.randomUUID().toString());
     isPlayer = gateway.authenticator.isIdentifiedPlayer(identity);
     admission = gateway.getAdmission(identity);
-    grants = new Grants(caller, calls, gateway.limits.authorizationIntervalNanos());
-    watches = new Watches(connection, caller, output::sendText);
+    grants = new Grants(connection, caller, this::handleDecision);
+    watches = new Watches(connection, caller, grants, output::sendUpdate);
   }
 
   /** Answers {@code hello} and returns its session, or throws a refusal. */
@@ -62,7 +64,7 @@ final class ClientSession {
             connection,
             output,
             gateway.authenticator.authenticate(hello.getToken(), hello.getPlayer()));
-    session.admitRequest();
+    session.admission.run();
     connection.calls.checkReady();
     if (session.isPlayer) {
       gateway.addWebSocket(session.caller.id());
@@ -83,9 +85,18 @@ final class ClientSession {
     return session;
   }
 
-  /** Counts a request against the caller's rate, or throws a refusal. */
-  void admitRequest() {
-    admission.run();
+  /**
+   * Counts {@code message} against the caller's rate, or throws a refusal. The end of a watch is
+   * free, because its start was counted.
+   */
+  void admitRequest(ClientMessage message) {
+    if (!isUnwatch(message) || !watches.isWatching(message.getActor())) {
+      admission.run();
+    }
+  }
+
+  private static boolean isUnwatch(ClientMessage message) {
+    return message.getOperation().equals("unwatch");
   }
 
   boolean hasPendingRequests() {
@@ -136,7 +147,7 @@ final class ClientSession {
           pendingRequestCount--;
           if (!isClosed) {
             gateway.failures.runUnlessRefused(
-                refusal,
+                isUnwatch(message) ? null : refusal,
                 () -> runOperation(target, message),
                 cause -> output.sendResult(message.getId(), cause));
           }
@@ -227,18 +238,14 @@ final class ClientSession {
     sendGatewaysIfOutdated();
     watches.sendWaitingUpdates();
     watches.renewPresences(nowNanos);
-    for (String actor : grants.expireGrants(nowNanos, name -> watches.findTarget(name) != null)) {
-      Target<?, ?> target = Objects.requireNonNull(watches.findTarget(actor));
-      gateway.failures.runUnlessRefused(
-          null,
-          () -> grants.requestGrant(target, refusal -> endWatchIfRefused(actor, refusal)),
-          refusal -> endWatchIfRefused(actor, refusal));
-    }
+    grants.removeExpiredGrants(nowNanos);
+    watches.listTargets().forEach(grants::renewGrant);
   }
 
-  private void endWatchIfRefused(String actor, Result.@Nullable Refused refusal) {
-    if (refusal != null && !refusal.reason().isTransient() && watches.findTarget(actor) != null) {
-      grants.revokeGrant(actor);
+  private void handleDecision(String actor, Result.@Nullable Refused refusal) {
+    if (refusal == null) {
+      watches.resumeWatch(actor);
+    } else if (!refusal.reason().isTransient() && watches.isWatching(actor)) {
       watches.removeWatch(actor);
       output.sendText(MessageWriter.writeWatchEnded(actor, refusal));
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What HTTP and WebSocket connections share: a deadline, back pressure and error handling. */
 abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
-  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Connections are checked in this many groups, so that the checks delay no update for long. */
   private static final int CHECK_GROUP_COUNT = 50;
@@ -22,7 +22,7 @@ abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
   final Channel channel;
   final IoThread ioThread;
   final ActorCalls calls;
-  private long deadlineNanos;
+  private volatile long deadlineNanos;
   private @Nullable Future<?> periodicCheck;
 
   Connection(Class<T> messageType, GatewayContext gateway, Channel channel) {
@@ -100,6 +100,10 @@ abstract class Connection<T> extends SimpleChannelInboundHandler<T> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    handleFailure(failure);
+  }
+
+  final void handleFailure(Throwable failure) {
     boolean isCausedByClient =
         failure instanceof IOException
             || failure instanceof DecoderException

@@ -38,7 +38,7 @@ final class FailureLog {
   }
 
   /** The actor has handled the request, so the client must not be told that it was refused. */
-  Result reportUnwritableReply(RuntimeException failure) {
+  Result reportUnwritableReply(Throwable failure) {
     logFailure("A reply cannot be written as JSON", failure);
     return new Result.Unknown("the reply cannot be written as JSON; see the node's log");
   }
@@ -55,7 +55,7 @@ final class FailureLog {
     }
     try {
       action.run();
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       onRefused.accept(toRefusal(e));
     }
   }

@@ -2,9 +2,9 @@ package io.kinetra.gateway.server;
 
 import io.kinetra.gateway.metrics.GatewayMetrics;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The subscriptions to one {@link Topic} on one I/O thread. */
@@ -12,7 +12,7 @@ final class FanOut {
   private final Executor ioThread;
   private final GatewayMetrics metrics;
   private final Set<Subscription> subscriptions = new LinkedHashSet<>();
-  private final AtomicReference<@Nullable Update> waitingUpdate = new AtomicReference<>();
+  private final UpdateQueue waitingUpdates = new UpdateQueue();
   private @Nullable Update latestUpdate;
 
   FanOut(Executor ioThread, GatewayMetrics metrics, @Nullable Update latestUpdate) {
@@ -35,15 +35,19 @@ final class FanOut {
   }
 
   /** Runs on the data loop. While the I/O thread lags, a newer update replaces the waiting one. */
-  void offerUpdate(Update update) {
-    if (waitingUpdate.getAndSet(update) == null) {
-      ioThread.execute(this::sendWaitingUpdate);
+  synchronized void offerUpdate(Update update) {
+    if (waitingUpdates.isEmpty()) {
+      ioThread.execute(this::sendWaitingUpdates);
     }
+    waitingUpdates.addUpdate(update);
   }
 
-  private void sendWaitingUpdate() {
-    Update update = waitingUpdate.getAndSet(null);
-    if (update != null) {
+  private synchronized List<Update> takeUpdates() {
+    return waitingUpdates.takeUpdates();
+  }
+
+  private void sendWaitingUpdates() {
+    for (Update update : takeUpdates()) {
       latestUpdate = update;
       for (Subscription subscription : subscriptions) {
         metrics.countUpdate(subscription.offerUpdate(update));

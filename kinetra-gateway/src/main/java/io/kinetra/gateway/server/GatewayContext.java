@@ -84,7 +84,7 @@ final class GatewayContext {
       T encoded = encoder.apply(result);
       metrics.countResult(result);
       return encoded;
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       return encodeResult(failures.reportUnwritableReply(e), encoder);
     }
   }

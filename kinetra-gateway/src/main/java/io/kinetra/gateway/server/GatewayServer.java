@@ -188,13 +188,15 @@ public final class GatewayServer {
 
   /** Closing a socket with unread input resets it, which would discard the close frame. */
   private void waitForCloseHandshakes() {
-    long deadlineNanos = System.nanoTime() + WebSocketConnection.CLOSE_TIMEOUT_NANOS;
+    long deadlineNanos = System.nanoTime() + gateway.limits.requestTimeoutNanos();
     for (Connection<?> connection : gateway.connections) {
-      if (connection instanceof WebSocketConnection) {
-        connection
-            .channel
-            .closeFuture()
-            .awaitUninterruptibly(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      while (connection instanceof WebSocketConnection && connection.channel.isOpen()) {
+        long nowNanos = System.nanoTime();
+        long waitNanos = Math.min(deadlineNanos - nowNanos, connection.getRemainingNanos(nowNanos));
+        if (waitNanos <= 0) {
+          break;
+        }
+        connection.channel.closeFuture().awaitUninterruptibly(waitNanos, TimeUnit.NANOSECONDS);
       }
     }
   }

@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,21 +16,39 @@ import org.jspecify.annotations.Nullable;
  * decision in order, so a hook never reorders them.
  */
 final class Grants {
+  /** A renewal starts this early, so that a player's inputs and updates do not wait for it. */
+  private static final long RENEWAL_LEAD_NANOS = 2 * Connection.CHECK_INTERVAL_NANOS;
+
   private final Caller caller;
+  private final FailureLog failures;
+  private final BiConsumer<String, Result.@Nullable Refused> decisionListener;
   private final ActorCalls calls;
   private final long intervalNanos;
   private final Map<String, Long> expiriesByActor = new HashMap<>();
   private final Map<String, List<Consumer<Result.@Nullable Refused>>> waitersByActor =
       new HashMap<>();
 
-  Grants(Caller caller, ActorCalls calls, long intervalNanos) {
+  Grants(
+      Connection<?> connection,
+      Caller caller,
+      BiConsumer<String, Result.@Nullable Refused> decisionListener) {
     this.caller = caller;
-    this.calls = calls;
-    this.intervalNanos = intervalNanos;
+    this.decisionListener = decisionListener;
+    calls = connection.calls;
+    failures = connection.gateway.failures;
+    intervalNanos = connection.gateway.limits.authorizationIntervalNanos();
   }
 
   boolean isGranted(Target<?, ?> target) {
-    return !target.needsAuthorization(caller) || expiriesByActor.containsKey(target.actor());
+    return isGrantedFor(target, 0);
+  }
+
+  private boolean isGrantedFor(Target<?, ?> target, long durationNanos) {
+    if (!target.needsAuthorization(caller)) {
+      return true;
+    }
+    Long expiryNanos = expiriesByActor.get(target.actor());
+    return expiryNanos != null && expiryNanos - System.nanoTime() > durationNanos;
   }
 
   boolean isPending(String actor) {
@@ -46,33 +64,33 @@ final class Grants {
     waitersByActor.computeIfAbsent(actor, unused -> new ArrayList<>()).add(waiter);
   }
 
-  void revokeGrant(String actor) {
-    expiriesByActor.remove(actor);
+  /** Consults the hook if the grant of {@code target} is missing or about to expire. */
+  void renewGrant(Target<?, ?> target) {
+    if (!isPending(target.actor())
+        && !isGrantedFor(target, Math.min(RENEWAL_LEAD_NANOS, intervalNanos / 2))) {
+      failures.runUnlessRefused(
+          null,
+          () -> requestGrant(target, unused -> {}),
+          refusal -> recordDecision(target.actor(), refusal));
+    }
   }
 
   private void handleDecision(String actor, Result.@Nullable Refused refusal) {
-    if (refusal == null) {
-      expiriesByActor.put(actor, System.nanoTime() + intervalNanos);
-    }
-    Objects.requireNonNull(waitersByActor.remove(actor)).forEach(waiter -> waiter.accept(refusal));
+    var waiters = Objects.requireNonNull(waitersByActor.remove(actor));
+    recordDecision(actor, refusal);
+    waiters.forEach(waiter -> waiter.accept(refusal));
   }
 
-  /**
-   * Forgets expired grants, but returns those of watched actors, which last until they are decided
-   * again. Otherwise a player's inputs would wait for each renewal.
-   */
-  List<String> expireGrants(long nowNanos, Predicate<String> isWatched) {
-    List<String> dueActors = new ArrayList<>();
-    for (Map.Entry<String, Long> grant : Map.copyOf(expiriesByActor).entrySet()) {
-      String actor = grant.getKey();
-      if (nowNanos - grant.getValue() >= 0 && !isPending(actor)) {
-        if (isWatched.test(actor)) {
-          dueActors.add(actor);
-        } else {
-          expiriesByActor.remove(actor);
-        }
-      }
+  private void recordDecision(String actor, Result.@Nullable Refused refusal) {
+    if (refusal == null) {
+      expiriesByActor.put(actor, System.nanoTime() + intervalNanos);
+    } else if (!refusal.reason().isTransient()) {
+      expiriesByActor.remove(actor);
     }
-    return dueActors;
+    decisionListener.accept(actor, refusal);
+  }
+
+  void removeExpiredGrants(long nowNanos) {
+    expiriesByActor.values().removeIf(expiryNanos -> nowNanos - expiryNanos >= 0);
   }
 }

@@ -20,7 +20,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
-import java.net.URI;
+import java.net.URLDecoder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -35,6 +35,7 @@ final class HttpApi {
   private static final String READINESS_PATH = "/health/ready";
   private static final String METRICS_PATH = "/metrics";
   private static final String ACTORS_PREFIX = "/v1/actors/";
+  private static final String PATH_REFUSAL = "the name must be percent-encoded UTF-8";
   private static final String BEARER_PREFIX = "Bearer ";
   private static final AsciiString PLAYER_HEADER = AsciiString.cached("kinetra-player");
   private static final AsciiString CONTENT_TYPE_OPTIONS =
@@ -100,17 +101,20 @@ final class HttpApi {
             .getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Netty yields one character per byte of a header. */
-  private static String decodePlayer(String header) {
+  /**
+   * Decodes {@code bytes}, which has one character per byte. It refuses invalid UTF-8, because a
+   * replacement character would merge names.
+   */
+  private static String decodeUtf8(String bytes, String refusalMessage) {
     try {
-      return header.isEmpty()
-          ? header
+      return bytes.isEmpty()
+          ? bytes
           : StandardCharsets.UTF_8
               .newDecoder()
-              .decode(StandardCharsets.ISO_8859_1.encode(header))
+              .decode(StandardCharsets.ISO_8859_1.encode(bytes))
               .toString();
     } catch (CharacterCodingException e) {
-      throw new RefusedException(Reason.MALFORMED, "the header Kinetra-Player must be UTF-8");
+      throw new RefusedException(Reason.MALFORMED, refusalMessage);
     }
   }
 
@@ -121,7 +125,9 @@ final class HttpApi {
     Caller caller =
         gateway.authenticator.authenticate(
             isBearer ? authorization.substring(BEARER_PREFIX.length()).strip() : "",
-            decodePlayer(request.headers().get(PLAYER_HEADER, "")));
+            decodeUtf8(
+                request.headers().get(PLAYER_HEADER, ""),
+                "the header Kinetra-Player must be UTF-8"));
     gateway.getAdmission(caller).run();
     return caller;
   }
@@ -143,7 +149,7 @@ final class HttpApi {
               + "KIND/NAME");
     }
     Target<?, ?> target =
-        Target.resolve(gateway.routes, caller, segments[0] + "/" + decodeName(segments[1]));
+        Target.resolve(gateway.routes, caller, segments[0] + "/" + decodePath(segments[1]));
     byte[] body = ByteBufUtil.getBytes(request.content());
     Runnable action =
         () -> {
@@ -165,23 +171,19 @@ final class HttpApi {
     }
   }
 
-  /**
-   * Refuses what is not percent-encoded UTF-8, because a replacement character would merge names.
-   */
-  private static String decodeName(String segment) {
-    String name = "\uFFFD";
+  private static String decodePath(String path) {
+    if (path.chars().anyMatch(character -> character >= 0x80)) {
+      throw new RefusedException(Reason.MALFORMED, PATH_REFUSAL);
+    }
     try {
-      if (segment.chars().allMatch(character -> character < 0x80)) {
-        name =
-            segment.indexOf('%') < 0 ? segment : URI.create("/" + segment).getPath().substring(1);
-      }
+      return path.indexOf('%') < 0
+          ? path
+          : decodeUtf8(
+              URLDecoder.decode(path.replace("+", "%2B"), StandardCharsets.ISO_8859_1),
+              PATH_REFUSAL);
     } catch (IllegalArgumentException e) {
-      throw new RefusedException(Reason.MALFORMED, "invalid actor name: " + e.getMessage());
+      throw new RefusedException(Reason.MALFORMED, PATH_REFUSAL);
     }
-    if (name.indexOf('\uFFFD') >= 0) {
-      throw new RefusedException(Reason.MALFORMED, "the actor name must be percent-encoded UTF-8");
-    }
-    return name;
   }
 
   private void handleAdminRequest(
@@ -232,7 +234,7 @@ final class HttpApi {
       case LIVENESS_PATH ->
           responder.accept(createHealthResponse(gateway.node.isLive(), List.of()));
       default -> {
-        StaticFiles.File file = gateway.staticFiles.getFile(path);
+        StaticFiles.File file = gateway.staticFiles.getFile(decodePath(path));
         FullHttpResponse response = createResponse(200, file.getContentType(), file.getContent());
         response.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
         responder.accept(response);

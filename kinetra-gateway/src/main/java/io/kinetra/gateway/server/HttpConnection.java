@@ -3,11 +3,15 @@ package io.kinetra.gateway.server;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -15,6 +19,7 @@ import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
@@ -23,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's HTTP connection. It answers pipelined requests in order, and upgrades to WebSocket.
@@ -31,6 +37,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
   private static final String WEB_SOCKET_PATH = "/v1/websocket";
   private static final String WEB_SOCKET_VERSION = "13";
   private static final int MAX_PIPELINED_REQUEST_COUNT = 32;
+  private static final int CHUNK_LENGTH = 16 << 10;
 
   private final HttpApi api;
   private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
@@ -52,12 +59,20 @@ final class HttpConnection extends Connection<FullHttpRequest> {
     return new HttpObjectAggregator(
         gateway.limits.maxRequestSize(), /* closeOnExpectationFailed= */ true) {
       @Override
-      protected Object newContinueResponse(
+      protected @Nullable Object newContinueResponse(
           HttpMessage message, int maxLength, ChannelPipeline pipeline) {
-        return HttpUtil.is100ContinueExpected(message)
-                && HttpUtil.getContentLength(message, 0L) > maxLength
-            ? createOversizeResponse()
-            : super.newContinueResponse(message, maxLength, pipeline);
+        // The aggregator would write a returned response before those of earlier requests.
+        if (HttpUtil.is100ContinueExpected(message)
+            && !isContentLengthInvalid(message, maxLength)) {
+          queueRequest(
+              () -> {
+                var unused =
+                    channel.writeAndFlush(
+                        new DefaultFullHttpResponse(
+                            HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+              });
+        }
+        return null;
       }
 
       @Override
@@ -128,7 +143,7 @@ final class HttpConnection extends Connection<FullHttpRequest> {
         api.handleRequest(
             request, target.path(), (InetSocketAddress) channel.remoteAddress(), responder);
       }
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       Result.Refused refusal = gateway.failures.toRefusal(e);
       sendResponse(
           api.createResponse(refusal),
@@ -199,17 +214,49 @@ final class HttpConnection extends Connection<FullHttpRequest> {
 
   private void sendResponse(
       FullHttpResponse response, boolean isKeptAlive, boolean needsKeepAliveHeader) {
-    if (isKeptAlive) {
-      if (needsKeepAliveHeader) {
-        response.headers().set(HttpHeaderNames.CONNECTION, "keep-alive");
-      }
-      var unused = channel.writeAndFlush(response, channel.voidPromise());
-      isBusy = false;
-      runWaitingRequests();
-    } else {
+    if (!isKeptAlive) {
       isClosing = true;
       HttpUtil.setKeepAlive(response, false);
-      channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    } else if (needsKeepAliveHeader) {
+      response.headers().set(HttpHeaderNames.CONNECTION, "keep-alive");
+    }
+    if (isKeptAlive && response.content().readableBytes() <= CHUNK_LENGTH) {
+      var unused = channel.writeAndFlush(response, channel.voidPromise());
+      finishResponse();
+    } else {
+      var unused =
+          channel.write(
+              new DefaultHttpResponse(
+                  response.protocolVersion(), response.status(), response.headers()),
+              channel.voidPromise());
+      writeNextChunk(response.content());
+    }
+  }
+
+  /** Netty copies each write into direct memory, so a slow client may hold only one chunk. */
+  private void writeNextChunk(ByteBuf body) {
+    setTimeout(gateway.limits.idleTimeoutNanos());
+    ByteBuf chunk = body.readRetainedSlice(Math.min(CHUNK_LENGTH, body.readableBytes()));
+    channel
+        .writeAndFlush(
+            body.isReadable() ? new DefaultHttpContent(chunk) : new DefaultLastHttpContent(chunk))
+        .addListener(
+            write -> {
+              if (!write.isSuccess()) {
+                handleFailure(write.cause());
+              } else {
+                ioThread.execute(
+                    body.isReadable() ? () -> writeNextChunk(body) : this::finishResponse);
+              }
+            });
+  }
+
+  private void finishResponse() {
+    if (isClosing) {
+      closeChannel();
+    } else {
+      isBusy = false;
+      runWaitingRequests();
     }
   }
 

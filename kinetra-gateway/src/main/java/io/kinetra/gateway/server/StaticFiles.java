@@ -6,8 +6,12 @@ import io.kinetra.gateway.route.RouteTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
+import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,7 +26,7 @@ final class StaticFiles {
 
   /** No segment begins with a dot, which excludes parent directories; a file has an extension. */
   private static final Pattern SAFE_PATH =
-      Pattern.compile("(?:/[\\w-][\\w.-]{0,100}){1,16}\\.\\w{1,16}");
+      Pattern.compile("(?:/(?!\\.)[^/\\\\\\p{Cntrl}]{1,255}){1,32}\\.\\w{1,16}");
 
   /** The types that the JDK's table lacks, or gives without a charset. */
   private static final Map<String, String> CONTENT_TYPES =
@@ -73,7 +77,7 @@ final class StaticFiles {
                   "/io/kinetra/gateway/client/" + path.substring(CLIENT_PREFIX.length()))
               : routes.staticFiles().apply(path);
     }
-    if (resource == null) {
+    if (resource == null || isDirectory(resource)) {
       throw new RefusedException(Reason.NOT_FOUND, "no such file; the API is below /v1/");
     }
     try (InputStream input = resource.openStream()) {
@@ -90,6 +94,16 @@ final class StaticFiles {
           content);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isDirectory(URL resource) {
+    try {
+      return resource.openConnection() instanceof JarURLConnection jar
+          ? jar.getJarEntry().isDirectory()
+          : resource.getProtocol().equals("file") && Files.isDirectory(Path.of(resource.toURI()));
+    } catch (IOException | URISyntaxException e) {
+      throw new IllegalStateException("cannot inspect resource=" + resource, e);
     }
   }
 }

@@ -1,11 +1,11 @@
 package io.kinetra.gateway.server;
 
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** One connection's watch of one actor. It holds at most one unsent update: the latest. */
+/** One connection's watch of one actor. */
 final class Subscription {
   private final Runnable onUpdateWaiting;
-  private @Nullable Update waitingUpdate;
+  private final UpdateQueue waitingUpdates = new UpdateQueue();
 
   Subscription(Runnable onUpdateWaiting) {
     this.onUpdateWaiting = onUpdateWaiting;
@@ -13,17 +13,15 @@ final class Subscription {
 
   /** Offers {@code update}; returns whether it replaced one that the client was too slow for. */
   boolean offerUpdate(Update update) {
-    boolean isReplacement = waitingUpdate != null;
-    waitingUpdate = update;
-    if (!isReplacement) {
+    boolean wasEmpty = waitingUpdates.isEmpty();
+    boolean isReplacement = waitingUpdates.addUpdate(update);
+    if (wasEmpty) {
       onUpdateWaiting.run();
     }
     return isReplacement;
   }
 
-  @Nullable Update takeUpdate() {
-    Update update = waitingUpdate;
-    waitingUpdate = null;
-    return update;
+  List<Update> takeUpdates() {
+    return waitingUpdates.takeUpdates();
   }
 }

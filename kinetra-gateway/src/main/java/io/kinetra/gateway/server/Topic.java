@@ -72,7 +72,7 @@ final class Topic<M, R> {
     try {
       return MessageWriter.writeUpdate(
           target.actor(), fencingToken, sequence, target.route().render(caller, value));
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       gateway.failures.logFailure("An update cannot be written as JSON", e);
       return MessageWriter.writeDetached(target.actor());
     }

@@ -24,6 +24,10 @@ final class Update {
     return fencingToken;
   }
 
+  boolean isDetached() {
+    return fencingToken == 0;
+  }
+
   byte[] getMessage(Caller caller) {
     if (isPerCaller) {
       return writer.apply(caller);

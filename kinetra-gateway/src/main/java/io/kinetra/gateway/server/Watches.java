@@ -6,10 +6,12 @@ import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.route.Route;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +23,17 @@ final class Watches {
   private final Connection<?> connection;
   private final GatewayContext gateway;
   private final Caller caller;
+  private final Grants grants;
   private final Consumer<byte[]> sender;
   private final Map<String, Watch> watchesByActor = new HashMap<>();
   private final Map<String, Presence<?>> ownPresencesByActor = new HashMap<>();
   private final Queue<Watch> waitingWatches = new ArrayDeque<>();
 
-  Watches(Connection<?> connection, Caller caller, Consumer<byte[]> sender) {
+  /** The watched actors whose updates wait for a grant. */
+  private final Set<String> suspendedActors = new HashSet<>();
+
+  Watches(Connection<?> connection, Caller caller, Grants grants, Consumer<byte[]> sender) {
+    this.grants = grants;
     this.connection = connection;
     this.caller = caller;
     this.sender = sender;
@@ -43,9 +50,12 @@ final class Watches {
     }
   }
 
-  @Nullable Target<?, ?> findTarget(String actor) {
-    Watch watch = watchesByActor.get(actor);
-    return watch == null ? null : watch.target();
+  boolean isWatching(String actor) {
+    return watchesByActor.containsKey(actor);
+  }
+
+  List<Target<?, ?>> listTargets() {
+    return watchesByActor.values().stream().<Target<?, ?>>map(Watch::target).toList();
   }
 
   /** Begins a watch unless it exists, or throws a refusal. */
@@ -78,6 +88,7 @@ final class Watches {
     Watch watch = watchesByActor.remove(actor);
     if (watch != null) {
       waitingWatches.remove(watch);
+      suspendedActors.remove(actor);
       gateway.topics.unsubscribe(actor, connection.ioThread, watch.subscription());
       if (watch.presence() != null) {
         watch.presence().end();
@@ -96,9 +107,20 @@ final class Watches {
     long intervalNanos = gateway.limits.presenceIntervalNanos();
     ownPresencesByActor.values().forEach(presence -> presence.renew(nowNanos, intervalNanos));
     for (Watch watch : watchesByActor.values()) {
-      if (watch.presence() != null) {
+      if (watch.presence() != null && grants.isGranted(watch.target())) {
         watch.presence().renew(nowNanos, intervalNanos);
       }
+    }
+  }
+
+  /** Runs when {@code actor} has a new grant. */
+  void resumeWatch(String actor) {
+    Watch watch = watchesByActor.get(actor);
+    if (watch != null && watch.presence() != null) {
+      watch.presence().renew(System.nanoTime(), gateway.limits.presenceIntervalNanos());
+    }
+    if (suspendedActors.remove(actor)) {
+      queueUpdate(actor);
     }
   }
 
@@ -115,14 +137,21 @@ final class Watches {
         && connection.channel.isWritable()
         && gateway.node.isLeased()) {
       Watch watch = waitingWatches.remove();
-      Update update = watch.subscription().takeUpdate();
-      if (update != null) {
-        sender.accept(update.getMessage(caller));
-        gateway.node.noteCaller(watch.target().ref(), update.getFencingToken(), caller.id());
-        if (watch.presence() != null) {
-          watch.presence().handleActivation(update.getFencingToken());
-        }
+      if (grants.isGranted(watch.target())) {
+        watch.subscription().takeUpdates().forEach(update -> sendUpdate(watch, update));
+      } else {
+        suspendedActors.add(watch.target().actor());
+        // After this task, because a refusal would end the watch while its topic iterates.
+        connection.ioThread.execute(() -> grants.renewGrant(watch.target()));
       }
+    }
+  }
+
+  private void sendUpdate(Watch watch, Update update) {
+    sender.accept(update.getMessage(caller));
+    gateway.node.noteCaller(watch.target().ref(), update.getFencingToken(), caller.id());
+    if (watch.presence() != null) {
+      watch.presence().handleActivation(update.getFencingToken());
     }
   }
 }

@@ -5,7 +5,6 @@ import io.kinetra.gateway.protocol.MessageWriter;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.protocol.Result;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -27,18 +26,21 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   /** A refusal closes a WebSocket with this number plus the refusal's HTTP status. */
   private static final int CLOSE_CODE_BASE = 4_000;
 
-  private static final int FINAL_TEXT_FRAME = 0x81;
-  private static final int MAX_FRAME_HEADER_LENGTH = 10;
-
-  static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A client that ignores this many refusals for its rate within a second is disconnected. */
   private static final int MAX_RATE_REFUSAL_COUNT = 1_000;
 
   private @Nullable ClientSession session;
-  private final Runnable flush = this::flushOutput;
+  private final FrameWriter writer;
   private String token = "";
-  private boolean isFlushDeferred;
+  private boolean reportsTellCount;
+  private long tellCount;
+
+  /** Whether the client has ever been seen to read more slowly than the gateway writes. */
+  private boolean isSlow;
+
+  private long closeStartNanos;
   private int rateRefusalCount;
   private boolean isPingOutstanding;
   private boolean isLeaving;
@@ -46,6 +48,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   WebSocketConnection(GatewayContext gateway, Channel channel) {
     super(WebSocketFrame.class, gateway, channel);
+    writer = new FrameWriter(channel, ioThread);
   }
 
   @Override
@@ -55,6 +58,9 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
       closeChannel();
     } else if (!isClosing) {
       handleFrame(frame);
+    } else {
+      isSlow = true;
+      setCloseTimeout();
     }
   }
 
@@ -74,7 +80,7 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
         readMessage(bytes, message);
         handleMessage(message);
       }
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       refuseMessage(message.getId(), gateway.failures.toRefusal(e));
     }
     if (session != null && !isClosing) {
@@ -93,11 +99,14 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   /** Malformed messages count against the rate too; the refusal needs the id, so it comes last. */
   private void readMessage(byte[] bytes, ClientMessage message) {
+    boolean isRead = false;
     try {
       message.read(bytes);
+      isRead = true;
     } finally {
       if (session != null) {
-        session.admitRequest();
+        tellCount += message.getId() == ClientMessage.NO_ID ? 1 : 0;
+        session.admitRequest(isRead ? message : new ClientMessage());
       }
     }
   }
@@ -119,6 +128,8 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
     } else if (message.getOperation().equals("hello")) {
       session = ClientSession.open(this, this, message);
       token = message.getToken();
+      writer.setUsesParts(message.acceptsParts());
+      reportsTellCount = message.countsTells();
     } else {
       throw new RefusedException(
           Reason.UNAUTHENTICATED, "the first message must have the op hello");
@@ -127,9 +138,15 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    super.channelWritabilityChanged(context);
-    if (session != null) {
-      session.sendWaitingUpdates();
+    if (!channel.isWritable()) {
+      isSlow = true;
+    } else if (isClosing) {
+      super.channelWritabilityChanged(context);
+    } else {
+      writer.handleWritable();
+      if (session != null) {
+        session.sendWaitingUpdates();
+      }
     }
   }
 
@@ -143,38 +160,22 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   @Override
   public void sendText(byte[] message) {
     if (!isClosing) {
-      // Framed here, because Netty's encoder would copy it into a second buffer (RFC 6455, 5.2).
-      ByteBuf frame = channel.alloc().ioBuffer(MAX_FRAME_HEADER_LENGTH + message.length);
-      frame.writeByte(FINAL_TEXT_FRAME);
-      if (message.length < 126) {
-        frame.writeByte(message.length);
-      } else if (message.length <= 0xFFFF) {
-        frame.writeByte(126).writeShort(message.length);
-      } else {
-        frame.writeByte(127).writeLong(message.length);
-      }
-      writeOutput(frame.writeBytes(message));
+      writer.writeMessage(message);
     }
   }
 
-  private void writeOutput(Object output) {
-    var unused = channel.write(output, channel.voidPromise());
-    if (!isFlushDeferred) {
-      isFlushDeferred = true;
-      ioThread.deferFlush(flush);
+  @Override
+  public void sendUpdate(byte[] message) {
+    if (!isClosing) {
+      writer.writeUpdate(message);
     }
-  }
-
-  private void flushOutput() {
-    isFlushDeferred = false;
-    channel.flush();
   }
 
   private void sendFrame(WebSocketFrame frame) {
     if (isClosing) {
       frame.release();
     } else {
-      writeOutput(frame);
+      writer.writeFrame(frame);
     }
   }
 
@@ -182,15 +183,27 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
     sendClose(CLOSE_CODE_BASE + reason.getHttpStatus(), reason.getWireName());
   }
 
-  /** Waits briefly for the client's close frame, so that no TCP reset discards the explanation. */
   private void sendClose(int code, String explanation) {
     if (!isClosing) {
+      if (reportsTellCount) {
+        sendText(MessageWriter.writeClosing(tellCount));
+      }
       sendFrame(new CloseWebSocketFrame(code, explanation));
       isClosing = true;
-      setTimeout(CLOSE_TIMEOUT_NANOS);
+      closeStartNanos = System.nanoTime();
+      setCloseTimeout();
       // After this task, because it may be iterating over the watches that the session ends.
       ioThread.execute(this::closeSession);
     }
+  }
+
+  /**
+   * Waits for the client's close frame. Input to a closed socket resets it, which discards the
+   * results and the close frame that a slow client has not read yet.
+   */
+  private void setCloseTimeout() {
+    long timeoutNanos = isSlow ? gateway.limits.requestTimeoutNanos() : CLOSE_TIMEOUT_NANOS;
+    setTimeout(closeStartNanos + timeoutNanos - System.nanoTime());
   }
 
   @Override
@@ -203,6 +216,9 @@ final class WebSocketConnection extends Connection<WebSocketFrame> implements Cl
   @Override
   void handleGatewayClose() {
     isLeaving = true;
+    if (!isClosing) {
+      setTimeout(CLOSE_TIMEOUT_NANOS);
+    }
     closeIfLeaving();
   }
 

@@ -15,6 +15,9 @@ import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +47,12 @@ class JsonTest {
       @Nullable BigDecimal price,
       @Nullable Map<Byte, Integer> counts,
       @Nullable Point point,
-      @Nullable Instant time) {}
+      @Nullable Instant time,
+      @Nullable Duration delay,
+      @Nullable LocalDate day,
+      @Nullable LocalTime clock,
+      @Nullable OffsetDateTime local,
+      @Nullable Map<Duration, Point> path) {}
 
   record Point(double x, byte y, String label) {}
 
@@ -93,6 +101,13 @@ class JsonTest {
           {'point':{'x':1,'y':1}}                  | point.label: is required
           {'point':{'x':1,'y':1,'label':null}}     | point.label: must not be null
           {'point':{'x':1,'y':1,'label':'','z':1}} | point.z: unknown field; the fields are [label, x, y]
+          {'time':1799424000000}                   | time: must be a string in ISO 8601
+          {'time':'1799424000000'}                 | time: must be a string in ISO 8601
+          {'time':''}                              | time: must be a string in ISO 8601
+          {'delay':5000}                           | delay: must be a string in ISO 8601
+          {'day':'2027-01-09T23:30:00Z'}           | day: must be a string in ISO 8601
+          {'clock':'2027-01-09T23:30:00'}          | clock: must be a string in ISO 8601
+          {'path':{'PT60S':{'x':1,'y':1,'label':''},'PT1M':{'x':2,'y':1,'label':''}}} | path: Duplicate
           {'point':[]}                             | point: must be an object
           {'text':NaN}                             | syntax error at line 1
           """)
@@ -152,5 +167,16 @@ class JsonTest {
       assertThatThrownBy(() -> Json.MAPPER.readerFor(annotatedType))
           .hasMessageContaining("@JsonNaming");
     }
+  }
+
+  @Test
+  void keepsTheOffsetOfATimeAndAnySingleSpellingOfAKey() {
+    Body body =
+        (Body)
+            readBody(
+                Body.class,
+                "{'local':'2027-01-09T23:30+09:00','path':{'PT60S':{'x':1,'y':1,'label':''}}}");
+    assertThat(body.local()).hasToString("2027-01-09T23:30+09:00");
+    assertThat(body.path()).containsOnlyKeys(Duration.ofMinutes(1));
   }
 }

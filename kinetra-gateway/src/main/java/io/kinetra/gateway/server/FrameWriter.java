@@ -1,0 +1,130 @@
+package io.kinetra.gateway.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * The output of one WebSocket. A browser sees only complete messages, so a client may ask for long
+ * ones in parts: it then observes progress, and results can pass a long update.
+ */
+final class FrameWriter {
+  private static final int FINAL_TEXT_FRAME = 0x81;
+  private static final int MAX_FRAME_HEADER_LENGTH = 10;
+  private static final int PART_LENGTH = 16 << 10;
+  private static final int LAST_PART_FLAG = 1;
+  private static final int UPDATE_STREAM_FLAG = 2;
+
+  /** A client with this many bytes of unread responses may send no further requests. */
+  private static final int MAX_BACKLOG_LENGTH = 32 << 10;
+
+  private final Channel channel;
+  private final IoThread ioThread;
+  private final Runnable flush = this::flushOutput;
+
+  /** Empty whenever the channel is writable. */
+  private final Queue<ByteBuffer> unfinishedUpdates = new ArrayDeque<>(0);
+
+  /** The bytes written since the channel became unwritable, during which updates wait. */
+  private long backlogLength;
+
+  private boolean usesParts;
+  private boolean isFlushDeferred;
+
+  FrameWriter(Channel channel, IoThread ioThread) {
+    this.channel = channel;
+    this.ioThread = ioThread;
+  }
+
+  void setUsesParts(boolean usesParts) {
+    this.usesParts = usesParts;
+  }
+
+  /** Updates alone can keep the channel unwritable, so only a backlog stops the reading. */
+  void handleWritable() {
+    backlogLength = 0;
+    channel.config().setAutoRead(true);
+    writeUpdateParts();
+  }
+
+  void writeUpdate(byte[] message) {
+    if (unfinishedUpdates.isEmpty() && !needsParts(message)) {
+      writeText(message);
+    } else {
+      unfinishedUpdates.add(ByteBuffer.wrap(message));
+      writeUpdateParts();
+    }
+  }
+
+  void writeMessage(byte[] message) {
+    if (needsParts(message)) {
+      for (ByteBuffer rest = ByteBuffer.wrap(message); rest.hasRemaining(); ) {
+        writePart(rest, 0);
+      }
+    } else {
+      writeText(message);
+    }
+  }
+
+  void writeFrame(WebSocketFrame frame) {
+    writeOutput(frame, frame.content().readableBytes());
+  }
+
+  private boolean needsParts(byte[] message) {
+    return usesParts && message.length > PART_LENGTH;
+  }
+
+  private void writeUpdateParts() {
+    while (!unfinishedUpdates.isEmpty() && channel.isWritable()) {
+      ByteBuffer rest = unfinishedUpdates.element();
+      if (rest.remaining() <= PART_LENGTH) {
+        unfinishedUpdates.remove();
+      }
+      writePart(rest, UPDATE_STREAM_FLAG);
+    }
+  }
+
+  private void writePart(ByteBuffer rest, int streamFlag) {
+    int length = Math.min(PART_LENGTH, rest.remaining());
+    ByteBuf part = channel.alloc().ioBuffer(1 + length);
+    part.writeByte(streamFlag | (length == rest.remaining() ? LAST_PART_FLAG : 0));
+    part.writeBytes(rest.slice(rest.position(), length));
+    rest.position(rest.position() + length);
+    writeFrame(new BinaryWebSocketFrame(part));
+  }
+
+  /** Frames it here, because Netty's encoder would copy it into a second buffer (RFC 6455, 5.2). */
+  private void writeText(byte[] message) {
+    ByteBuf frame = channel.alloc().ioBuffer(MAX_FRAME_HEADER_LENGTH + message.length);
+    frame.writeByte(FINAL_TEXT_FRAME);
+    if (message.length < 126) {
+      frame.writeByte(message.length);
+    } else if (message.length <= 0xFFFF) {
+      frame.writeByte(126).writeShort(message.length);
+    } else {
+      frame.writeByte(127).writeLong(message.length);
+    }
+    writeOutput(frame.writeBytes(message), message.length);
+  }
+
+  private void writeOutput(Object output, int payloadLength) {
+    if (!channel.isWritable()) {
+      backlogLength += MAX_FRAME_HEADER_LENGTH + payloadLength;
+      channel.config().setAutoRead(backlogLength <= MAX_BACKLOG_LENGTH);
+    }
+    var unused = channel.write(output, channel.voidPromise());
+    if (!isFlushDeferred) {
+      isFlushDeferred = true;
+      ioThread.deferFlush(flush);
+    }
+  }
+
+  private void flushOutput() {
+    isFlushDeferred = false;
+    channel.flush();
+  }
+}

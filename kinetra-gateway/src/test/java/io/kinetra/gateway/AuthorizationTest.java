@@ -1,0 +1,145 @@
+package io.kinetra.gateway;
+
+import static io.kinetra.node.EmbeddedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Codecs;
+import io.kinetra.api.Outcome;
+import io.kinetra.core.config.Config;
+import io.kinetra.gateway.auth.Authorizer;
+import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.KinetraNode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A WebSocket's access to a watched actor ends when its grant does. */
+@Timeout(60)
+class AuthorizationTest implements GatewayApplication {
+  private static final int INTERVAL_MILLIS = 500;
+  private static final String WATCH = "'op':'watch','actor':'table/a'";
+  private static final String LOOKUP = "'op':'lookup','actor':'table/a'";
+  private static final Authorizer ALLOW = access -> CompletableFuture.completedFuture(true);
+  private static final ActorKind<String, Boolean> CLUB =
+      ActorKind.of(
+          "club",
+          Codecs.STRING,
+          Codecs.forType(Boolean.class),
+          () -> (context, player, reply) -> reply.send(true));
+
+  private final AtomicInteger connectCount = new AtomicInteger();
+  private final ActorKind<String, String> table =
+      ActorKind.<String, String>of(
+              "table",
+              Codecs.STRING,
+              Codecs.STRING,
+              () ->
+                  (context, text, reply) -> {
+                    if (text.equals("connect")) {
+                      connectCount.incrementAndGet();
+                    } else {
+                      context.publish(text);
+                    }
+                    reply.send(text);
+                  })
+          .withActivationOnDemand();
+  private final EmbeddedCluster cluster = new EmbeddedCluster(1, this);
+  private final KinetraNode node = cluster.startAll(builder -> builder).get(0);
+  private final TestWebSocket socket;
+  private volatile Authorizer authorizer = ALLOW;
+
+  AuthorizationTest() throws Exception {
+    Config config =
+        Config.DEFAULT
+            .with(GatewayConfig.AUTHORIZATION_INTERVAL, INTERVAL_MILLIS + "ms")
+            .with(GatewayConfig.PRESENCE_INTERVAL, "1s")
+            .with(GatewayConfig.REQUEST_TIMEOUT, "3s");
+    TestGateway gateway =
+        new TestGateway(node, Gateway.builder().config(config).addApplication(this));
+    publishText("first");
+    socket = gateway.openWebSocket("'player':'ann'");
+    socket.request(WATCH);
+  }
+
+  @Override
+  public void configure(ApplicationBuilder builder) {
+    builder.addKind(table).addKind(CLUB);
+  }
+
+  @Override
+  public void configureRoutes(Routes routes) {
+    routes
+        .expose(table)
+        .authorizeWith(access -> authorizer.authorize(access))
+        .sendOnConnect(caller -> "connect")
+        .allowWatch();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  private void publishText(String text) throws Exception {
+    waitUntil(() -> node.ask(table.getRef("a"), text).join() instanceof Outcome.Ok);
+  }
+
+  /** Returns the incomplete decision of the next renewal and of all later ones. */
+  private CompletableFuture<Boolean> holdDecisions() throws InterruptedException {
+    CompletableFuture<Boolean> decision = new CompletableFuture<>();
+    CountDownLatch renewal = new CountDownLatch(1);
+    authorizer =
+        access -> {
+          renewal.countDown();
+          return decision;
+        };
+    renewal.await();
+    return decision;
+  }
+
+  @Test
+  void revokesTheGrantIfTheRefusalArrivesBetweenTwoWatches() throws Exception {
+    CompletableFuture<Boolean> decision = holdDecisions();
+    socket.send("{'op':'unwatch','actor':'table/a'}");
+    socket.request("'op':'ping'");
+    decision.complete(false);
+    socket.request("'op':'ping'");
+
+    assertThat(socket.request(WATCH).path("reason").asText()).isEqualTo("forbidden");
+    assertThat(socket.request(LOOKUP).path("reason").asText()).isEqualTo("forbidden");
+  }
+
+  @Test
+  void suspendsAllAccessWhileTheHookGivesNoAnswer() throws Exception {
+    var unused = holdDecisions();
+    Thread.sleep(INTERVAL_MILLIS);
+    publishText("secret");
+    int initialConnectCount = connectCount.get();
+
+    for (int i = 0; i < 2; i++) {
+      assertThat(socket.request(LOOKUP).path("reason").asText()).isEqualTo("unavailable");
+      publishText("public");
+    }
+    assertThat(connectCount).hasValue(initialConnectCount);
+
+    authorizer = ALLOW;
+    assertThat(socket.takeMessage("update").path("value").asText()).isEqualTo("public");
+    waitUntil(() -> connectCount.get() > initialConnectCount);
+  }
+
+  @Test
+  void treatsAMissingAuthorizingActorAsNoAnswer() throws Exception {
+    authorizer = access -> access.ask(CLUB.getRef("missing"), "ann");
+    waitUntil(() -> socket.request(LOOKUP).has("reason"));
+
+    assertThat(socket.request(LOOKUP).path("reason").asText()).isEqualTo("unavailable");
+    authorizer = ALLOW;
+    publishText("second");
+    assertThat(socket.takeMessage("update").path("value").asText()).isEqualTo("second");
+  }
+}

@@ -1,0 +1,104 @@
+package io.kinetra.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kinetra.core.config.Config;
+import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.KinetraNode;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Clients that read less than the gateway has for them. */
+@Timeout(60)
+class SlowClientTest {
+  private final EmbeddedCluster cluster = new EmbeddedCluster(1, new TestApplication());
+  private final KinetraNode node = cluster.startAll(builder -> builder).get(0);
+
+  SlowClientTest() throws Exception {}
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void completesADownloadThatTakesLongerThanTheIdleTimeout() throws Exception {
+    Config config = Config.DEFAULT.with(GatewayConfig.IDLE_TIMEOUT, "2s");
+    TestGateway gateway = new TestGateway(node, Gateway.builder().config(config));
+    gateway.createRoom("a");
+    int totalLength = 0;
+    try (Socket socket = gateway.connect()) {
+      socket.setReceiveBufferSize(128 << 10);
+      socket
+          .getOutputStream()
+          .write(
+              "POST /v1/actors/broken/large/name HTTP/1.0\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      for (int length = -1; length != 0; totalLength += length) {
+        length = socket.getInputStream().readNBytes(64 << 10).length;
+        Thread.sleep(70);
+      }
+    }
+    assertThat(totalLength).isGreaterThan(TestApplication.LARGE_REPLY_LENGTH);
+  }
+
+  @Test
+  void readsRequestsWhileUpdatesWaitForTheClient() throws Exception {
+    TestGateway gateway = new TestGateway(node, Gateway.builder());
+    gateway.createRoom("a");
+    gateway.createRoom("b");
+    TestWebSocket observer = gateway.openWebSocket("'player':'ann'");
+    observer.request("'op':'watch','actor':'room/b'");
+    observer.takeMessage("update");
+    TestWebSocket slow = gateway.openWebSocket("'player':'slow'");
+    fillSocketBuffers(gateway, slow);
+
+    slow.send("{'op':'tell','actor':'room/b','method':'say','body':'heard'}");
+
+    assertThat(observer.takeMessage("update").path("value").asText()).isEqualTo(":heard");
+  }
+
+  @Test
+  void deliversTheResultsAndTheCloseCodeThatWaitBehindUpdates() throws Exception {
+    TestGateway gateway = new TestGateway(node, Gateway.builder());
+    gateway.createRoom("a");
+    TestWebSocket slow = gateway.openWebSocket("'player':'slow','count_tells':true");
+    slow.send("{'op':'tell','actor':'room/a','method':'name'}");
+    fillSocketBuffers(gateway, slow);
+
+    var drain = node.drain();
+    Thread.sleep(3_000);
+    slow.send("{'op':'tell','actor':'room/a','method':'name'}");
+
+    assertThat(slow.takeMessage("closing").path("tell_count").asInt()).isEqualTo(1);
+    assertThat(slow.takeMessage("close").path("code").asInt()).isEqualTo(4503);
+    drain.join();
+  }
+
+  @Test
+  void sendsAResultBetweenThePartsOfALongUpdate() throws Exception {
+    TestGateway gateway = new TestGateway(node, Gateway.builder());
+    gateway.createRoom("a");
+    TestWebSocket observer = gateway.openWebSocket("'player':'ann'");
+    gateway.send("POST /v1/actors/room/a/post", "{\"text\":\"\\u0001\",\"repeatCount\":3000000}");
+    observer.request("'op':'watch','actor':'room/a'");
+    JsonNode update = observer.takeMessage("update");
+    TestWebSocket slow = gateway.openWebSocket("'player':'slow','accept_parts':true");
+
+    slow.send("{'id':7,'op':'watch','actor':'room/a'}");
+
+    assertThat(slow.takeMessage().path("id").asInt()).isEqualTo(7);
+    assertThat(slow.takeMessage().equals(update)).isTrue();
+  }
+
+  private static void fillSocketBuffers(TestGateway gateway, TestWebSocket slow) throws Exception {
+    slow.request("'op':'watch','actor':'room/a'");
+    for (int i = 0; i < 40; i++) {
+      gateway.send("POST /v1/actors/room/a/post", "{\"text\":\"x\",\"repeatCount\":500000}");
+    }
+  }
+}
