@@ -41,7 +41,7 @@ public final class KeyCommand {
       throw new BadInputException(file + " exists; to rotate its key, use `kinetra key add`");
     }
     PrivateFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
-    writeKeys(file, List.of(ClusterKey.generate()));
+    writeKeys(file, List.of(ClusterKey.generate()), "");
   }
 
   @Command(
@@ -51,19 +51,22 @@ public final class KeyCommand {
     List<ClusterKey> keys =
         readKeys(file, 1, "finish the current rotation with promote and retire");
     keys.add(ClusterKey.generate());
-    writeKeys(file, keys);
+    writeKeys(file, keys, formatNewKeyComment(keys.get(1)) + "\n");
   }
 
-  @Command(name = "promote", description = "Step 2: send with the other key, and accept both.")
+  @Command(name = "promote", description = "Step 2: send with the new key, and accept both.")
   void promoteKey(@Parameters(paramLabel = "FILE") Path file) throws IOException {
     List<ClusterKey> keys = readKeys(file, 2, "use `kinetra key add` first");
+    checkNotNew(file, keys.get(0), "is already promoted; continue with `kinetra key retire`");
     Collections.reverse(keys);
-    writeKeys(file, keys);
+    writeKeys(file, keys, formatNewKeyComment(keys.get(0)) + "\n");
   }
 
   @Command(name = "retire", description = "Step 3: accept only the key that is used for sending.")
   void retireKey(@Parameters(paramLabel = "FILE") Path file) throws IOException {
-    writeKeys(file, readKeys(file, 2, "there is no second key to retire").subList(0, 1));
+    List<ClusterKey> keys = readKeys(file, 2, "there is no second key to retire");
+    checkNotNew(file, keys.get(1), "would be deleted; use `kinetra key promote` first");
+    writeKeys(file, keys.subList(0, 1), "");
   }
 
   @Command(name = "show", description = "Print the fingerprints of the keys.")
@@ -83,8 +86,18 @@ public final class KeyCommand {
     return new ArrayList<>(keys);
   }
 
-  private void writeKeys(Path file, List<ClusterKey> keys) throws IOException {
-    new KeyRing(keys).write(file);
+  private static String formatNewKeyComment(ClusterKey key) {
+    return "# The new key has the fingerprint " + key;
+  }
+
+  private static void checkNotNew(Path file, ClusterKey key, String problem) throws IOException {
+    if (PrivateFiles.readText(file).contains(formatNewKeyComment(key))) {
+      throw new BadInputException(file + ": the new key " + key + " " + problem);
+    }
+  }
+
+  private void writeKeys(Path file, List<ClusterKey> keys, String commentLines) throws IOException {
+    new KeyRing(keys).write(file, commentLines);
     showKeys(file);
   }
 }

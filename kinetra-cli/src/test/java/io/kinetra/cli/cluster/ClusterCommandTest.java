@@ -191,8 +191,11 @@ class ClusterCommandTest {
     runCommand(ExitStatus.BAD_INPUT, "key", "generate", file);
     runCommand(ExitStatus.BAD_INPUT, "key", "retire", file);
     assertThat(runCommand(ExitStatus.SUCCESS, "key", "add", file)).contains("sends with " + oldKey);
+    runCommand(ExitStatus.BAD_INPUT, "key", "retire", file);
     assertThat(runCommand(ExitStatus.SUCCESS, "key", "promote", file))
         .contains(", " + oldKey + "]");
+    assertThat(runCommand(ExitStatus.BAD_INPUT, "key", "promote", file))
+        .contains("already promoted");
     assertThat(runCommand(ExitStatus.SUCCESS, "key", "retire", file)).doesNotContain(oldKey);
   }
 }

@@ -60,8 +60,13 @@ public record KeyRing(List<ClusterKey> keys) {
 
   /** Atomically replaces {@code file}, which only its owner can read. */
   public void write(Path file) throws IOException {
+    write(file, "");
+  }
+
+  /** Like {@link #write(Path)}, and appends {@code commentLines}. */
+  public void write(Path file, String commentLines) throws IOException {
     String text = keys.stream().map(key -> key.format() + "\n").collect(Collectors.joining());
-    PrivateFiles.replace(file, text.getBytes(StandardCharsets.UTF_8));
+    PrivateFiles.replace(file, (text + commentLines).getBytes(StandardCharsets.UTF_8));
   }
 
   public ClusterKey getPrimary() {
