@@ -159,6 +159,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public void publish(R update) {
+checkAccess();
     if (!canSend) {
       return;
     }
@@ -172,6 +173,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public void stop() {
+checkAccess();
     if (isInTurn) {
       isStopRequested = true;
     } else {
@@ -193,6 +195,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public <T> void tellOrDrop(ActorRef<T, ?> target, T message) {
+checkAccess();
     Refusal refusal = canSend ? encode(target.kind().messageCodec(), message) : Refusal.UNAVAILABLE;
     if (refusal == null) {
       emit(new Output.Tell(target, executor.takeEncoded(), true));
@@ -203,6 +206,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public void setDrainGracePeriod(Duration period) {
+checkAccess();
     if (period.isNegative() || period.compareTo(Duration.ofDays(1)) > 0) {
       throw new IllegalArgumentException("period=" + period + " must be between 0 and 24 hours");
     }
@@ -211,6 +215,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public void placeNear(ActorRef<?, ?> anchor) {
+checkAccess();
     emit(new Output.PlaceNear(Objects.requireNonNull(anchor, "anchor")));
   }
 
@@ -221,6 +226,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public <T> void dropMessage(ActorRef<T, ?> target, T message, Refusal reason, String detail) {
+checkAccess();
     byte[] payload = Codecs.toBytes(target.kind().messageCodec(), message);
     emit(
         new Output.Drop(
@@ -229,8 +235,8 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public void runAsStart(Runnable task) {
-    checkThread();
-    Scope outerScope = executor.startingScope;
+    checkAccess();
+Scope outerScope = executor.startingScope;
     executor.startingScope = this;
     try {
       task.run();
@@ -241,6 +247,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public <T extends ActorLocal> T getLocal(Class<T> type, Supplier<T> factory) {
+checkAccess();
     for (ActorLocal local : getExtras().locals) {
       if (type.isInstance(local)) {
         return type.cast(local);
@@ -313,7 +320,6 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     if (isInTurn && (kind.isParallel() || !(output instanceof Output.Tell))) {
       executor.addOutput(output);
     } else {
-      checkThread();
       isAccepted = executor.getPort().releaseNow(record, output);
     }
     if (extras != null && extras.observer != null) {
@@ -475,15 +481,11 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     return extras;
   }
 
-  private void checkThread() {
-    if (kind.isParallel()) {
-      checkOwnTurn();
-    }
-  }
+  @Override
+  public void checkAccess() { if (kind.isParallel()) { checkOwnTurn(); } else { super.checkAccess(); } }
 
   private void checkOwnTurn() {
-    if (!isInTurn) {
-      throw new IllegalStateException(
+    if (!isInTurn || !executor.isCurrentThread()) { throw new IllegalStateException(
           "the context of actor " + this + " was used outside that actor's callbacks");
     }
   }

@@ -28,6 +28,9 @@ public final class ActorExecutor {
   private final @Nullable DirectPort port;
   @Nullable Turn turn;
 
+  /** The only thread that may use this executor's buffers and scopes. */
+  private volatile @Nullable Object thread;
+
   /** Creates an executor for kinds with parallel execution. */
   public ActorExecutor(ExecutorEnvironment environment) {
     this(environment, null);
@@ -48,7 +51,8 @@ public final class ActorExecutor {
   public void run(Turn next, long startNanos) {
     Activation<?, ?> activation = next.getActivation();
     boolean wasHoldingMessages = activation.isHoldingMessages();
-    turn = next;
+    bindThread();
+turn = next;
     next.inputNanos[0] = startNanos;
     nowNanos = startNanos;
     if (activation.executor != this) {
@@ -73,6 +77,17 @@ public final class ActorExecutor {
     activation.isInTurn = false;
 
     turn = null;
+  }
+
+  /** Makes the calling thread the only one that may use this executor. */
+  public void bindThread() {
+    if (!isCurrentThread()) {
+      thread = environment.currentThread().get();
+    }
+  }
+
+  boolean isCurrentThread() {
+    return thread == environment.currentThread().get();
   }
 
   DirectPort getPort() {

@@ -23,6 +23,7 @@ public final class NodeScope extends Scope {
   }
 
   public void runTask(long nowNanos, Consumer<ActorSystem> task) {
+executor.bindThread();
     executor.nowNanos = nowNanos;
     try {
       task.accept(this);
@@ -32,6 +33,7 @@ public final class NodeScope extends Scope {
   }
 
   public void runCallback(long nowNanos, Input input) {
+executor.bindThread();
     executor.nowNanos = nowNanos;
     try {
       tryRunCallback(input);

@@ -33,6 +33,7 @@ final class ReplyChannel<R> implements Reply<R> {
 
   @Override
   public void send(R value) {
+activation.checkAccess();
     Input.Message open = request;
     if (!isRequest || open == null || !activation.canSend()) {
       return;
@@ -49,11 +50,13 @@ final class ReplyChannel<R> implements Reply<R> {
 
   @Override
   public void fail(String cause) {
+activation.checkAccess();
     reject(new Outcome.Unknown<>(Scope.truncateCause(cause), true));
   }
 
   @Override
   public void refuse(Refusal reason, String detail) {
+activation.checkAccess();
     Outcome.Refused<?> refusal = new Outcome.Refused<>(reason, Scope.truncateCause(detail));
     if (!isRequest && request != null) {
       complete(new Output.Drop(activation.getKey(), request.getPayload(), refusal));

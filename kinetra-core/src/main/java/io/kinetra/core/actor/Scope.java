@@ -37,6 +37,16 @@ abstract class Scope implements ActorSystem {
   /** Passes {@code output} towards the data loop; returns false if it is known to be refused. */
   abstract boolean emit(Output output);
 
+  /**
+   * Throws unless the calling thread may use this scope. Every operation calls it before it changes anything, because the executor's buffers are shared with other scopes.
+   */
+  public void checkAccess() {
+    if (!executor.isCurrentThread()) {
+      throw new IllegalStateException(
+          "an actor's context or reply, or the node's ActorSystem, was used on a thread that does not run its callbacks; use an effect or KinetraNode.execute");
+    }
+  }
+
   /** Counts the calls that have no outcome yet. */
   void addPendingCalls(int delta) {}
 
@@ -55,12 +65,14 @@ abstract class Scope implements ActorSystem {
 
   @Override
   public final void raiseFencingTokenFloor(long token) {
+checkAccess();
     int unusedViewNumber = ViewNumbers.toViewFloor(token); // It throws for an invalid token.
     emit(new Output.RaiseTokenFloor(token));
   }
 
   @Override
   public final <M> boolean tell(ActorRef<M, ?> target, M message) {
+checkAccess();
     return canSend()
         && encode(target.kind().messageCodec(), message) == null
         && emit(new Output.Tell(target, executor.takeEncoded(), false));
@@ -93,6 +105,7 @@ abstract class Scope implements ActorSystem {
 
   @Override
   public final <R> Cancellable watch(ActorRef<?, R> target, Watcher<R> watcher) {
+checkAccess();
     Watch<R> watch = new Watch<>(this, target, watcher);
     emit(watch);
     return watch;
@@ -100,12 +113,14 @@ abstract class Scope implements ActorSystem {
 
   @Override
   public final Cancellable schedule(long delayNanos, Runnable task) {
+checkAccess();
     return new Timer(this, 0, task)
         .startAt(checkDuration("delayNanos", delayNanos, 0) + getNanoTime());
   }
 
   @Override
   public final Cancellable scheduleAtFixedRate(long periodNanos, Tick tick) {
+checkAccess();
     return new Timer(this, checkDuration("periodNanos", periodNanos, 1), tick)
         .startAt(getNanoTime() + periodNanos);
   }
@@ -194,6 +209,7 @@ abstract class Scope implements ActorSystem {
   }
 
   private <P> void startCall(Call<?> call, Codec<P> codec, P payload) {
+checkAccess();
     Refusal refusal = canSend() ? encode(codec, payload) : Refusal.UNAVAILABLE;
     if (refusal == null) {
       call.payload = executor.takeEncoded();
@@ -211,6 +227,7 @@ abstract class Scope implements ActorSystem {
 
   private void requestOwner(
       Call.Type type, ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
+checkAccess();
     Call<Owner> call =
         new Call<>(type, target, executor.environment.requestTimeoutNanos(), null, callback);
     emitCall(call, canSend() ? null : Refusal.UNAVAILABLE);

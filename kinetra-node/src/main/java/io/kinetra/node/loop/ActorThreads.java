@@ -158,6 +158,11 @@ final class ActorThreads implements ExecutorDriver {
     return observers;
   }
 
+  @Override
+  public Object getCurrentThread() {
+    return Thread.currentThread();
+  }
+
   /** Makes the calling thread the loop's. */
   void adoptLoop() {
     inlineSequence = 0;

@@ -71,7 +71,7 @@ final class ActivationRunner
                 Long.MAX_VALUE,
                 process.id(),
                 this,
-                unused -> this),
+                unused -> this, () -> this),
             this);
     activation = createActivation(kind);
   }

@@ -22,6 +22,9 @@ public interface ExecutorDriver extends NodeClock {
     return LARGE_HEAP_BYTES;
   }
 
+  /** Returns an object that identifies the calling thread. */
+  default Object getCurrentThread() { return this; }
+
   default ActivationObserver.Factory getObservers() {
     return ActivationObserver.Factory.NONE;
   }

@@ -178,7 +178,8 @@ public final class Scheduler extends DataComponent implements DirectPort {
     mailbox.turn = inlineTurn;
     assignments.put(inlineTurn, new Assignment(mailbox, null, 0));
     hasSerialThread &= mailbox.actor.hostedKind.isParallel;
-    inlineExecutor = new ActorExecutor(environment);
+    serialExecutor.bindThread();
+inlineExecutor = new ActorExecutor(environment);
     inlineTurn = new Turn(QUANTUM_NANOS);
     inlineActor = null;
   }
