@@ -438,6 +438,11 @@ checkAccess();
     canSend = false;
     actor = null;
     emit(new Output.Stopped(reason, state, cause, claim));
+    if (extras != null) {
+      // A pending call or a departure still references this activation.
+extras.locals.clear();
+extras.observer = null;
+    }
   }
 
   private void runStopCallback(Runnable callback) {

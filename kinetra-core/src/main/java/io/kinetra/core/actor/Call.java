@@ -55,7 +55,7 @@ public final class Call<T> extends Input implements Output {
   /** Null if the value of an {@code Ok} needs no decoding. */
   private final @Nullable Codec<T> resultCodec;
 
-  private final Consumer<Outcome<T>> callback;
+  private Consumer<Outcome<T>> callback;
 
   /** Creates a call of the data loop itself, which never becomes an input. */
   public Call(Type type, ActorRef<?, ?> target, long timeoutNanos) {
@@ -107,6 +107,11 @@ public final class Call<T> extends Input implements Output {
       setOutcome(result);
       Objects.requireNonNull(listener).accept(this);
     }
+  }
+
+  /** Drops the callback of a call whose caller has ended, and with it the reference to the actor. */
+  public void discardCallback() {
+    callback = unused -> {};
   }
 
   /** Reads fields at both ends, which lie in different cache lines; returns a checksum. */

@@ -40,7 +40,9 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   /** Null while the actor has no work. */
   @Nullable ActorMailbox mailbox;
 
-  byte phase = NEW;
+  @Nullable InputSource firstSource;
+
+byte phase = NEW;
 
   /** A moving average of the time of one input, or 0 before the first. */
   private int costNanos;

@@ -1,4 +1,5 @@
 package io.kinetra.core.data.hosting;
+import io.kinetra.api.Cancellable;
 
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
@@ -28,6 +29,50 @@ import org.jspecify.annotations.Nullable;
  * scheduler has checked against a clock reading that followed them.
  */
 final class OutputDispatcher extends DataComponent {
+
+  /** One expiry of an application's timer. */
+  private final class ArmedTimer extends InputSource implements Runnable {
+    private final Timer timer;
+    private final Cancellable entry;
+
+    ArmedTimer(@Nullable HostedActor owner, Output.StartTimer start) {
+      super(owner);
+      timer = start.timer();
+      entry = time.scheduleAt(start.dueNanos(), this);
+    }
+
+    @Override
+    public void run() {
+      removeFromOwner();
+      mailboxes.add(owner, new Input.Expiry(timer));
+    }
+
+    @Override
+    void releaseResources() {
+      entry.cancel();
+    }
+  }
+
+  /** An actor's call, which goes on after the actor's end, but without its callback. */
+  private final class PendingCall extends InputSource implements Consumer<Call<?>> {
+    private final Call<?> call;
+
+    PendingCall(HostedActor owner, Call<?> call) {
+      super(owner);
+      this.call = call;
+    }
+
+    @Override
+    public void accept(Call<?> finished) {
+      removeFromOwner();
+      queueOutcome(finished);
+    }
+
+    @Override
+    void releaseResources() {
+      call.discardCallback();
+    }
+  }
 
   final DurationHistogram requestLatencies = new DurationHistogram();
   private final Router router;
@@ -75,9 +120,7 @@ final class OutputDispatcher extends DataComponent {
     } else if (output instanceof Call<?> call) {
       startCall(source, call, canSend);
     } else if (output instanceof Output.StartTimer start) {
-      Timer timer = start.timer();
-      timer.setRegistration(
-          time.scheduleAt(start.dueNanos(), () -> mailboxes.add(source, new Input.Expiry(timer))));
+      if (source == null || !source.isEnded()) { start.timer().setRegistration(new ArmedTimer(source, start)); }
     } else {
       releaseRareOutput(source, output, canSend);
     }
@@ -174,7 +217,7 @@ final class OutputDispatcher extends DataComponent {
 
   private void startCall(@Nullable HostedActor source, Call<?> call, boolean canSend) {
     call.caller = source;
-    call.listener = outcomeListener;
+    call.listener = source == null ? outcomeListener : new PendingCall(source, call);
     if (call.outcome != null) {
       queueOutcome(call);
     } else if (!canSend) {

@@ -22,20 +22,20 @@ final class Watches extends DataComponent {
   private static final int NOT_ATTACHED = -1;
 
   /** The data loop's side of one watch. */
-  private final class Attachment implements Cancellable {
+  private final class Attachment extends InputSource {
     final long watchId = nextId++;
-    final @Nullable HostedActor watcher;
+    
     final Watch<?> watch;
     int attachedSlot = NOT_ATTACHED;
 
     Attachment(@Nullable HostedActor watcher, Watch<?> watch) {
 
-      this.watcher = watcher;
+      super(watcher);
       this.watch = watch;
     }
 
     @Override
-    public void cancel() {
+    void releaseResources() {
       if (attachments.remove(watchId) != null && attachedSlot != NOT_ATTACHED) {
         sendUnwatch(attachedSlot, watchId);
       }
@@ -43,26 +43,26 @@ final class Watches extends DataComponent {
 
     void handleOutcome(Call<?> request) {
       if (!(request.outcome instanceof Outcome.Ok<?> ok)) {
+        if (request.outcome instanceof Outcome.Unknown && cluster.getView().isOccupied(request.slot)) {
+          sendUnwatch(request.slot, watchId); // The host may have attached it.
+        }
         terminate();
       } else if (attachments.containsKey(watchId)) {
         attachedSlot = request.slot;
-        mailboxes.add(watcher, new Input.WatchChange(watch, (Owner) ok.value()));
+        mailboxes.add(owner, new Input.WatchChange(watch, (Owner) ok.value()));
       } else {
         sendUnwatch(request.slot, watchId);
       }
     }
 
     void handleUpdate(long token, long sequence, byte[] payload) {
-      if (watcher != null && watcher.isEnded()) {
-        cancel();
-      } else if (admission.admitsUpdate(watcher)) {
-        mailboxes.add(watcher, new Input.Update(watch, token, sequence, payload));
+      if (admission.admitsUpdate(owner)) { mailboxes.add(owner, new Input.Update(watch, token, sequence, payload));
       }
     }
 
     void terminate() {
-      attachments.remove(watchId);
-      mailboxes.add(watcher, new Input.WatchChange(watch, null));
+      removeFromOwner();
+attachments.remove(watchId); mailboxes.add(owner, new Input.WatchChange(watch, null));
     }
   }
 

@@ -1,0 +1,55 @@
+package io.kinetra.core.data.hosting;
+import io.kinetra.api.Cancellable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A timer, a watch or a call that the data loop holds for an activation. Its callback references the actor, so it must not outlast the activation. The sources of one activation form a linked list, which costs an idle actor one field.
+ */
+abstract class InputSource implements Cancellable {
+  /** Null for the node. */
+  final @Nullable HostedActor owner;
+
+  private @Nullable InputSource previous;
+  private @Nullable InputSource next;
+
+  /** Adds this source to the list of {@code owner}. */
+  InputSource(@Nullable HostedActor owner) {
+    this.owner = owner;
+    if (owner != null) {
+      next = owner.firstSource;
+      if (next != null) {
+        next.previous = this;
+      }
+      owner.firstSource = this;
+    }
+  }
+
+  static void cancelAll(HostedActor owner) {
+    while (owner.firstSource != null) {
+      owner.firstSource.cancel();
+    }
+  }
+
+  @Override
+  public final void cancel() {
+    removeFromOwner();
+    releaseResources();
+  }
+
+  /** Releases what the data loop holds; it may be called again, and after the last input. */
+  abstract void releaseResources();
+
+  /** Removes this source from its list, if it is still there. */
+  final void removeFromOwner() {
+    if (previous != null) {
+      previous.next = next;
+    } else if (owner != null && equals(owner.firstSource)) {
+      owner.firstSource = next;
+    }
+    if (next != null) {
+      next.previous = previous;
+    }
+    previous = null;
+    next = null;
+  }
+}
