@@ -1,7 +1,9 @@
 package io.kinetra.api;
 
 /**
- * The return path of one request. It is valid in its actor's callbacks while the activation runs. On any other thread, such as that of a future's callback, its methods throw {@link IllegalStateException}.
+ * The return path of one request. It is valid in its actor's callbacks while the activation runs.
+ * On any other thread, such as that of a future's callback, its methods throw {@link
+ * IllegalStateException}.
  */
 public interface Reply<R> {
   /** Completes the request. Further calls, and calls for a one-way message, have no effect. */

@@ -157,6 +157,7 @@ public final class DataLoop implements Loop {
         actors.getActorCount() == 0
             && cluster.getState().isMember()
             && cluster.getView().getShardStep(cluster.getSelfSlot()) == 0;
+    progress.recordExcusedTime(actors.scheduler.takeExcusedNanos());
     if (progress.recordPoll(nowNanos, links.getInputDelayNanos(), hasNothingToServe)) {
       output.sendCommand(new ControlCommand.ReportProgress());
     }

@@ -1,12 +1,15 @@
 package io.kinetra.core;
 
+import io.kinetra.core.data.hosting.ExecutorDriver;
+
 /**
  * Decides when the data loop reports progress: once per interval, unless it cannot answer in time
  * however little it admits. Turns are bounded, so load does not lengthen them; a loop that spends
- * most of an interval in long ones is starved. So is one whose input stays old while it sheds.
+ * most of an interval in long ones is starved. So is one whose input stays old while it sheds. The
+ * time that slow actors take is excused from both, because they would take it on any node.
  */
 final class ProgressReporter {
-  private static final long INTERVAL_NANOS = 1_000_000_000;
+  private static final long INTERVAL_NANOS = ExecutorDriver.PROGRESS_INTERVAL_NANOS;
   private static final long LONG_TURN_NANOS = 400_000_000;
   private static final long MAX_INPUT_DELAY_NANOS = 1_500_000_000;
 
@@ -18,6 +21,10 @@ final class ProgressReporter {
   private long turnNanos;
   private long previousTurnNanos;
   private long longTurnNanos;
+  private long excusedTurnNanos;
+
+  /** The excused time since the loop has last caught up with its input. */
+  private long excusedDelayNanos;
 
   ProgressReporter(long nowNanos) {
     intervalStartNanos = nowNanos - INTERVAL_NANOS;
@@ -33,6 +40,11 @@ final class ProgressReporter {
     turnStartNanos = Math.max(turnStartNanos, deadlineNanos);
   }
 
+  /** Records that slow actors have taken {@code nanos} of the present turn. */
+  void recordExcusedTime(long nanos) {
+    excusedTurnNanos += nanos;
+  }
+
   /** Returns the shorter of the last two turns, which one pause does not lengthen. */
   long getTurnNanos() {
     return Math.min(turnNanos, previousTurnNanos);
@@ -45,7 +57,9 @@ final class ProgressReporter {
    */
   boolean recordPoll(long nowNanos, long inputDelayNanos, boolean hasNothingToServe) {
     previousTurnNanos = turnNanos;
-    turnNanos = nowNanos - turnStartNanos;
+    turnNanos = nowNanos - turnStartNanos - excusedTurnNanos;
+    excusedDelayNanos = excusedTurnNanos + Math.min(excusedDelayNanos, inputDelayNanos);
+    excusedTurnNanos = 0;
     longTurnNanos +=
         turnNanos >= (hasNothingToServe ? LONG_STARTING_TURN_NANOS : LONG_TURN_NANOS)
             ? turnNanos
@@ -56,7 +70,7 @@ final class ProgressReporter {
     }
     boolean hasProgress =
         2 * longTurnNanos < nowNanos - intervalStartNanos
-            && (hasNothingToServe || inputDelayNanos <= MAX_INPUT_DELAY_NANOS);
+            && (hasNothingToServe || inputDelayNanos - excusedDelayNanos <= MAX_INPUT_DELAY_NANOS);
     intervalStartNanos = nowNanos;
     longTurnNanos = 0;
     return hasProgress;

@@ -159,7 +159,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
 
   @Override
   public void publish(R update) {
-checkAccess();
+    checkAccess();
     if (!canSend) {
       return;
     }
@@ -173,7 +173,7 @@ checkAccess();
 
   @Override
   public void stop() {
-checkAccess();
+    checkAccess();
     if (isInTurn) {
       isStopRequested = true;
     } else {
@@ -195,7 +195,7 @@ checkAccess();
 
   @Override
   public <T> void tellOrDrop(ActorRef<T, ?> target, T message) {
-checkAccess();
+    checkAccess();
     Refusal refusal = canSend ? encode(target.kind().messageCodec(), message) : Refusal.UNAVAILABLE;
     if (refusal == null) {
       emit(new Output.Tell(target, executor.takeEncoded(), true));
@@ -206,7 +206,7 @@ checkAccess();
 
   @Override
   public void setDrainGracePeriod(Duration period) {
-checkAccess();
+    checkAccess();
     if (period.isNegative() || period.compareTo(Duration.ofDays(1)) > 0) {
       throw new IllegalArgumentException("period=" + period + " must be between 0 and 24 hours");
     }
@@ -215,7 +215,7 @@ checkAccess();
 
   @Override
   public void placeNear(ActorRef<?, ?> anchor) {
-checkAccess();
+    checkAccess();
     emit(new Output.PlaceNear(Objects.requireNonNull(anchor, "anchor")));
   }
 
@@ -226,7 +226,7 @@ checkAccess();
 
   @Override
   public <T> void dropMessage(ActorRef<T, ?> target, T message, Refusal reason, String detail) {
-checkAccess();
+    checkAccess();
     byte[] payload = Codecs.toBytes(target.kind().messageCodec(), message);
     emit(
         new Output.Drop(
@@ -236,7 +236,7 @@ checkAccess();
   @Override
   public void runAsStart(Runnable task) {
     checkAccess();
-Scope outerScope = executor.startingScope;
+    Scope outerScope = executor.startingScope;
     executor.startingScope = this;
     try {
       task.run();
@@ -247,7 +247,7 @@ Scope outerScope = executor.startingScope;
 
   @Override
   public <T extends ActorLocal> T getLocal(Class<T> type, Supplier<T> factory) {
-checkAccess();
+    checkAccess();
     for (ActorLocal local : getExtras().locals) {
       if (type.isInstance(local)) {
         return type.cast(local);
@@ -440,8 +440,8 @@ checkAccess();
     emit(new Output.Stopped(reason, state, cause, claim));
     if (extras != null) {
       // A pending call or a departure still references this activation.
-extras.locals.clear();
-extras.observer = null;
+      extras.locals.clear();
+      extras.observer = null;
     }
   }
 
@@ -487,10 +487,17 @@ extras.observer = null;
   }
 
   @Override
-  public void checkAccess() { if (kind.isParallel()) { checkOwnTurn(); } else { super.checkAccess(); } }
+  public void checkAccess() {
+    if (kind.isParallel()) {
+      checkOwnTurn();
+    } else {
+      super.checkAccess();
+    }
+  }
 
   private void checkOwnTurn() {
-    if (!isInTurn || !executor.isCurrentThread()) { throw new IllegalStateException(
+    if (!isInTurn || !executor.isCurrentThread()) {
+      throw new IllegalStateException(
           "the context of actor " + this + " was used outside that actor's callbacks");
     }
   }

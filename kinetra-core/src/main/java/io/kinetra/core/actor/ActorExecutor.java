@@ -52,7 +52,7 @@ public final class ActorExecutor {
     Activation<?, ?> activation = next.getActivation();
     boolean wasHoldingMessages = activation.isHoldingMessages();
     bindThread();
-turn = next;
+    turn = next;
     next.inputNanos[0] = startNanos;
     nowNanos = startNanos;
     if (activation.executor != this) {

@@ -109,7 +109,9 @@ public final class Call<T> extends Input implements Output {
     }
   }
 
-  /** Drops the callback of a call whose caller has ended, and with it the reference to the actor. */
+  /**
+   * Drops the callback of a call whose caller has ended, and with it the reference to the actor.
+   */
   public void discardCallback() {
     callback = unused -> {};
   }

@@ -1,4 +1,5 @@
 package io.kinetra.core.actor;
+
 import java.util.function.Supplier;
 
 /**
@@ -6,7 +7,8 @@ import java.util.function.Supplier;
  *
  * @param maxOutputBytes the limit on the outputs of one turn, above which sends are refused
  * @param randomSeed the seed from which each activation's stream is derived
- * @param currentThread gives an object that identifies the calling thread; a driver with one logical thread gives a constant
+ * @param currentThread gives an object that identifies the calling thread; a driver with one
+ *     logical thread gives a constant
  */
 public record ExecutorEnvironment(
     String nodeAddress,

@@ -23,7 +23,7 @@ public final class NodeScope extends Scope {
   }
 
   public void runTask(long nowNanos, Consumer<ActorSystem> task) {
-executor.bindThread();
+    executor.bindThread();
     executor.nowNanos = nowNanos;
     try {
       task.accept(this);
@@ -33,7 +33,7 @@ executor.bindThread();
   }
 
   public void runCallback(long nowNanos, Input input) {
-executor.bindThread();
+    executor.bindThread();
     executor.nowNanos = nowNanos;
     try {
       tryRunCallback(input);

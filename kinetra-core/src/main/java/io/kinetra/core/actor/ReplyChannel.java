@@ -33,7 +33,7 @@ final class ReplyChannel<R> implements Reply<R> {
 
   @Override
   public void send(R value) {
-activation.checkAccess();
+    activation.checkAccess();
     Input.Message open = request;
     if (!isRequest || open == null || !activation.canSend()) {
       return;
@@ -50,13 +50,13 @@ activation.checkAccess();
 
   @Override
   public void fail(String cause) {
-activation.checkAccess();
+    activation.checkAccess();
     reject(new Outcome.Unknown<>(Scope.truncateCause(cause), true));
   }
 
   @Override
   public void refuse(Refusal reason, String detail) {
-activation.checkAccess();
+    activation.checkAccess();
     Outcome.Refused<?> refusal = new Outcome.Refused<>(reason, Scope.truncateCause(detail));
     if (!isRequest && request != null) {
       complete(new Output.Drop(activation.getKey(), request.getPayload(), refusal));

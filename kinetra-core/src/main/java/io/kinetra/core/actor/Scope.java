@@ -38,7 +38,8 @@ abstract class Scope implements ActorSystem {
   abstract boolean emit(Output output);
 
   /**
-   * Throws unless the calling thread may use this scope. Every operation calls it before it changes anything, because the executor's buffers are shared with other scopes.
+   * Throws unless the calling thread may use this scope. Every operation calls it before it changes
+   * anything, because the executor's buffers are shared with other scopes.
    */
   public void checkAccess() {
     if (!executor.isCurrentThread()) {
@@ -65,14 +66,14 @@ abstract class Scope implements ActorSystem {
 
   @Override
   public final void raiseFencingTokenFloor(long token) {
-checkAccess();
+    checkAccess();
     int unusedViewNumber = ViewNumbers.toViewFloor(token); // It throws for an invalid token.
     emit(new Output.RaiseTokenFloor(token));
   }
 
   @Override
   public final <M> boolean tell(ActorRef<M, ?> target, M message) {
-checkAccess();
+    checkAccess();
     return canSend()
         && encode(target.kind().messageCodec(), message) == null
         && emit(new Output.Tell(target, executor.takeEncoded(), false));
@@ -105,7 +106,7 @@ checkAccess();
 
   @Override
   public final <R> Cancellable watch(ActorRef<?, R> target, Watcher<R> watcher) {
-checkAccess();
+    checkAccess();
     Watch<R> watch = new Watch<>(this, target, watcher);
     emit(watch);
     return watch;
@@ -113,14 +114,14 @@ checkAccess();
 
   @Override
   public final Cancellable schedule(long delayNanos, Runnable task) {
-checkAccess();
+    checkAccess();
     return new Timer(this, 0, task)
         .startAt(checkDuration("delayNanos", delayNanos, 0) + getNanoTime());
   }
 
   @Override
   public final Cancellable scheduleAtFixedRate(long periodNanos, Tick tick) {
-checkAccess();
+    checkAccess();
     return new Timer(this, checkDuration("periodNanos", periodNanos, 1), tick)
         .startAt(getNanoTime() + periodNanos);
   }
@@ -209,7 +210,7 @@ checkAccess();
   }
 
   private <P> void startCall(Call<?> call, Codec<P> codec, P payload) {
-checkAccess();
+    checkAccess();
     Refusal refusal = canSend() ? encode(codec, payload) : Refusal.UNAVAILABLE;
     if (refusal == null) {
       call.payload = executor.takeEncoded();
@@ -227,7 +228,7 @@ checkAccess();
 
   private void requestOwner(
       Call.Type type, ActorRef<?, ?> target, Consumer<Outcome<Owner>> callback) {
-checkAccess();
+    checkAccess();
     Call<Owner> call =
         new Call<>(type, target, executor.environment.requestTimeoutNanos(), null, callback);
     emitCall(call, canSend() ? null : Refusal.UNAVAILABLE);

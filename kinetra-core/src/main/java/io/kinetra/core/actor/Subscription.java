@@ -32,7 +32,7 @@ public abstract class Subscription implements Cancellable {
 
   @Override
   public final void cancel() {
-scope.checkAccess();
+    scope.checkAccess();
     if (!isCancelled) {
       scope.emit(new Output.Cancel(this));
       isCancelled = true;

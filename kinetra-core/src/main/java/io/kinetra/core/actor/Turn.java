@@ -33,6 +33,9 @@ public final class Turn {
   /** Handler time that the clock does not show, as in the simulator. */
   public long extraNanos;
 
+  /** How long this turn may block the data loop before that counts against the node. */
+  public long maxExcusedNanos;
+
   private @Nullable Activation<?, ?> activation;
   private volatile boolean isCancelled;
 

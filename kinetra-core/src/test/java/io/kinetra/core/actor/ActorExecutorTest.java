@@ -56,7 +56,8 @@ class ActorExecutorTest {
                   return 0;
                 }
               },
-              ActivationObserver.Factory.NONE, Thread::currentThread));
+              ActivationObserver.Factory.NONE,
+              Thread::currentThread));
   private final Activation<String, String> activation = startActivation(1);
 
   private final class ScriptedActor implements Actor<String, String> {

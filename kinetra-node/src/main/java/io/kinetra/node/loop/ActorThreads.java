@@ -6,7 +6,6 @@ import io.kinetra.core.actor.ExecutorEnvironment;
 import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.actor.Turn;
 import io.kinetra.core.config.Config;
-import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.hosting.ExecutorDriver;
 import io.kinetra.node.support.DaemonThreads;
@@ -38,6 +37,12 @@ final class ActorThreads implements ExecutorDriver {
   /** Stuck threads may each spin on a core, so the node exits at this many. */
   private static final int MAX_STUCK_COUNT = 8;
 
+  // The phases in the low bits of inlineState.
+  private static final int IN_HANDLER = 0;
+  private static final int IN_LOOP_ACCESS = 1;
+  private static final int ENDED = 2;
+  private static final int PHASE_MASK = 3;
+
   /** Receives what the threads and their supervision produce, on any thread. */
   interface Listener {
     /** Some turns are in {@link #pollCompletedTurn}. */
@@ -45,6 +50,9 @@ final class ActorThreads implements ExecutorDriver {
 
     /** A new thread must continue the loop, and first call {@link #adoptLoop}. */
     void onTakeover();
+
+    /** An excused turn keeps the loop from reporting its progress, which is due. */
+    void onExcusedInterval();
 
     void onStuckTurn(Turn turn, Throwable evidence);
 
@@ -84,8 +92,11 @@ final class ActorThreads implements ExecutorDriver {
   private final Queue<Turn> completedTurns = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isCompletionReported = new AtomicBoolean();
 
-  /** Odd while the loop's thread is in a turn; whoever makes it even again owns the loop. */
-  private final AtomicLong inlineState = new AtomicLong();
+  /**
+   * The sequence number of the last turn on the loop's thread, plus its phase. Whoever changes that
+   * from {@code IN_HANDLER} owns the loop.
+   */
+  private final AtomicLong inlineState = new AtomicLong(ENDED);
 
   private final HeapMonitor heap;
   private final Semaphore activity = new Semaphore(0);
@@ -96,13 +107,15 @@ final class ActorThreads implements ExecutorDriver {
   private volatile @Nullable Thread loopThread;
   private @Nullable Turn inlineTurn;
 
-  /** The odd state of the running turn, or 0. */
+  /** The sequence number of the running turn, or 0. */
   private long inlineSequence;
 
-  private long lastSequence = -1;
+  private long lastSequence;
   private int startedCount;
-  private long checkedSequence;
-  private int inlineCheckCount;
+  private volatile long checkedSequence;
+
+  /** The checks after the first that have seen the turn with {@link #checkedSequence}. */
+  private volatile int inlineCheckCount;
 
   ActorThreads(
       Config config,
@@ -119,11 +132,7 @@ final class ActorThreads implements ExecutorDriver {
     maxWorkerCount = ExecutorConfig.getWorkerCount(config, getCoreCount());
     checkIntervalNanos = getCheckIntervalNanos(config);
     parallelTimeoutNanos = config.get(ExecutorConfig.HANDLER_TIMEOUT);
-    // Later the node is no member any more, and could tell nobody which name to quarantine.
-    serialTimeoutNanos =
-        Math.min(
-            parallelTimeoutNanos,
-            config.get(ControlConfig.STUCK_TIMEOUT) - TimeUnit.SECONDS.toNanos(1));
+    serialTimeoutNanos = ExecutorConfig.getSerialTimeoutNanos(config);
     workers = DaemonThreads.createPool("actor", 1, new LinkedBlockingQueue<>());
     workers.setMaximumPoolSize(maxWorkerCount + MAX_STUCK_COUNT + 1);
     workers.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
@@ -175,24 +184,30 @@ final class ActorThreads implements ExecutorDriver {
 
   /** Returns, on any thread, the actor that is running on the loop's thread, or null. */
   @Nullable String getInlineActorName() {
-    Turn turn = inlineState.get() % 2 == 0 ? null : inlineTurn;
+    Turn turn = (inlineState.get() & PHASE_MASK) == ENDED ? null : inlineTurn;
     return turn == null ? null : turn.describeActivation();
   }
 
   @Override
   public void runInline(ActorExecutor executor, Turn turn, long nowNanos) {
     noteActivity();
-    long sequence = lastSequence += 2;
+    long sequence = lastSequence += PHASE_MASK + 1;
     inlineTurn = turn;
     inlineSequence = sequence;
-    inlineState.lazySet(sequence);
+    inlineState.lazySet(sequence + IN_HANDLER);
     heap.runTurn(executor, turn, nowNanos);
-    if (!inlineState.compareAndSet(sequence, sequence + 1)) {
+    if (!inlineState.compareAndSet(sequence + IN_HANDLER, sequence + ENDED)) {
       runs.remove(Thread.currentThread());
       complete(turn);
       throw new ThreadAbandonedError();
     }
     inlineSequence = 0;
+  }
+
+  @Override
+  public long getBlockedNanos(Turn turn) {
+    int maxIntervalCount = checkedSequence == lastSequence ? inlineCheckCount + 2 : 1;
+    return Math.min(turn.getHandlerNanos(), maxIntervalCount * checkIntervalNanos);
   }
 
   @Override
@@ -204,7 +219,8 @@ final class ActorThreads implements ExecutorDriver {
               + Thread.currentThread().getName()
               + "' is not the data loop's; use KinetraNode.execute");
     }
-    if (sequence != 0 && !inlineState.compareAndSet(sequence, sequence + 1)) {
+    if (sequence != 0
+        && !inlineState.compareAndSet(sequence + IN_HANDLER, sequence + IN_LOOP_ACCESS)) {
       throw new ThreadAbandonedError();
     }
   }
@@ -212,7 +228,7 @@ final class ActorThreads implements ExecutorDriver {
   @Override
   public void endLoopAccess() {
     if (inlineSequence != 0) {
-      inlineState.lazySet(inlineSequence);
+      inlineState.lazySet(inlineSequence + IN_HANDLER);
     }
   }
 
@@ -301,22 +317,32 @@ final class ActorThreads implements ExecutorDriver {
 
   private void checkLoopThread() {
     long state = inlineState.get();
-    // A turn that calls into the loop makes its state even meanwhile, and so does its end.
-    long sequence = (state - 1) | 1;
-    inlineCheckCount = sequence == checkedSequence ? inlineCheckCount + (int) (state % 2) : 0;
+    long sequence = state & ~PHASE_MASK;
+    if (state == sequence + ENDED) {
+      return;
+    }
+    int checkCount = sequence == checkedSequence ? inlineCheckCount + 1 : 0;
+    inlineCheckCount = checkCount;
     checkedSequence = sequence;
     Turn turn = inlineTurn;
     Thread thread = loopThread;
-    if (state % 2 == 0 || inlineCheckCount == 0 || turn == null || thread == null) {
+    if (checkCount == 0 || turn == null || thread == null) {
       return;
     }
     boolean isParallel = turn.isParallel();
-    if (!isParallel && inlineCheckCount * checkIntervalNanos < serialTimeoutNanos) {
+    long runningNanos = checkCount * checkIntervalNanos;
+    if (!isParallel && runningNanos < serialTimeoutNanos) {
+      // The loop's own last report is up to one interval older than the turn.
+      if (runningNanos < turn.maxExcusedNanos
+          && (runningNanos + PROGRESS_INTERVAL_NANOS / 2) % PROGRESS_INTERVAL_NANOS
+              < checkIntervalNanos) {
+        listener.onExcusedInterval();
+      }
       return;
     }
     Run run = new Run(turn, thread);
     runs.put(thread, run);
-    if (!inlineState.compareAndSet(state, state + 1)) {
+    if (!inlineState.compareAndSet(sequence + IN_HANDLER, sequence + ENDED)) {
       runs.remove(thread);
       return;
     }

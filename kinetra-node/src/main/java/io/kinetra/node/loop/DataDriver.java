@@ -223,6 +223,11 @@ public final class DataDriver {
     }
 
     @Override
+    public void onExcusedInterval() {
+      owner.submitCommands(List.of(new ControlCommand.ReportProgress()));
+    }
+
+    @Override
     public void onTakeover() {
       startLoopThread(true);
     }

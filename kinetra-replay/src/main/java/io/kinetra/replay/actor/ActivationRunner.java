@@ -71,7 +71,8 @@ final class ActivationRunner
                 Long.MAX_VALUE,
                 process.id(),
                 this,
-                unused -> this, () -> this),
+                unused -> this,
+                () -> this),
             this);
     activation = createActivation(kind);
   }

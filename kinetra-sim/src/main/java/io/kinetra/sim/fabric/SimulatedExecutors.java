@@ -8,6 +8,7 @@ import io.kinetra.core.actor.Turn;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.hosting.ExecutorDriver;
+import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.random.SeededRandom;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -35,6 +36,7 @@ final class SimulatedExecutors implements ExecutorDriver {
   private final LoopDriver<DataLoop> dataLoop;
   private final ActivationObserver.Factory observers;
   private final SeededRandom random;
+
   private final ArrayDeque<Turn> waitingTurns = new ArrayDeque<>(0);
   private final Map<Turn, Long> endNanosByTurn = new LinkedHashMap<>();
   private @Nullable ActorExecutor workerExecutor;
@@ -55,6 +57,7 @@ final class SimulatedExecutors implements ExecutorDriver {
     this.dataLoop = dataLoop;
     this.observers = observers;
     this.random = random;
+
     idleWorkerCount = ExecutorConfig.getWorkerCount(config, CORE_COUNT);
   }
 
@@ -103,7 +106,21 @@ final class SimulatedExecutors implements ExecutorDriver {
 
   @Override
   public void runInline(ActorExecutor executor, Turn turn, long nowNanos) {
+    long startNanos = dataLoop.getProgressNanos();
     dataLoop.chargeCpu(run(executor, turn, nowNanos));
+    long excusedNanos = Math.min(turn.extraNanos, turn.maxExcusedNanos);
+    for (long nanos = PROGRESS_INTERVAL_NANOS / 2;
+        nanos < excusedNanos;
+        nanos += PROGRESS_INTERVAL_NANOS) {
+      node.schedule(
+          startNanos + nanos,
+          () -> {
+            if (isRunnable) {
+              Objects.requireNonNull(node.getProcess())
+                  .sendCommand(new ControlCommand.ReportProgress());
+            }
+          });
+    }
   }
 
   @Override

@@ -153,7 +153,7 @@ final class Activations extends DataComponent {
     emitEvent(
         events, actor, reason == StopReason.LOST ? ActorEvent.LOST : ActorEvent.STOPPED, reason);
     subscriptions.terminate(actor);
-InputSource.cancelAll(actor);
+    InputSource.cancelAll(actor);
     actor.hostedKind.movedStates.forgetActor(actor);
     actor.hostedKind.runtime.scheduleStopHandler(actor);
     boolean hasFailed = reason == StopReason.FAILED;

@@ -130,7 +130,8 @@ public final class ActorRuntime extends DataComponent {
         config.get(ExecutorConfig.MAX_MAILBOX_SIZE) / 2,
         SeededRandom.deriveSeed(identity.randomSeed(), RANDOM_STREAM_LABEL),
         driver,
-        driver.getObservers(), driver::getCurrentThread);
+        driver.getObservers(),
+        driver::getCurrentThread);
   }
 
   /** Runs {@code task} outside any actor; an exception is reported and has no other effect. */

@@ -2,6 +2,7 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.ConfigKey;
+import io.kinetra.core.control.ControlConfig;
 
 /** The settings of mailboxes, executors and effects. */
 public final class ExecutorConfig {
@@ -70,6 +71,16 @@ public final class ExecutorConfig {
           "Calls of one effect that may wait for their start; further ones are refused.");
 
   private ExecutorConfig() {}
+
+  /**
+   * Returns the time after which a handler on the data loop's thread counts as stuck. Later the
+   * node might be no member any more, and could tell nobody which name to quarantine.
+   */
+  public static long getSerialTimeoutNanos(Config config) {
+    return Math.min(
+        config.get(HANDLER_TIMEOUT),
+        config.get(ControlConfig.STUCK_TIMEOUT) - ExecutorDriver.PROGRESS_INTERVAL_NANOS);
+  }
 
   /** Returns the number of threads besides the data loop's that may run actors. */
   public static int getWorkerCount(Config config, int coreCount) {

@@ -14,6 +14,9 @@ public interface ExecutorDriver extends NodeClock {
   /** A heap for which no default limit is lowered. */
   long LARGE_HEAP_BYTES = 4L << 30;
 
+  /** The interval at which the data loop reports its progress to the control loop. */
+  long PROGRESS_INTERVAL_NANOS = 1_000_000_000;
+
   default int getCoreCount() {
     return 1;
   }
@@ -23,7 +26,9 @@ public interface ExecutorDriver extends NodeClock {
   }
 
   /** Returns an object that identifies the calling thread. */
-  default Object getCurrentThread() { return this; }
+  default Object getCurrentThread() {
+    return this;
+  }
 
   default ActivationObserver.Factory getObservers() {
     return ActivationObserver.Factory.NONE;
@@ -37,10 +42,18 @@ public interface ExecutorDriver extends NodeClock {
   /**
    * Runs {@code turn} on the calling thread, which is the data loop's. If that takes long, the
    * driver may continue the loop on another thread, starting with {@code DataLoop.handleTakeover};
-   * this call then ends with a {@link ThreadAbandonedError}.
+   * this call then ends with a {@link ThreadAbandonedError}. For up to {@link
+   * Turn#maxExcusedNanos}, the driver reports progress on the loop's behalf.
    */
   default void runInline(ActorExecutor executor, Turn turn, long nowNanos) {
     executor.run(turn, nowNanos);
+  }
+
+  /**
+   * Returns the handler time of the last {@link #runInline}, without pauses of the whole process.
+   */
+  default long getBlockedNanos(Turn turn) {
+    return turn.getHandlerNanos();
   }
 
   /** Runs {@code turn} on another thread, and then passes it to {@code DataLoop.handleTurn}. */

@@ -42,7 +42,7 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
 
   @Nullable InputSource firstSource;
 
-byte phase = NEW;
+  byte phase = NEW;
 
   /** A moving average of the time of one input, or 0 before the first. */
   private int costNanos;

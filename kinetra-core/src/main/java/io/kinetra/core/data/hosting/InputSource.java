@@ -1,9 +1,12 @@
 package io.kinetra.core.data.hosting;
+
 import io.kinetra.api.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A timer, a watch or a call that the data loop holds for an activation. Its callback references the actor, so it must not outlast the activation. The sources of one activation form a linked list, which costs an idle actor one field.
+ * A timer, a watch or a call that the data loop holds for an activation. Its callback references
+ * the actor, so it must not outlast the activation. The sources of one activation form a linked
+ * list, which costs an idle actor one field.
  */
 abstract class InputSource implements Cancellable {
   /** Null for the node. */

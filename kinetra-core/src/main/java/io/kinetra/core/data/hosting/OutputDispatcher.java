@@ -1,7 +1,7 @@
 package io.kinetra.core.data.hosting;
-import io.kinetra.api.Cancellable;
 
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartFailedException;
@@ -120,7 +120,9 @@ final class OutputDispatcher extends DataComponent {
     } else if (output instanceof Call<?> call) {
       startCall(source, call, canSend);
     } else if (output instanceof Output.StartTimer start) {
-      if (source == null || !source.isEnded()) { start.timer().setRegistration(new ArmedTimer(source, start)); }
+      if (source == null || !source.isEnded()) {
+        start.timer().setRegistration(new ArmedTimer(source, start));
+      }
     } else {
       releaseRareOutput(source, output, canSend);
     }

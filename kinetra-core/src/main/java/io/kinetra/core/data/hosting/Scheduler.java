@@ -75,6 +75,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
       new Object2ObjectOpenHashMap<>(0);
   private final ObjectArrayList<Turn> spareTurns = new ObjectArrayList<>(0);
   private final HandlerBacklog backlog = new HandlerBacklog();
+  private final BlockingTurns blockingTurns;
   private final OutputDispatcher outputs;
   private final ActorRuntime runtime;
   private final ActorPrefetcher prefetcher;
@@ -110,6 +111,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     outputs = runtime.outputs;
     this.runtime = runtime;
     runQueues = mailboxes.runQueues;
+    blockingTurns = new BlockingTurns(context, mailboxes);
     workerWindowNanos =
         ExecutorConfig.getWorkerCount(config, driver.getCoreCount()) * WORKER_WINDOW_NANOS;
     serialExecutor = new ActorExecutor(environment, this);
@@ -160,6 +162,14 @@ public final class Scheduler extends DataComponent implements DirectPort {
     }
   }
 
+  /**
+   * Returns how long slow actors have blocked the loop since the last call, as far as that does not
+   * count against the node.
+   */
+  public long takeExcusedNanos() {
+    return blockingTurns.takeExcusedNanos();
+  }
+
   /** Takes back a turn that a worker has run. */
   public void handleTurn(Turn turn) {
     Assignment assignment = removeAssignment(turn);
@@ -179,7 +189,7 @@ public final class Scheduler extends DataComponent implements DirectPort {
     assignments.put(inlineTurn, new Assignment(mailbox, null, 0));
     hasSerialThread &= mailbox.actor.hostedKind.isParallel;
     serialExecutor.bindThread();
-inlineExecutor = new ActorExecutor(environment);
+    inlineExecutor = new ActorExecutor(environment);
     inlineTurn = new Turn(QUANTUM_NANOS);
     inlineActor = null;
   }
@@ -362,7 +372,7 @@ inlineExecutor = new ActorExecutor(environment);
   private void runMailbox(RunQueue queue) {
     prefetchQueue(queue);
     ActorMailbox mailbox = runQueues.removeFirst(queue);
-    if (tryFillTurn(mailbox, inlineTurn)) {
+    if (!blockingTurns.tryDefer(mailbox) && tryFillTurn(mailbox, inlineTurn)) {
       runQueues.chargeTime(queue, runInline(mailbox.actor, queue));
     }
   }
@@ -382,10 +392,14 @@ inlineExecutor = new ActorExecutor(environment);
     turn.setActivation(actor.activation);
     prefetcher.beginTurn(actor, !queue.isParallel && turn.getInput(0) instanceof Input.Expiry);
     inlineActor = actor;
+    turn.maxExcusedNanos = blockingTurns.getMaxExcusedNanos(time.getNowNanos());
     driver.runInline(queue.isParallel ? inlineExecutor : serialExecutor, turn, time.getNowNanos());
     inlineActor = null;
     long handlerNanos = Math.max(1, turn.getHandlerNanos());
 
+    if (handlerNanos >= BlockingTurns.MIN_TURN_NANOS) {
+      blockingTurns.recordTurn(actor, turn.inputNanos[0], driver.getBlockedNanos(turn));
+    }
     queue.observeTurn(handlerNanos, turn.handledCount);
     spentNanos += handlerNanos;
     spentMediumNanos +=

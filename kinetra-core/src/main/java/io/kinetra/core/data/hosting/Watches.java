@@ -1,6 +1,5 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.api.Cancellable;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Owner;
@@ -24,7 +23,7 @@ final class Watches extends DataComponent {
   /** The data loop's side of one watch. */
   private final class Attachment extends InputSource {
     final long watchId = nextId++;
-    
+
     final Watch<?> watch;
     int attachedSlot = NOT_ATTACHED;
 
@@ -43,7 +42,8 @@ final class Watches extends DataComponent {
 
     void handleOutcome(Call<?> request) {
       if (!(request.outcome instanceof Outcome.Ok<?> ok)) {
-        if (request.outcome instanceof Outcome.Unknown && cluster.getView().isOccupied(request.slot)) {
+        if (request.outcome instanceof Outcome.Unknown
+            && cluster.getView().isOccupied(request.slot)) {
           sendUnwatch(request.slot, watchId); // The host may have attached it.
         }
         terminate();
@@ -56,13 +56,15 @@ final class Watches extends DataComponent {
     }
 
     void handleUpdate(long token, long sequence, byte[] payload) {
-      if (admission.admitsUpdate(owner)) { mailboxes.add(owner, new Input.Update(watch, token, sequence, payload));
+      if (admission.admitsUpdate(owner)) {
+        mailboxes.add(owner, new Input.Update(watch, token, sequence, payload));
       }
     }
 
     void terminate() {
       removeFromOwner();
-attachments.remove(watchId); mailboxes.add(owner, new Input.WatchChange(watch, null));
+      attachments.remove(watchId);
+      mailboxes.add(owner, new Input.WatchChange(watch, null));
     }
   }
 
